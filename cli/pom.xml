@@ -1,0 +1,29 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.orgledger</groupId>
+    <artifactId>orgledger-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>orgledger-cli</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>io.orgledger</groupId>
+      <artifactId>orgledger-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.orgledger</groupId>
+      <artifactId>orgledger-testkit</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,29 @@
+package io.orgledger.internal.base;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * The clock, random source and task queue of one replica's protocol thread. Protocol code runs only
+ * on that thread, and has no other source of time or randomness.
+ */
+public interface Scheduler {
+  /** Returns monotonic time with an arbitrary origin. */
+  long getNanos();
+
+  /** Returns epoch milliseconds, which may jump in either direction. */
+  long getWallMillis();
+
+  RandomGenerator getRandom();
+
+  /** Runs {@code task} after the current event and the I/O that is ready, in submission order. */
+  void execute(Runnable task);
+
+  /** Runs {@code task} once, no earlier than {@code delayNanos} from now. */
+  Cancellable schedule(long delayNanos, Runnable task);
+
+  /** A scheduled task. */
+  interface Cancellable {
+    /** Prevents the task from running; has no effect if it has run. */
+    void cancel();
+  }
+}

@@ -1,0 +1,48 @@
+package io.orgledger.internal.engine;
+
+import io.orgledger.internal.membership.View;
+import io.orgledger.internal.proto.HandoffEvent;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Response;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The protocol of one replica. All calls and callbacks are on the protocol thread. */
+public interface Engine {
+  void start(Listener listener);
+
+  /**
+   * Routes {@code request} to the key's holder. {@code callback} runs exactly once, possibly inside
+   * this call, and at the latest shortly after {@code timeoutNanos}.
+   */
+  void submit(Request request, long timeoutNanos, Consumer<Response> callback);
+
+  /** Hands off all keys for up to {@code timeoutNanos}, seals the log, and answers all requests. */
+  void drain(long timeoutNanos, Runnable onDrained);
+
+  /** Returns whether the replica has an open log and is not draining. */
+  boolean isReady();
+
+  View getView();
+
+  /** Returns this replica's latest takeovers, newest first. */
+  List<HandoffEvent> getRecentHandoffs();
+
+  /** Returns the request counts of the busiest held keys, highest first. */
+  Map<String, Long> getBusiestKeys();
+
+  /** Receives life cycle and ownership events. */
+  interface Listener {
+    /** Called once, when the replica first serves. */
+    void onReady();
+
+    /** The replica has stopped for good, and has answered its pending requests. */
+    void onFatalError(String reason);
+
+    void onKeyAcquired(String key, long round);
+
+    /** The round was released or fenced. */
+    void onKeyLost(String key, long round);
+  }
+}

@@ -1,0 +1,2 @@
+/** Assembles the deterministic protocol of one replica. */
+package io.orgledger.internal.engine;

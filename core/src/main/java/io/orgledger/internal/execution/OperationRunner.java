@@ -1,0 +1,31 @@
+package io.orgledger.internal.execution;
+
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.state.PagePins;
+import org.jspecify.annotations.Nullable;
+
+/** Runs application code synchronously on the protocol thread. It knows nothing of saving. */
+public interface OperationRunner {
+  /** Runs a write or query. Only an outcome with status SAVED has changed {@code state}. */
+  Outcome runRequest(String key, long round, KeyState state, Request request, PagePins pins);
+
+  /**
+   * Fires the earliest timer, which is due, as one write with status SAVED. Any other status means
+   * that no timer can fire now; the caller tries again later.
+   */
+  Outcome fireTimer(String key, long round, KeyState state, PagePins pins);
+
+  /** The result of one run. */
+  sealed interface Outcome {}
+
+  /** Nothing has changed; run again after {@link KeyState#loadPages}. */
+  record PageMiss() implements Outcome {}
+
+  /**
+   * A response, with round and version set, that must not leave the replica before the writes it
+   * depends on are saved. {@code afterSave} starts external effects at that point.
+   */
+  record Completed(Response response, @Nullable Runnable afterSave) implements Outcome {}
+}

@@ -1,0 +1,2 @@
+/** Runs commands, queries and timers against a key's state, and deduplicates writes. */
+package io.orgledger.internal.execution;

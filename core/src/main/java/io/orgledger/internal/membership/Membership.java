@@ -1,0 +1,75 @@
+package io.orgledger.internal.membership;
+
+import io.orgledger.internal.proto.OwnershipMessage;
+import io.orgledger.internal.proto.Reachability;
+
+/** One replica's view and its messaging with the members. Confined to the protocol thread. */
+public interface Membership {
+  /**
+   * Takes the next generation of the name, seals the predecessor's log, stores the member object,
+   * loads the view, calls {@link Host#openLog}, and then announces the new log.
+   */
+  void start(Host host);
+
+  /**
+   * Returns the current view. SEALED and RETIRED are facts about the store; the other states may be
+   * out of date. A retired member is forgotten after some time.
+   */
+  View getView();
+
+  /**
+   * Sends {@code message} directly or through a relay. It reaches the process that writes or wrote
+   * {@code logId} at most once, and the receiver's view has the sender's current state by then.
+   */
+  void send(long logId, OwnershipMessage message);
+
+  /**
+   * Reports that a message to {@code logId} got no answer, or that a head names it and the view
+   * does not. Soon afterwards the log is reachable, or sealed in the view. Cheap to repeat.
+   */
+  void reportUnresponsive(long logId);
+
+  /** Reports a root that was read or written as sealed. */
+  void reportSealed(long logId);
+
+  /** Reports a retired root whose runs are deleted; this deletes its member object. */
+  void reportRetired(long logId);
+
+  /** Reports that this replica's own log is sealed; it rejoins with a new log unless draining. */
+  void reportFenced();
+
+  /** Marks this replica as draining, at once in its own view. */
+  void startDrain();
+
+  /** Seals this replica's log, announces that, stops all activity, and runs {@code onLeft}. */
+  void leave(Runnable onLeft);
+
+  /** The replica, as membership sees it. */
+  interface Host {
+    /** Creates the root of the log {@code self}. Calls {@link #reportFenced} if it is sealed. */
+    void openLog(Member self, Runnable onOpen);
+
+    /**
+     * Advances the root soon, even with no writes. {@code onSaved} runs when a root put that began
+     * after this call is accepted, and never if the log is fenced first.
+     */
+    void commitRoot(Runnable onSaved);
+
+    /** Returns for how long the root put in flight has had no outcome; 0 if none is in flight. */
+    long getCommitStallNanos();
+
+    /** Sets the value that later roots publish. */
+    void setReachability(Reachability reachability);
+
+    /** Called as a separate event after the view changes. A sealed own log means fenced. */
+    void onViewChanged(View view);
+
+    void onMessage(long senderLogId, OwnershipMessage message);
+
+    /** Messages sent to {@code logId} before now may be lost; later ones take another path. */
+    void onMessagesLost(long logId);
+
+    /** The replica must stop, for example because a newer process has taken its name. */
+    void onFatalError(String reason);
+  }
+}

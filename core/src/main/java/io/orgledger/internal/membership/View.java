@@ -1,0 +1,84 @@
+package io.orgledger.internal.membership;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable set of members, and the placement of keys on them by rendezvous hashing. */
+public final class View {
+  public static final View EMPTY = new View(List.of());
+
+  private static final Comparator<Member> MEMBER_ORDER =
+      Comparator.comparing(Member::name)
+          .thenComparing(Comparator.comparingLong(Member::generation).reversed())
+          .thenComparingLong(Member::logId);
+
+  private final List<Member> members;
+  private final Map<Long, Member> membersByLogId = new HashMap<>();
+  private final List<Member> candidates;
+  private final long[] nameHashes;
+
+  public View(Collection<Member> members) {
+    this.members = members.stream().sorted(MEMBER_ORDER).toList();
+    members.forEach(member -> membersByLogId.put(member.logId(), member));
+    candidates = this.members.stream().filter(m -> m.state() == Member.State.JOINED).toList();
+    nameHashes = candidates.stream().mapToLong(member -> hashText(member.name())).toArray();
+  }
+
+  /** Returns the XXH3-64 hash of the UTF-8 bytes of a key or replica name. */
+  public static long hashText(String text) {
+    return Hashing.xxh3_64().hashBytesToLong(text.getBytes(UTF_8));
+  }
+
+  /** Returns all members, by name and then newest generation first. */
+  public List<Member> getMembers() {
+    return members;
+  }
+
+  /** Returns the joined members, which are the ones that keys are placed on. */
+  public List<Member> getCandidates() {
+    return candidates;
+  }
+
+  public @Nullable Member findMember(long logId) {
+    return membersByLogId.get(logId);
+  }
+
+  /** Returns the joined member with the highest score; a tie goes to the first in member order. */
+  public @Nullable Member findPreferredOwner(long keyHash) {
+    int bestIndex = -1;
+    long bestScore = 0;
+    for (int index = 0; index < nameHashes.length; index++) {
+      long score = computeScore(keyHash, nameHashes[index]);
+      if (score > bestScore || bestIndex < 0) {
+        bestScore = score;
+        bestIndex = index;
+      }
+    }
+    return bestIndex < 0 ? null : candidates.get(bestIndex);
+  }
+
+  /** Returns the number of joined members that score higher than {@code name} for the hash. */
+  public int getRank(long keyHash, String name) {
+    long score = computeScore(keyHash, hashText(name));
+    int rank = 0;
+    for (long nameHash : nameHashes) {
+      rank += computeScore(keyHash, nameHash) > score ? 1 : 0;
+    }
+    return rank;
+  }
+
+  /** Applies the SplitMix64 finalizer; scores compare as signed integers. */
+  private static long computeScore(long keyHash, long nameHash) {
+    long mixed = keyHash ^ nameHash;
+    mixed = (mixed ^ (mixed >>> 30)) * 0xbf58476d1ce4e5b9L;
+    mixed = (mixed ^ (mixed >>> 27)) * 0x94d049bb133111ebL;
+    return mixed ^ (mixed >>> 31);
+  }
+}

@@ -1,0 +1,23 @@
+package io.orgledger.internal.network;
+
+import io.orgledger.internal.proto.PeerMessage;
+
+/**
+ * Authenticated one-way messages between replicas. A message may be lost, delayed, reordered or
+ * duplicated. All calls and callbacks are on the protocol thread, and no callback runs inside a
+ * call.
+ */
+public interface Network {
+  void setListener(Listener listener);
+
+  /** Sends {@code message} to {@code address} (host:port), or drops it if that queue is full. */
+  void send(String address, PeerMessage message);
+
+  /** Receives messages and connection failures. */
+  interface Listener {
+    void onMessage(PeerMessage message);
+
+    /** A connection closed or could not open; {@code refused} means that nothing listens there. */
+    void onConnectionFailure(String address, boolean refused);
+  }
+}

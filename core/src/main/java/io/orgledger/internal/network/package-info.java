@@ -1,0 +1,2 @@
+/** The peer transport as the protocol sees it. */
+package io.orgledger.internal.network;

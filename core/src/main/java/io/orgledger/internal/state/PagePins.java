@@ -1,0 +1,7 @@
+package io.orgledger.internal.state;
+
+/**
+ * The pages that one request has missed or loaded. Loaded pages stay readable for that request
+ * whatever the cache evicts, so its reruns make progress. Needs no release.
+ */
+public final class PagePins {}

@@ -1,0 +1,77 @@
+package io.orgledger.internal.store;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One bucket prefix. Each call is one request without retries. Its callback runs exactly once, on
+ * the protocol thread, after the call has returned; a request that times out reports a failure.
+ */
+public interface ObjectStore {
+  void get(GetRequest request, Consumer<GetResult> callback);
+
+  void put(String name, ByteString body, PutCondition condition, Consumer<PutResult> callback);
+
+  /** Lists one page of the names that start with {@code prefix}; a null token starts a listing. */
+  void list(String prefix, @Nullable String continuationToken, Consumer<ListResult> callback);
+
+  /** Deletes up to 1,000 objects, and reports whether all of them are now absent. */
+  void delete(List<String> names, Consumer<Boolean> callback);
+
+  /** A read of a whole object if {@code length} is 0, and of a byte range otherwise. */
+  record GetRequest(String name, long offset, int length, @Nullable String ifNoneMatch) {
+    public static GetRequest of(String name) {
+      return new GetRequest(name, 0, 0, null);
+    }
+
+    public static GetRequest ofRange(String name, long offset, int length) {
+      return new GetRequest(name, offset, length, null);
+    }
+
+    public static GetRequest ifChanged(String name, String etag) {
+      return new GetRequest(name, 0, 0, etag);
+    }
+  }
+
+  /** {@code If-Match}, {@code If-None-Match: *}, or neither. */
+  record PutCondition(@Nullable String ifMatch, boolean ifAbsent) {
+    public static final PutCondition NONE = new PutCondition(null, false);
+    public static final PutCondition IF_ABSENT = new PutCondition(null, true);
+
+    /** Returns the condition for replacing {@code etag}, where null stands for no object. */
+    public static PutCondition replacing(@Nullable String etag) {
+      return etag == null ? IF_ABSENT : new PutCondition(etag, false);
+    }
+  }
+
+  /** The outcome of a get. */
+  sealed interface GetResult permits Found, Absent, NotModified, Failed {}
+
+  /** The outcome of a put. */
+  sealed interface PutResult permits Accepted, Rejected, Failed {}
+
+  /** The outcome of a list. */
+  sealed interface ListResult permits Listed, Failed {}
+
+  record Found(ByteString body, String etag) implements GetResult {}
+
+  record Absent() implements GetResult {}
+
+  record NotModified() implements GetResult {}
+
+  record Accepted(String etag) implements PutResult {}
+
+  /** The condition was false (412, or 404 for {@code If-Match}); this request wrote nothing. */
+  record Rejected() implements PutResult {}
+
+  /** A page of a listing, which is complete when {@code continuationToken} is null. */
+  record Listed(List<String> names, @Nullable String continuationToken) implements ListResult {}
+
+  /**
+   * A timeout, reset, 409 or other error; {@code throttled} marks a 503 or 429. The outcome of a
+   * put is unknown: it may have been applied, or may be applied at any later time.
+   */
+  record Failed(String reason, boolean throttled) implements GetResult, PutResult, ListResult {}
+}

@@ -1,0 +1,264 @@
+package io.orgledger.internal.store;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.store.ObjectStore.Accepted;
+import io.orgledger.internal.store.ObjectStore.Failed;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.ObjectStore.GetResult;
+import io.orgledger.internal.store.ObjectStore.Listed;
+import io.orgledger.internal.store.ObjectStore.PutCondition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Store operations that retry, with backoff, until their outcome is known. An operation ends
+ * without a callback once {@code isActive} is false, which is how its owner cancels it.
+ */
+public final class StoreClient {
+  private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(10);
+  private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(500);
+  private static final int MAX_DELETE_COUNT = 1000;
+
+  private final ObjectStore store;
+  private final Scheduler scheduler;
+  private final BooleanSupplier isActive;
+
+  /** The outcome of {@link #compareAndSwap}. */
+  public sealed interface SwapResult {}
+
+  /** The object holds, or has held, the new body under {@code etag}. */
+  public record Swapped(String etag) implements SwapResult {}
+
+  /**
+   * The object is {@code current}, which is neither the expected nor the new body, and no attempt
+   * can land later. An attempt may have landed before {@code current} replaced it.
+   */
+  public record Superseded(@Nullable Found current) implements SwapResult {}
+
+  public StoreClient(ObjectStore store, Scheduler scheduler, BooleanSupplier isActive) {
+    this.store = store;
+    this.scheduler = scheduler;
+    this.isActive = isActive;
+  }
+
+  /** Reads an object; the result is never {@link Failed}. */
+  public void get(GetRequest request, Consumer<GetResult> callback) {
+    get(request, 0, callback);
+  }
+
+  private void get(GetRequest request, int failureCount, Consumer<GetResult> callback) {
+    store.get(
+        request,
+        whileActive(
+            result -> {
+              if (result instanceof Failed) {
+                retryLater(failureCount, () -> get(request, failureCount + 1, callback));
+              } else {
+                callback.accept(result);
+              }
+            }));
+  }
+
+  /** Writes an immutable object whose name is unique to {@code body}. */
+  public void put(String name, ByteString body, Runnable onStored) {
+    put(name, body, 0, onStored);
+  }
+
+  private void put(String name, ByteString body, int failureCount, Runnable onStored) {
+    store.put(
+        name,
+        body,
+        PutCondition.NONE,
+        whileActive(
+            result -> {
+              if (result instanceof Accepted) {
+                onStored.run();
+              } else {
+                retryLater(failureCount, () -> put(name, body, failureCount + 1, onStored));
+              }
+            }));
+  }
+
+  /**
+   * Replaces the object at {@code expectedEtag} (null: absent) by a {@code body} that no other
+   * writer produces. Every attempt sends identical bytes.
+   *
+   * @param hedgeDelayNanos time without an outcome before another attempt, doubling; 0 for none
+   */
+  public void compareAndSwap(
+      String name,
+      ByteString body,
+      @Nullable String expectedEtag,
+      long hedgeDelayNanos,
+      Consumer<SwapResult> callback) {
+    new Swap(name, body, expectedEtag, callback).start(hedgeDelayNanos);
+  }
+
+  /** Lists every name that starts with {@code prefix}. */
+  public void listAll(String prefix, Consumer<List<String>> callback) {
+    listPages(prefix, null, new ArrayList<>(), 0, callback);
+  }
+
+  private void listPages(
+      String prefix,
+      @Nullable String token,
+      List<String> names,
+      int failureCount,
+      Consumer<List<String>> callback) {
+    store.list(
+        prefix,
+        token,
+        whileActive(
+            result -> {
+              if (!(result instanceof Listed page)) {
+                retryLater(
+                    failureCount,
+                    () -> listPages(prefix, token, names, failureCount + 1, callback));
+                return;
+              }
+              names.addAll(page.names());
+              if (page.continuationToken() == null) {
+                callback.accept(names);
+              } else {
+                listPages(prefix, page.continuationToken(), names, 0, callback);
+              }
+            }));
+  }
+
+  public void deleteAll(List<String> names, Runnable onDeleted) {
+    deleteBatches(names, 0, onDeleted);
+  }
+
+  private void deleteBatches(List<String> names, int failureCount, Runnable onDeleted) {
+    if (names.isEmpty()) {
+      scheduler.execute(onDeleted);
+      return;
+    }
+    int count = Math.min(names.size(), MAX_DELETE_COUNT);
+    store.delete(
+        names.subList(0, count),
+        whileActive(
+            deleted -> {
+              if (deleted) {
+                deleteBatches(names.subList(count, names.size()), 0, onDeleted);
+              } else {
+                retryLater(failureCount, () -> deleteBatches(names, failureCount + 1, onDeleted));
+              }
+            }));
+  }
+
+  private <T> Consumer<T> whileActive(Consumer<T> callback) {
+    return result -> {
+      if (isActive.getAsBoolean()) {
+        callback.accept(result);
+      }
+    };
+  }
+
+  private void retryLater(int failureCount, Runnable attempt) {
+    long limit = Math.min(MAX_BACKOFF_NANOS, MIN_BACKOFF_NANOS << Math.min(failureCount, 16));
+    scheduler.schedule(
+        scheduler.getRandom().nextLong(limit / 2, limit),
+        () -> {
+          if (isActive.getAsBoolean()) {
+            attempt.run();
+          }
+        });
+  }
+
+  /** One compare-and-swap with all its attempts (safety rule 10). */
+  private final class Swap {
+    private static final int MAX_HEDGE_COUNT = 3;
+
+    private final String name;
+    private final ByteString body;
+    private final @Nullable String expectedEtag;
+    private final Consumer<SwapResult> callback;
+    private Scheduler.@Nullable Cancellable hedgeTimer;
+    private int hedgeCount;
+    private int failureCount;
+    private int pendingAttemptCount;
+    private boolean finished;
+
+    Swap(
+        String name,
+        ByteString body,
+        @Nullable String expectedEtag,
+        Consumer<SwapResult> callback) {
+      this.name = name;
+      this.body = body;
+      this.expectedEtag = expectedEtag;
+      this.callback = callback;
+    }
+
+    void start(long hedgeDelayNanos) {
+      sendAttempt();
+      if (hedgeDelayNanos > 0 && hedgeCount++ < MAX_HEDGE_COUNT && isPending()) {
+        hedgeTimer = scheduler.schedule(hedgeDelayNanos, () -> start(2 * hedgeDelayNanos));
+      }
+    }
+
+    private boolean isPending() {
+      return !finished && isActive.getAsBoolean();
+    }
+
+    private void sendAttempt() {
+      if (!isPending()) {
+        return;
+      }
+      pendingAttemptCount++;
+      store.put(
+          name,
+          body,
+          PutCondition.replacing(expectedEtag),
+          result -> {
+            pendingAttemptCount--;
+            if (!isPending()) {
+              return;
+            }
+            if (result instanceof Accepted accepted) {
+              finish(new Swapped(accepted.etag()));
+            } else if (result instanceof Failed) {
+              retryAttempt();
+            } else {
+              // The rejection may have been caused by another attempt of this swap.
+              get(GetRequest.of(name), this::compareStoredBody);
+            }
+          });
+    }
+
+    private void retryAttempt() {
+      if (pendingAttemptCount == 0 || failureCount == 0) {
+        retryLater(failureCount++, this::sendAttempt);
+      }
+    }
+
+    private void compareStoredBody(GetResult result) {
+      Found current = result instanceof Found found ? found : null;
+      if (current != null && current.body().equals(body)) {
+        finish(new Swapped(current.etag()));
+      } else if (current == null ? expectedEtag == null : current.etag().equals(expectedEtag)) {
+        retryAttempt();
+      } else {
+        finish(new Superseded(current));
+      }
+    }
+
+    private void finish(SwapResult result) {
+      if (!finished) {
+        finished = true;
+        if (hedgeTimer != null) {
+          hedgeTimer.cancel();
+        }
+        callback.accept(result);
+      }
+    }
+  }
+}

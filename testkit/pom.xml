@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.orgledger</groupId>
+    <artifactId>orgledger-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>orgledger-testkit</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>io.orgledger</groupId>
+      <artifactId>orgledger-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.orgledger</groupId>
+      <artifactId>orgledger-ledger</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.orgledger</groupId>
+      <artifactId>orgledger-emulator</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
+  </dependencies>
+</project>
