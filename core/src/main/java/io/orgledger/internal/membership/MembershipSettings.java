@@ -1,0 +1,71 @@
+package io.orgledger.internal.membership;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.List;
+
+/**
+ * The identity of a replica and the intervals of its failure detector.
+ *
+ * @param address the host:port that peers connect to
+ * @param pingIntervalNanos time between two pings of a ring neighbor
+ * @param suspicionTimeoutNanos silence after which a member's root is watched
+ * @param sealWaitNanos time for which a suspect's root must stay unchanged before it is sealed
+ * @param listIntervalNanos mean time between two listings of the member objects
+ * @param maxViewDelayNanos upper bound of a random delay of second-hand facts, for tests and
+ *     benchmarks of differing views; 0 for none
+ */
+public record MembershipSettings(
+    String name,
+    String address,
+    long pingIntervalNanos,
+    long suspicionTimeoutNanos,
+    long sealWaitNanos,
+    long listIntervalNanos,
+    long maxViewDelayNanos) {
+  public MembershipSettings {
+    if (name.isEmpty() || address.isEmpty()) {
+      throw new IllegalArgumentException(
+          "name and address must not be empty, got \"" + name + "\" and \"" + address + "\"");
+    }
+    if (pingIntervalNanos <= 0
+        || suspicionTimeoutNanos <= pingIntervalNanos
+        || sealWaitNanos <= 0
+        || listIntervalNanos <= 0
+        || maxViewDelayNanos < 0) {
+      throw new IllegalArgumentException(
+          "expected 0 < pingIntervalNanos < suspicionTimeoutNanos, positive sealWaitNanos and"
+              + " listIntervalNanos, and maxViewDelayNanos >= 0, got "
+              + List.of(
+                  pingIntervalNanos,
+                  suspicionTimeoutNanos,
+                  sealWaitNanos,
+                  listIntervalNanos,
+                  maxViewDelayNanos));
+    }
+  }
+
+  /** Returns the default intervals. */
+  public static MembershipSettings of(String name, String address) {
+    return new MembershipSettings(
+        name,
+        address,
+        MILLISECONDS.toNanos(100),
+        MILLISECONDS.toNanos(400),
+        MILLISECONDS.toNanos(900),
+        SECONDS.toNanos(60),
+        0);
+  }
+
+  public MembershipSettings withMaxViewDelayNanos(long delayNanos) {
+    return new MembershipSettings(
+        name,
+        address,
+        pingIntervalNanos,
+        suspicionTimeoutNanos,
+        sealWaitNanos,
+        listIntervalNanos,
+        delayNanos);
+  }
+}
