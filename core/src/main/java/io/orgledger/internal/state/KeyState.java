@@ -1,10 +1,15 @@
 package io.orgledger.internal.state;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.internal.proto.Delta;
+import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.proto.WarmHint;
 import io.orgledger.internal.store.CorruptObjectException;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One key's state in memory, including writes that are not saved yet. Confined to the protocol
@@ -43,6 +48,54 @@ public interface KeyState {
 
   WarmHint getWarmHint();
 
+  /**
+   * Returns the value of entry {@code name}, or null if there is none.
+   *
+   * @throws PageMissException like every method that takes {@code pins}, if it needs a page that is
+   *     not in memory; nothing has changed
+   */
+  @Nullable ByteString get(String name, PagePins pins);
+
+  /**
+   * Returns the first {@code limit} entries, in {@code direction}, with names from {@code from}
+   * (inclusive) to {@code to} (exclusive; null for no bound) in {@link EntryNames#ORDER}.
+   */
+  List<StateEntry> scan(
+      String from, @Nullable String to, Direction direction, int limit, PagePins pins);
+
+  /** Like {@link #scan}, but returns only names, so it loads no large value. */
+  List<String> scanNames(
+      String from, @Nullable String to, Direction direction, int limit, PagePins pins);
+
+  /** Classifies the id of the write {@code request} at wall time {@code nowMillis}. */
+  RequestLookup findRequest(Request request, long nowMillis, PagePins pins);
+
+  /**
+   * Returns a message that names the size limit that a write of {@code mutations} with {@code
+   * result} would exceed, or null. A write that does not grow the state passes the state's limit.
+   */
+  @Nullable String findLimitViolation(List<Mutation> mutations, ByteString result, PagePins pins);
+
+  /**
+   * Applies one write, which gets version {@code getVersion() + 1}. Reads no page and checks no
+   * limit. Names must be well-formed UTF-16, and values are retained, not copied.
+   *
+   * @param requests the ids that the write saves, whose own {@code version} is ignored: none for a
+   *     timer, one for a request, more for an import
+   * @param nextDueMillis the earliest timer after the write, or 0 if there is none
+   */
+  void applyWrite(
+      List<Mutation> mutations, List<StoredRequest> requests, long nowMillis, long nextDueMillis);
+
+  /**
+   * Returns one batch of the retained request ids. The first {@code cursor} is 0; later ones are
+   * valid while the state is unchanged. Use new pins for each batch.
+   */
+  RequestBatch scanRequests(long cursor, PagePins pins);
+
+  /** Returns the timestamp below which ids may have been dropped, or 0 if none has been. */
+  long getRequestFloorMillis();
+
   /** Loads the pages whose absence aborted the last read with {@code pins}, and pins them. */
   void loadPages(PagePins pins, Consumer<LoadResult> callback);
 
@@ -51,6 +104,15 @@ public interface KeyState {
    * pages named with {@code round}. Reads and writes continue meanwhile. One at a time.
    */
   void prepareCheckpoint(long round, Consumer<CheckpointResult> callback);
+
+  /** The order of a scan. */
+  enum Direction {
+    ASCENDING,
+    DESCENDING
+  }
+
+  /** Request ids, possibly none, and the cursor of the next batch unless this is the last. */
+  record RequestBatch(List<StoredRequest> requests, OptionalLong nextCursor) {}
 
   /** The outcome of {@link #loadPages}. */
   sealed interface LoadResult permits Loaded, PageFailure {}
@@ -62,7 +124,8 @@ public interface KeyState {
   record Loaded() implements LoadResult {}
 
   /** A page that the current state references is absent, or else corrupt. */
-  record PageFailure(String reason, boolean absent) implements LoadResult, CheckpointResult {}
+  record PageFailure(String reason, boolean absent)
+      implements LoadResult, CheckpointResult, StateStore.BuildResult {}
 
   /**
    * A snapshot whose pages are all stored. Run {@code onSaved} once the head is known to hold it:

@@ -3,6 +3,7 @@ package io.orgledger.internal.state;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.proto.WarmHint;
 import io.orgledger.internal.store.CorruptObjectException;
+import java.util.function.Consumer;
 
 /** Opens the states of one replica or reader, which share a page cache. */
 public interface StateStore {
@@ -11,4 +12,17 @@ public interface StateStore {
 
   /** Caches the pages of {@code hint} as far as they exist, then runs {@code onDone}. */
   void warmCache(String key, WarmHint hint, Runnable onDone);
+
+  /**
+   * Writes the pages of {@code image}, named with {@code round}, and returns the snapshot for a new
+   * head of that round. Consumes the image in batches, so memory does not grow with its size.
+   * Checks no size limit.
+   */
+  void buildSnapshot(String key, long round, StateImage image, Consumer<BuildResult> callback);
+
+  /** The outcome of {@link #buildSnapshot}. */
+  sealed interface BuildResult permits Built, KeyState.PageFailure {}
+
+  /** A snapshot whose pages are all stored. */
+  record Built(Snapshot snapshot) implements BuildResult {}
 }

@@ -1,0 +1,39 @@
+package io.orgledger.internal.state;
+
+import java.util.Comparator;
+
+/** The order and size of entry names, computed without encoding them. */
+public final class EntryNames {
+  /** The order of the names' UTF-8 bytes, which is also that of their code points. */
+  public static final Comparator<String> ORDER = EntryNames::compare;
+
+  private EntryNames() {}
+
+  static int compare(String left, String right) {
+    int length = Math.min(left.length(), right.length());
+    for (int index = 0; index < length; index++) {
+      char leftChar = left.charAt(index);
+      char rightChar = right.charAt(index);
+      if (leftChar != rightChar) {
+        return getRank(leftChar) - getRank(rightChar);
+      }
+    }
+    return left.length() - right.length();
+  }
+
+  /** Surrogates encode the code points above U+FFFF, so they sort after U+E000 to U+FFFF. */
+  private static int getRank(char unit) {
+    return Character.isSurrogate(unit) ? unit + Character.MIN_SUPPLEMENTARY_CODE_POINT : unit;
+  }
+
+  static int getUtf8Length(String name) {
+    int length = name.length();
+    for (int index = 0; index < name.length(); index++) {
+      char unit = name.charAt(index);
+      if (unit >= 0x80) {
+        length += unit < 0x800 || Character.isSurrogate(unit) ? 1 : 2;
+      }
+    }
+    return length;
+  }
+}

@@ -1,0 +1,18 @@
+package io.orgledger.internal.state;
+
+import java.util.Iterator;
+
+/**
+ * The contents of a key to import, restore or preload. The iterators run on the protocol thread.
+ *
+ * @param version at least 1, and at least the version of every request
+ * @param entries in any order; ascending order writes each page once
+ * @param requests in any order; each keeps its version, and its 24 hours start again
+ * @param requestFloorMillis the source's {@link KeyState#getRequestFloorMillis}, or 0
+ */
+public record StateImage(
+    long version,
+    long nextDueMillis,
+    Iterator<StateEntry> entries,
+    Iterator<StoredRequest> requests,
+    long requestFloorMillis) {}

@@ -1,0 +1,56 @@
+package io.orgledger.internal.state;
+
+/**
+ * The sizes of the paged state. Replicas of one bucket may use different values.
+ *
+ * @param cacheBytes heap for the pages and filters of all keys
+ * @param headBufferBytes the largest buffer that a checkpoint leaves in the head
+ * @param pageBytes target size of a tree page; a value above a quarter of it gets its own page
+ * @param idBlockCount request ids in a block, the unit of an index read
+ * @param idPageCount request ids in an index page, the unit of an index write and of a filter
+ * @param maxStateBytes limit of the total size of a key's entries
+ * @param collectionPeriod one in this many rounds lists the key's pages to delete unreachable ones
+ */
+public record StateSettings(
+    long cacheBytes,
+    int headBufferBytes,
+    int pageBytes,
+    int idBlockCount,
+    int idPageCount,
+    long maxStateBytes,
+    int collectionPeriod) {
+  public static final int MAX_NAME_BYTES = 2048;
+  public static final int MAX_VALUE_BYTES = 8 << 20;
+  public static final int MAX_RESULT_BYTES = 1 << 20;
+
+  public static final StateSettings DEFAULT =
+      new StateSettings(192L << 20, 32 << 10, 64 << 10, 512, 128 << 10, 256L << 20, 64);
+
+  /** Makes flushes, splits, merges, evictions and collections happen within a few writes. */
+  public static final StateSettings TINY = new StateSettings(4096, 192, 128, 2, 8, 256L << 20, 2);
+
+  public StateSettings {
+    if (cacheBytes < 0
+        || headBufferBytes < 0
+        || pageBytes < 1
+        || idBlockCount < 1
+        || idPageCount < idBlockCount
+        || maxStateBytes < 1
+        || collectionPeriod < 1) {
+      throw new IllegalArgumentException(
+          "cacheBytes and headBufferBytes must not be negative, other state settings must be"
+              + " positive, and idPageCount must be at least idBlockCount");
+    }
+  }
+
+  public StateSettings withCacheBytes(long bytes) {
+    return new StateSettings(
+        bytes,
+        headBufferBytes,
+        pageBytes,
+        idBlockCount,
+        idPageCount,
+        maxStateBytes,
+        collectionPeriod);
+  }
+}
