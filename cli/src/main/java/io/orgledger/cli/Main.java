@@ -1,0 +1,135 @@
+package io.orgledger.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.PrintWriter;
+import java.nio.file.FileSystemException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.Spec;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/**
+ * The entry point. A subcommand is a {@code Callable<Integer>} that returns the exit code. It
+ * reports an expected failure by throwing an exception whose message names the cause.
+ */
+@Command(
+    name = "orgledger",
+    description = "Per-organization state on an object store, saved exactly once.",
+    synopsisSubcommandLabel = "COMMAND",
+    footer = {
+      "",
+      "Every flag has an environment variable: --data-dir is ORGLEDGER_DATA_DIR.",
+      "",
+      "Example:",
+      "  orgledger demo"
+    })
+public final class Main implements Callable<Integer> {
+  private static final int HELP_WIDTH = 100;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Print this help.")
+  boolean helpRequested;
+
+  @Option(
+      names = "--stack-trace",
+      scope = ScopeType.INHERIT,
+      description = "Print the stack trace of an error.")
+  boolean stackTraceRequested;
+
+  @Spec CommandSpec spec;
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(
+        execute(
+            List.of(arguments),
+            System.getenv(),
+            new PrintWriter(System.out, true, UTF_8),
+            new PrintWriter(System.err, true, UTF_8)));
+  }
+
+  /** Runs when no subcommand is given. */
+  @Override
+  public Integer call() {
+    spec.commandLine().usage(spec.commandLine().getErr());
+    return ExitCode.USAGE;
+  }
+
+  /** Returns the subcommands by name, in the order of the help text. */
+  static Map<String, Class<?>> getSubcommands() {
+    Map<String, Class<?>> subcommands = new LinkedHashMap<>();
+    // One line per subcommand: subcommands.put("get", GetCommand.class);
+    return subcommands;
+  }
+
+  /** Runs one command. Returns 0 on success, 1 on failure and 2 on a usage error. */
+  static int execute(
+      List<String> arguments, Map<String, String> environment, PrintWriter out, PrintWriter err) {
+    Main main = new Main();
+    CommandLine commandLine = new CommandLine(main);
+    Map<String, Class<?>> subcommands = getSubcommands();
+    // Building a subcommand's model is reflection that a starting replica would have to wait for.
+    if (!arguments.isEmpty() && subcommands.containsKey(arguments.get(0))) {
+      subcommands.keySet().retainAll(List.of(arguments.get(0)));
+    }
+    subcommands.forEach(commandLine::addSubcommand);
+    return commandLine
+        .setOut(out)
+        .setErr(err)
+        .setUsageHelpWidth(HELP_WIDTH)
+        .setUsageHelpLongOptionsMaxWidth(30)
+        // An organization's name may start with @.
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setDefaultValueProvider(new EnvironmentDefaults(environment, arguments))
+        .setParameterExceptionHandler(Main::reportUsageError)
+        .setExecutionExceptionHandler(main::reportFailure)
+        .execute(arguments.toArray(String[]::new));
+  }
+
+  private static int reportUsageError(ParameterException exception, String[] arguments) {
+    CommandLine command = exception.getCommandLine();
+    String name = command.getCommandSpec().qualifiedName();
+    PrintWriter err = command.getErr();
+    err.println(name + ": " + exception.getMessage());
+    UnmatchedArgumentException.printSuggestions(exception, err);
+    err.println("Run '" + name + " --help' for the flags and an example.");
+    return ExitCode.USAGE;
+  }
+
+  private int reportFailure(Exception exception, CommandLine command, ParseResult unused) {
+    Throwable cause = exception;
+    while ((cause instanceof CompletionException || cause instanceof ExecutionException)
+        && cause.getCause() != null) {
+      cause = cause.getCause();
+    }
+    // The message of a file system exception is only the path; its class names the cause.
+    boolean needsClassName = cause.getMessage() == null || cause instanceof FileSystemException;
+    PrintWriter err = command.getErr();
+    err.println(
+        command.getCommandSpec().qualifiedName()
+            + ": "
+            + (needsClassName ? cause.toString() : cause.getMessage()));
+    if (stackTraceRequested) {
+      exception.printStackTrace(err);
+    }
+    return ExitCode.SOFTWARE;
+  }
+}
