@@ -1,0 +1,196 @@
+package io.orgledger.testkit.simulation;
+
+import com.google.protobuf.TextFormat;
+import io.orgledger.internal.network.Network;
+import io.orgledger.internal.proto.PeerMessage;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The peer network. Without faults each link delivers in order, like TCP. Links are cut by address,
+ * so a cut also applies to a restarted process, and a cut link drops messages silently.
+ */
+public final class SimulatedNetwork {
+  /** Probabilities per message. A delayed message is overtaken by later ones. */
+  public record Faults(double loss, double duplication, double delay, Duration maxDelay) {
+    public static final Faults NONE = new Faults(0, 0, 0, Duration.ofSeconds(1));
+  }
+
+  /** Selects messages. */
+  public interface MessageFilter {
+    boolean matches(String sourceAddress, String targetAddress, PeerMessage message);
+  }
+
+  private record Link(String sourceAddress, String targetAddress) {}
+
+  private final SimulatedWorld world;
+  private final RandomGenerator random;
+  private final Map<String, SimulatedProcess> processesByAddress = new LinkedHashMap<>();
+  private final Set<Link> cutLinks = new HashSet<>();
+  private LatencyModel latency = new LatencyModel(0.3, 2);
+  private Faults faults = Faults.NONE;
+  private MessageFilter dropFilter = (source, target, message) -> false;
+  private long messageCount;
+
+  SimulatedNetwork(SimulatedWorld world, RandomGenerator random) {
+    this.world = world;
+    this.random = random;
+  }
+
+  public void setLatency(LatencyModel latency) {
+    this.latency = latency;
+  }
+
+  public void setFaults(Faults faults) {
+    world.traceEvent(() -> "network " + faults);
+    this.faults = faults;
+  }
+
+  /** Drops the messages that match. The filter sees every message as it is sent. */
+  public void setDropFilter(MessageFilter dropFilter) {
+    this.dropFilter = dropFilter;
+  }
+
+  /** Cuts one direction of one link. */
+  public void cutLink(String sourceAddress, String targetAddress) {
+    world.traceEvent(() -> "network cuts " + sourceAddress + " -> " + targetAddress);
+    cutLinks.add(new Link(sourceAddress, targetAddress));
+  }
+
+  public void partitionOneWay(Collection<String> sources, Collection<String> targets) {
+    sources.forEach(source -> targets.forEach(target -> cutLink(source, target)));
+  }
+
+  /** Cuts both directions between the sides. An address on neither side is a bridge. */
+  public void partition(Collection<String> side, Collection<String> otherSide) {
+    partitionOneWay(side, otherSide);
+    partitionOneWay(otherSide, side);
+  }
+
+  /** Restores all links. */
+  public void heal() {
+    world.traceEvent(() -> "network heals");
+    cutLinks.clear();
+  }
+
+  /** Returns the number of messages sent. */
+  public long getMessageCount() {
+    return messageCount;
+  }
+
+  Endpoint createEndpoint(SimulatedProcess process) {
+    return new Endpoint(process);
+  }
+
+  void bindAddress(SimulatedProcess process) {
+    SimulatedProcess previous = processesByAddress.get(process.getAddress());
+    if (previous != null && previous.isAlive()) {
+      throw new IllegalStateException("address " + process.getAddress() + " is in use");
+    }
+    processesByAddress.put(process.getAddress(), process);
+  }
+
+  void closeConnections(SimulatedProcess crashed) {
+    String address = crashed.getAddress();
+    for (SimulatedProcess peer : processesByAddress.values()) {
+      if (peer.getEndpoint().lastArrivalNanos.remove(address) != null) {
+        peer.getEndpoint().reportFailure(address, /* refused= */ false);
+      }
+    }
+  }
+
+  private boolean isCut(String sourceAddress, String targetAddress) {
+    return !cutLinks.isEmpty() && cutLinks.contains(new Link(sourceAddress, targetAddress));
+  }
+
+  private boolean sampleFault(double probability) {
+    return probability > 0 && random.nextDouble() < probability;
+  }
+
+  /** The network as one process sees it. */
+  final class Endpoint implements Network {
+    private final SimulatedProcess process;
+
+    /** Has an entry for each open connection. */
+    private final Map<String, Long> lastArrivalNanos = new HashMap<>();
+
+    private @Nullable Listener listener;
+
+    private Endpoint(SimulatedProcess process) {
+      this.process = process;
+    }
+
+    @Override
+    public void setListener(Listener listener) {
+      this.listener = listener;
+    }
+
+    @Override
+    public void send(String address, PeerMessage message) {
+      if (!process.isAlive()) {
+        return;
+      }
+      messageCount++;
+      boolean lost =
+          dropFilter.matches(process.getAddress(), address, message)
+              || isCut(process.getAddress(), address)
+              || sampleFault(faults.loss());
+      world.traceEvent(
+          () ->
+              process.getAddress()
+                  + (lost ? " -x " : " -> ")
+                  + address
+                  + " "
+                  + TextFormat.printer().emittingSingleLine(true).printToString(message));
+      if (!lost) {
+        transmitMessage(address, message);
+        if (sampleFault(faults.duplication())) {
+          transmitMessage(address, message);
+        }
+      }
+    }
+
+    private void transmitMessage(String address, PeerMessage message) {
+      long arrivalNanos =
+          lastArrivalNanos.merge(
+              address, world.getNanos() + latency.sampleNanos(random), Math::max);
+      if (sampleFault(faults.delay())) {
+        arrivalNanos += random.nextLong(faults.maxDelay().toNanos());
+      }
+      world.schedule(arrivalNanos - world.getNanos(), () -> deliverMessage(address, message));
+    }
+
+    private void deliverMessage(String address, PeerMessage message) {
+      SimulatedProcess target = processesByAddress.get(address);
+      if (target == null || target.getState() == SimulatedProcess.State.CRASHED) {
+        lastArrivalNanos.remove(address);
+        reportFailure(address, /* refused= */ true);
+      } else {
+        target.getEndpoint().notifyListener(receiver -> receiver.onMessage(message));
+      }
+    }
+
+    private void reportFailure(String address, boolean refused) {
+      if (!isCut(address, process.getAddress())) {
+        world.schedule(
+            latency.sampleNanos(random),
+            () -> notifyListener(receiver -> receiver.onConnectionFailure(address, refused)));
+      }
+    }
+
+    private void notifyListener(Consumer<Listener> notification) {
+      Listener receiver = listener;
+      if (receiver != null) {
+        process.runTask(() -> notification.accept(receiver));
+      }
+    }
+  }
+}

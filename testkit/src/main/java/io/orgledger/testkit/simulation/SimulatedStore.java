@@ -1,0 +1,289 @@
+package io.orgledger.testkit.simulation;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.store.InMemoryObjectStore;
+import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.internal.store.ObjectStore.Failed;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.testkit.simulation.StoreRequest.Method;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A linearizable bucket behind latency and faults. A request applies once in mid-flight. */
+public final class SimulatedStore {
+  /** Sees each change of the bucket just after it happens. */
+  public interface Observer {
+    void onPutAccepted(StoreRequest request, @Nullable Found previous, Found current);
+
+    default void onDeleted(String clientAddress, String name) {}
+  }
+
+  private static final Failed TIMEOUT = new Failed("timeout", false);
+  private static final Failed RESET = new Failed("connection reset", false);
+  private static final Failed CONFLICT = new Failed("status 409", false);
+  private static final Failed THROTTLED = new Failed("status 503", true);
+
+  private final SimulatedWorld world;
+  private final RandomGenerator random;
+  private final NavigableMap<String, Found> objects = new TreeMap<>();
+  private final List<Observer> observers = new ArrayList<>();
+  private final List<HeldRequest> pendingHolds = new ArrayList<>();
+  private final Set<String> disconnectedAddresses = new HashSet<>();
+  private final long[] requestCounts = new long[Method.values().length];
+  private InMemoryObjectStore bucket = new InMemoryObjectStore(objects, Runnable::run, 1000);
+  private Function<StoreRequest, StoreFault> faultSelector = request -> StoreFault.NONE;
+  private StoreLatency latency = StoreLatency.S3_STANDARD;
+  private long timeoutNanos = Duration.ofSeconds(2).toNanos();
+  private long maxDelayNanos = Duration.ofSeconds(5).toNanos();
+
+  SimulatedStore(SimulatedWorld world, RandomGenerator random) {
+    this.world = world;
+    this.random = random;
+  }
+
+  /** Returns the live contents, which a test may inspect or damage. */
+  public NavigableMap<String, Found> getObjects() {
+    return objects;
+  }
+
+  public void setLatency(StoreLatency latency) {
+    this.latency = latency;
+  }
+
+  public void setListPageSize(int listPageSize) {
+    bucket = new InMemoryObjectStore(objects, Runnable::run, listPageSize);
+  }
+
+  /** Sets when a client gives up on a lost, held or delayed request; 2 s by default. */
+  public void setRequestTimeout(Duration timeout) {
+    timeoutNanos = timeout.toNanos();
+  }
+
+  /** Sets the bound of LAND_LATE and DELAY; 5 s by default. */
+  public void setMaxDelay(Duration maxDelay) {
+    maxDelayNanos = maxDelay.toNanos();
+  }
+
+  /** Chooses the fault of each request. The selector sees every request as it is sent. */
+  public void setFaultSelector(Function<StoreRequest, StoreFault> faultSelector) {
+    this.faultSelector = faultSelector;
+  }
+
+  /** Gives each request each fault with its probability; the sum is at most 1. */
+  public void setFaultProbabilities(Map<StoreFault, Double> probabilities) {
+    Map<StoreFault, Double> ordered = new EnumMap<>(StoreFault.class);
+    ordered.putAll(probabilities);
+    world.traceEvent(() -> "store faults " + ordered);
+    setFaultSelector(
+        request -> {
+          double sample = random.nextDouble();
+          for (Map.Entry<StoreFault, Double> entry : ordered.entrySet()) {
+            sample -= entry.getValue();
+            if (sample < 0) {
+              return entry.getKey();
+            }
+          }
+          return StoreFault.NONE;
+        });
+  }
+
+  /** Makes the new requests of {@code clientAddress} time out. */
+  public void disconnectClient(String clientAddress) {
+    world.traceEvent(() -> "store disconnects " + clientAddress);
+    disconnectedAddresses.add(clientAddress);
+  }
+
+  public void reconnectClient(String clientAddress) {
+    world.traceEvent(() -> "store reconnects " + clientAddress);
+    disconnectedAddresses.remove(clientAddress);
+  }
+
+  /** Reconnects all clients, and removes the fault selector and the holds without a request. */
+  public void heal() {
+    world.traceEvent(() -> "store heals");
+    disconnectedAddresses.clear();
+    pendingHolds.clear();
+    faultSelector = request -> StoreFault.NONE;
+  }
+
+  public HeldRequest holdNext(Predicate<StoreRequest> filter) {
+    HeldRequest hold = new HeldRequest(filter);
+    pendingHolds.add(hold);
+    return hold;
+  }
+
+  public void addObserver(Observer observer) {
+    observers.add(observer);
+  }
+
+  /** Returns the number of requests sent, including failed ones. */
+  public long getRequestCount(Method method) {
+    return requestCounts[method.ordinal()];
+  }
+
+  ObjectStore createClient(SimulatedProcess process) {
+    return new Client(process);
+  }
+
+  private void dispatchCall(StoreCall<?> call) {
+    StoreRequest request = call.getRequest();
+    requestCounts[request.method().ordinal()]++;
+    StoreFault selectedFault = faultSelector.apply(request);
+    for (Iterator<HeldRequest> holds = pendingHolds.iterator(); holds.hasNext(); ) {
+      if (holds.next().tryCapture(call)) {
+        holds.remove();
+        world.traceEvent(() -> request + " held");
+        call.scheduleFailure(timeoutNanos, TIMEOUT);
+        return;
+      }
+    }
+    StoreFault fault =
+        disconnectedAddresses.contains(request.clientAddress())
+            ? StoreFault.TIME_OUT
+            : selectedFault;
+    world.traceEvent(() -> request + " sent" + (fault == StoreFault.NONE ? "" : ", " + fault));
+    long totalNanos =
+        request.method() == Method.GET || request.method() == Method.LIST
+            ? latency.get().sampleNanos(random)
+            : latency.samplePutNanos(random, request.body().size());
+    scheduleCall(call, fault, totalNanos);
+  }
+
+  private void scheduleCall(StoreCall<?> call, StoreFault fault, long totalNanos) {
+    long applyNanos = (long) (totalNanos * random.nextDouble(0.2, 0.9));
+    long returnNanos = totalNanos - applyNanos;
+    switch (fault) {
+      case NONE -> world.schedule(applyNanos, () -> call.applyAndRespond(returnNanos));
+      case FAIL -> call.scheduleFailure(totalNanos, CONFLICT);
+      case THROTTLE -> call.scheduleFailure(applyNanos, THROTTLED);
+      case TIME_OUT -> call.scheduleFailure(timeoutNanos, TIMEOUT);
+      case DROP_RESPONSE -> {
+        world.schedule(applyNanos, call::applyRequest);
+        call.scheduleFailure(totalNanos, RESET);
+      }
+      case DUPLICATE -> {
+        world.schedule(applyNanos, call::applyRequest);
+        world.schedule(applyNanos + totalNanos, () -> call.applyAndRespond(returnNanos));
+      }
+      case LAND_LATE -> {
+        call.scheduleFailure(applyNanos, RESET);
+        world.schedule(applyNanos + sampleDelayNanos(), call::applyRequest);
+      }
+      case DELAY -> {
+        long requestDelayNanos = random.nextBoolean() ? sampleDelayNanos() : 0;
+        long responseDelayNanos = requestDelayNanos == 0 ? sampleDelayNanos() : 0;
+        world.schedule(
+            applyNanos + requestDelayNanos,
+            () -> call.applyAndRespond(returnNanos + responseDelayNanos));
+        call.scheduleFailure(timeoutNanos, TIMEOUT);
+      }
+    }
+  }
+
+  /** Favors short delays, which race with more protocol steps than long ones. */
+  private long sampleDelayNanos() {
+    double fraction = random.nextDouble();
+    return 1 + (long) (maxDelayNanos * fraction * fraction * fraction);
+  }
+
+  private static <T> T getResult(Consumer<Consumer<T>> synchronousCall) {
+    AtomicReference<T> result = new AtomicReference<>();
+    synchronousCall.accept(result::setPlain);
+    return Objects.requireNonNull(result.getPlain());
+  }
+
+  private final class Client implements ObjectStore {
+    private final SimulatedProcess process;
+
+    Client(SimulatedProcess process) {
+      this.process = process;
+    }
+
+    @Override
+    public void get(GetRequest get, Consumer<GetResult> callback) {
+      sendRequest(
+          createRequest(Method.GET, get.name()),
+          () -> SimulatedStore.<GetResult>getResult(result -> bucket.get(get, result)),
+          failure -> failure,
+          callback);
+    }
+
+    @Override
+    public void put(
+        String name, ByteString body, PutCondition condition, Consumer<PutResult> callback) {
+      StoreRequest request = new StoreRequest(process.getAddress(), Method.PUT, name, body);
+      sendRequest(request, () -> applyPut(request, condition), failure -> failure, callback);
+    }
+
+    @Override
+    public void list(String prefix, @Nullable String token, Consumer<ListResult> callback) {
+      sendRequest(
+          createRequest(Method.LIST, prefix),
+          () -> SimulatedStore.<ListResult>getResult(result -> bucket.list(prefix, token, result)),
+          failure -> failure,
+          callback);
+    }
+
+    @Override
+    public void delete(List<String> names, Consumer<Boolean> callback) {
+      List<String> copy = List.copyOf(names);
+      sendRequest(
+          createRequest(Method.DELETE, copy.isEmpty() ? "" : copy.get(0)),
+          () -> applyDelete(copy),
+          failure -> false,
+          callback);
+    }
+
+    private PutResult applyPut(StoreRequest request, PutCondition condition) {
+      Found previous = objects.get(request.name());
+      PutResult result =
+          getResult(callback -> bucket.put(request.name(), request.body(), condition, callback));
+      if (result instanceof Accepted accepted) {
+        world.updateDigest(accepted.etag().hashCode());
+        Found current = new Found(request.body(), accepted.etag());
+        observers.forEach(observer -> observer.onPutAccepted(request, previous, current));
+      }
+      return result;
+    }
+
+    private boolean applyDelete(List<String> names) {
+      for (String name : names) {
+        if (objects.remove(name) != null) {
+          world.traceEvent(() -> process.getAddress() + " deleted " + name);
+          observers.forEach(observer -> observer.onDeleted(process.getAddress(), name));
+        }
+      }
+      return true;
+    }
+
+    private StoreRequest createRequest(Method method, String name) {
+      return new StoreRequest(process.getAddress(), method, name, ByteString.EMPTY);
+    }
+
+    private <T> void sendRequest(
+        StoreRequest request,
+        Supplier<T> operation,
+        Function<Failed, T> failureMapper,
+        Consumer<T> callback) {
+      if (process.isAlive()) {
+        dispatchCall(new StoreCall<>(world, process, request, operation, failureMapper, callback));
+      }
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package io.orgledger.testkit.simulation;
+
+import io.orgledger.internal.base.Scheduler;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The event queue, true time and random source of one simulation. Events take no time, and an
+ * exception that escapes from one ends the run. The same seed and calls give the same run.
+ */
+public final class SimulatedWorld {
+  /** The wall clock at time 0: 2027-01-01T00:00:00Z. */
+  public static final long START_WALL_MILLIS = 1_798_761_600_000L;
+
+  private static final int MAX_EVENTS_PER_INSTANT = 5_000_000;
+
+  private final long seed;
+  private final SplittableRandom random;
+  private final PriorityQueue<Event> queue = new PriorityQueue<>();
+  private final SimulatedStore store;
+  private final SimulatedNetwork network;
+  private @Nullable Consumer<String> traceSink;
+  private long nowNanos;
+  private long nextSequence;
+  private long eventCount;
+  private int instantEventCount;
+  private long digest;
+
+  public SimulatedWorld(long seed) {
+    this.seed = seed;
+    random = new SplittableRandom(seed);
+    store = new SimulatedStore(this, random.split());
+    network = new SimulatedNetwork(this, random.split());
+  }
+
+  /** Starts a process that listens on {@code address}, where no other process may be alive. */
+  public SimulatedProcess startProcess(String address) {
+    SimulatedProcess process = new SimulatedProcess(this, address, random.split());
+    network.bindAddress(process);
+    return process;
+  }
+
+  public SimulatedStore getStore() {
+    return store;
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  public long getSeed() {
+    return seed;
+  }
+
+  public long getNanos() {
+    return nowNanos;
+  }
+
+  public long getEventCount() {
+    return eventCount;
+  }
+
+  /** Returns a hash of the time and order of all events so far, and of all accepted puts. */
+  public long getDigest() {
+    return digest;
+  }
+
+  /** Sends one line per request, message and fault to {@code sink}, without changing the run. */
+  public void setTraceSink(Consumer<String> sink) {
+    traceSink = sink;
+  }
+
+  public void traceEvent(Supplier<String> description) {
+    if (traceSink != null) {
+      traceSink.accept(String.format(Locale.ROOT, "%11.6f %s", nowNanos / 1e9, description.get()));
+    }
+  }
+
+  /** Runs {@code task} outside any process, so no fault affects it. */
+  public Scheduler.Cancellable schedule(long delayNanos, Runnable task) {
+    long boundedDelayNanos = Math.max(0, Math.min(delayNanos, Long.MAX_VALUE / 2));
+    Event event = new Event(nowNanos + boundedDelayNanos, nextSequence++, task);
+    queue.add(event);
+    return event;
+  }
+
+  public void runFor(Duration duration) {
+    runUntil(() -> false, duration);
+  }
+
+  /** Runs events until {@code condition} holds, and returns false if {@code timeout} ends first. */
+  public boolean runUntil(BooleanSupplier condition, Duration timeout) {
+    long deadlineNanos = nowNanos + timeout.toNanos();
+    while (!condition.getAsBoolean()) {
+      Event event = queue.peek();
+      if (event == null || event.timeNanos > deadlineNanos) {
+        nowNanos = deadlineNanos;
+        return condition.getAsBoolean();
+      }
+      runEvent(queue.remove());
+    }
+    return true;
+  }
+
+  /** Like {@link #runUntil}, but throws an {@link AssertionError} with the seed at the timeout. */
+  public void waitUntil(BooleanSupplier condition, Duration timeout) {
+    if (!runUntil(condition, timeout)) {
+      throw new AssertionError("seed " + seed + ": condition is still false after " + timeout);
+    }
+  }
+
+  void updateDigest(long value) {
+    digest = Long.rotateLeft(digest ^ value, 23) * 0x9e3779b97f4a7c15L;
+  }
+
+  private void runEvent(Event event) {
+    Runnable task = event.task;
+    if (task == null) {
+      return;
+    }
+    instantEventCount = event.timeNanos == nowNanos ? instantEventCount + 1 : 0;
+    if (instantEventCount > MAX_EVENTS_PER_INSTANT) {
+      throw new AssertionError("seed " + seed + ": livelock at " + nowNanos + " ns in " + task);
+    }
+    nowNanos = event.timeNanos;
+    eventCount++;
+    updateDigest(nowNanos + event.sequence);
+    task.run();
+  }
+
+  private static final class Event implements Comparable<Event>, Scheduler.Cancellable {
+    final long timeNanos;
+    final long sequence;
+    @Nullable Runnable task;
+
+    Event(long timeNanos, long sequence, Runnable task) {
+      this.timeNanos = timeNanos;
+      this.sequence = sequence;
+      this.task = task;
+    }
+
+    @Override
+    public void cancel() {
+      task = null;
+    }
+
+    @Override
+    public int compareTo(Event other) {
+      return timeNanos != other.timeNanos
+          ? Long.compare(timeNanos, other.timeNanos)
+          : Long.compare(sequence, other.sequence);
+    }
+  }
+}
