@@ -1,0 +1,218 @@
+package io.orgledger.api;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+
+/**
+ * Where a cluster keeps its objects, and how to authenticate there. Immutable.
+ *
+ * <pre>{@code
+ * StoreLocation.of("s3://billing/production");
+ * StoreLocation.newBuilder().addUrl("s3://billing").addEndpoint("http://127.0.0.1:9000").build();
+ * }</pre>
+ *
+ * <p>Several URLs or endpoints make a sharded store. The number and order of its shards are fixed
+ * when the first replica starts; a later process with another layout is refused.
+ */
+public final class StoreLocation {
+  private static final Pattern URL_PATTERN =
+      Pattern.compile("s3://([a-z0-9][a-z0-9.-]{1,61}[a-z0-9])(?:/+(\\P{Cc}*?))?/*");
+  private static final Pattern LOOPBACK_HOST =
+      Pattern.compile("(?i)localhost|\\[::1]|127(\\.[0-9]{1,3}){3}");
+
+  private final List<Shard> shards;
+  private final @Nullable String region;
+  private final @Nullable AwsCredentialsProvider credentialsProvider;
+  private final @Nullable Path trustedCertificates;
+  private final boolean pathStyle;
+  private final boolean instanceMetadataEnabled;
+
+  /**
+   * One bucket prefix.
+   *
+   * @param prefix empty, or ending in a slash
+   * @param endpoint null for Amazon S3
+   */
+  public record Shard(String bucket, String prefix, @Nullable URI endpoint) {
+    @Override
+    public String toString() {
+      return "s3://" + bucket + "/" + prefix + (endpoint == null ? "" : " at " + endpoint);
+    }
+  }
+
+  private StoreLocation(Builder builder, List<Shard> shards) {
+    this.shards = List.copyOf(shards);
+    region = builder.region;
+    credentialsProvider = builder.credentialsProvider;
+    trustedCertificates = builder.trustedCertificates;
+    boolean hasEndpoint = !builder.endpoints.isEmpty();
+    pathStyle = Objects.requireNonNullElse(builder.pathStyle, hasEndpoint);
+    instanceMetadataEnabled =
+        Objects.requireNonNullElse(builder.instanceMetadataEnabled, !hasEndpoint);
+  }
+
+  /** Returns the location {@code s3://BUCKET/PREFIX} in Amazon S3, with all defaults. */
+  public static StoreLocation of(String url) {
+    return newBuilder().addUrl(url).build();
+  }
+
+  public static Builder newBuilder() {
+    return new Builder();
+  }
+
+  public List<Shard> getShards() {
+    return shards;
+  }
+
+  public @Nullable String getRegion() {
+    return region;
+  }
+
+  public @Nullable AwsCredentialsProvider getCredentialsProvider() {
+    return credentialsProvider;
+  }
+
+  public @Nullable Path getTrustedCertificates() {
+    return trustedCertificates;
+  }
+
+  public boolean isPathStyle() {
+    return pathStyle;
+  }
+
+  public boolean isInstanceMetadataEnabled() {
+    return instanceMetadataEnabled;
+  }
+
+  /** Returns whether every endpoint is {@code localhost} or a loopback address. */
+  public boolean isLoopback() {
+    return shards.stream()
+        .map(Shard::endpoint)
+        .allMatch(uri -> uri != null && LOOPBACK_HOST.matcher(uri.getHost()).matches());
+  }
+
+  @Override
+  public String toString() {
+    return String.join(", ", shards.stream().map(Shard::toString).toList());
+  }
+
+  /** Collects the settings. Invalid values throw {@link IllegalArgumentException}. */
+  public static final class Builder {
+    private final List<Shard> buckets = new ArrayList<>();
+    private final List<URI> endpoints = new ArrayList<>();
+    private @Nullable String region;
+    private @Nullable AwsCredentialsProvider credentialsProvider;
+    private @Nullable Path trustedCertificates;
+    private @Nullable Boolean pathStyle;
+    private @Nullable Boolean instanceMetadataEnabled;
+
+    private Builder() {}
+
+    /**
+     * Adds {@code s3://BUCKET} or {@code s3://BUCKET/PREFIX}. A single URL serves all endpoints.
+     */
+    public Builder addUrl(String url) {
+      Matcher matcher = URL_PATTERN.matcher(url.strip());
+      if (!matcher.matches()) {
+        throw new IllegalArgumentException(
+            "store URL must be s3://BUCKET/PREFIX, with a bucket name of 3 to 63 lowercase"
+                + " letters, digits, dots and hyphens, got "
+                + url);
+      }
+      String prefix = Objects.requireNonNullElse(matcher.group(2), "");
+      buckets.add(new Shard(matcher.group(1), prefix.isEmpty() ? "" : prefix + "/", null));
+      return this;
+    }
+
+    /**
+     * Adds an S3-compatible server, {@code http[s]://HOST[:PORT]}. A single endpoint serves all
+     * URLs; otherwise URLs and endpoints are paired in order. Default: Amazon S3.
+     */
+    public Builder addEndpoint(String endpoint) {
+      URI uri = URI.create(endpoint.strip().replaceFirst("/$", ""));
+      if (uri.getRawUserInfo() != null) {
+        throw new IllegalArgumentException("endpoint must not contain credentials");
+      }
+      if (!("http".equals(uri.getScheme()) || "https".equals(uri.getScheme()))
+          || uri.getHost() == null
+          || !uri.getRawPath().isEmpty()
+          || uri.getRawQuery() != null) {
+        throw new IllegalArgumentException(
+            "endpoint must be http://HOST[:PORT] or https://HOST[:PORT], got " + endpoint);
+      }
+      endpoints.add(uri);
+      return this;
+    }
+
+    /** Default: the standard AWS settings; with an endpoint and no setting, {@code us-east-1}. */
+    public Builder setRegion(String region) {
+      if (!region.matches("[A-Za-z0-9_-]+")) {
+        throw new IllegalArgumentException(
+            "region must be a name such as us-east-1, got " + region);
+      }
+      this.region = region;
+      return this;
+    }
+
+    /**
+     * Default: the standard AWS chain. The provider is called every few seconds on a worker thread,
+     * so it should cache, as those of the AWS SDK do. The caller closes it.
+     */
+    public Builder setCredentialsProvider(AwsCredentialsProvider credentialsProvider) {
+      this.credentialsProvider = credentialsProvider;
+      return this;
+    }
+
+    /** Sets a PEM file of authorities for HTTPS endpoints. Default: the JVM's trust store. */
+    public Builder setTrustedCertificates(Path trustedCertificates) {
+      this.trustedCertificates = trustedCertificates;
+      return this;
+    }
+
+    /** Puts the bucket name in the path and not in the host. Default: true with an endpoint. */
+    public Builder setPathStyle(boolean pathStyle) {
+      this.pathStyle = pathStyle;
+      return this;
+    }
+
+    /**
+     * Lets the default credential and region chains ask the EC2 instance metadata service. Default:
+     * false with an endpoint, true without.
+     */
+    public Builder setInstanceMetadataEnabled(boolean instanceMetadataEnabled) {
+      this.instanceMetadataEnabled = instanceMetadataEnabled;
+      return this;
+    }
+
+    public StoreLocation build() {
+      int urlCount = buckets.size();
+      int endpointCount = endpoints.size();
+      if (urlCount == 0 || (urlCount > 1 && endpointCount > 1 && urlCount != endpointCount)) {
+        throw new IllegalArgumentException(
+            "a store needs one URL, or one endpoint, or as many URLs as endpoints, got "
+                + urlCount
+                + " URLs and "
+                + endpointCount
+                + " endpoints");
+      }
+      List<Shard> shards = new ArrayList<>();
+      for (int index = 0; index < Math.max(urlCount, endpointCount); index++) {
+        Shard bucket = buckets.get(index % urlCount);
+        URI endpoint = endpointCount == 0 ? null : endpoints.get(index % endpointCount);
+        Shard shard = new Shard(bucket.bucket(), bucket.prefix(), endpoint);
+        if (shards.contains(shard)) {
+          throw new IllegalArgumentException("shard " + shard + " is given twice");
+        }
+        shards.add(shard);
+      }
+      return new StoreLocation(this, shards);
+    }
+  }
+}
