@@ -1,0 +1,115 @@
+package io.orgledger.api;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The commands, queries and outboxes that a replica can run. Immutable. */
+public final class Application {
+  private final List<Command<?, ?>> commands;
+  private final List<Query<?, ?>> queries;
+  private final List<OutboxBinding<?, ?>> outboxes;
+
+  /**
+   * An outbox with its handler.
+   *
+   * @param outbox the definition
+   * @param handler performs its effect
+   * @param <M> the message type
+   * @param <A> the answer type
+   */
+  public record OutboxBinding<M, A>(Outbox<M, A> outbox, Outbox.Handler<M, A> handler) {}
+
+  private Application(Builder builder) {
+    commands = List.copyOf(builder.commands);
+    queries = List.copyOf(builder.queries);
+    outboxes = List.copyOf(builder.outboxes);
+  }
+
+  /** Returns an empty builder. */
+  public static Builder newBuilder() {
+    return new Builder();
+  }
+
+  /** Returns the commands, in the order of registration. */
+  public List<Command<?, ?>> getCommands() {
+    return commands;
+  }
+
+  /** Returns the queries, in the order of registration. */
+  public List<Query<?, ?>> getQueries() {
+    return queries;
+  }
+
+  /** Returns the outboxes, in the order of registration. */
+  public List<OutboxBinding<?, ?>> getOutboxes() {
+    return outboxes;
+  }
+
+  /**
+   * Collects definitions. Each method throws {@link IllegalArgumentException} if the name is
+   * reserved, or if the same name and version is already registered. Not thread-safe.
+   */
+  public static final class Builder {
+    private final List<Command<?, ?>> commands = new ArrayList<>();
+    private final List<Query<?, ?>> queries = new ArrayList<>();
+    private final List<OutboxBinding<?, ?>> outboxes = new ArrayList<>();
+
+    private Builder() {}
+
+    /** Registers a command, for requests and timers. Several versions may share a name. */
+    public Builder addCommand(Command<?, ?> command) {
+      checkUnregistered(commands, command);
+      commands.add(command);
+      return this;
+    }
+
+    /** Registers a query. Several versions may share a name. */
+    public Builder addQuery(Query<?, ?> query) {
+      checkUnregistered(queries, query);
+      queries.add(query);
+      return this;
+    }
+
+    /** Registers an outbox with the handler that performs its effect. */
+    public <M, A> Builder addOutbox(Outbox<M, A> outbox, Outbox.Handler<M, A> handler) {
+      return addBinding(new OutboxBinding<>(outbox, handler));
+    }
+
+    /** Registers everything in {@code application}. */
+    public Builder addAll(Application application) {
+      application.commands.forEach(this::addCommand);
+      application.queries.forEach(this::addQuery);
+      application.outboxes.forEach(this::addBinding);
+      return this;
+    }
+
+    /** Returns the definitions registered so far. */
+    public Application build() {
+      return new Application(this);
+    }
+
+    private Builder addBinding(OutboxBinding<?, ?> binding) {
+      String name = binding.outbox().name();
+      for (OutboxBinding<?, ?> other : outboxes) {
+        if (other.outbox().name().equals(name)) {
+          throw new IllegalArgumentException("outbox " + name + " is already registered");
+        }
+      }
+      outboxes.add(binding);
+      return this;
+    }
+
+    private static void checkUnregistered(
+        List<? extends Operation<?, ?>> registered, Operation<?, ?> operation) {
+      if (operation.isReserved()) {
+        throw new IllegalArgumentException("name " + operation.getName() + " is reserved");
+      }
+      for (Operation<?, ?> other : registered) {
+        if (other.getName().equals(operation.getName())
+            && other.getVersion() == operation.getVersion()) {
+          throw new IllegalArgumentException(operation + " is already registered");
+        }
+      }
+    }
+  }
+}

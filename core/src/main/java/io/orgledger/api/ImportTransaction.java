@@ -1,0 +1,25 @@
+package io.orgledger.api;
+
+/** The initially empty state of an imported key. {@link Limits#MAX_WRITE_BYTES} does not apply. */
+public interface ImportTransaction extends Transaction {
+  /** Sets the key's version, which is 1 by default. The next write gets {@code version + 1}. */
+  void setVersion(long version);
+
+  /**
+   * Sets the value by which a repeated import is recognized. The default is a hash of the content,
+   * so set it if the content depends on the time of the import.
+   */
+  void setContentHash(long contentHash);
+
+  /** Marks {@code requestId} as used: any request with it is a duplicate without a result. */
+  void addRequestId(RequestId requestId);
+
+  /** Restores an exported request id. */
+  void restoreRequest(SavedRequest request);
+
+  /** Restores an exported timer. */
+  void restoreTimer(Timer timer);
+
+  /** Restores an exported outbox entry. */
+  void restoreOutboxEntry(OutboxEntry entry);
+}

@@ -1,0 +1,25 @@
+package io.orgledger.api;
+
+/**
+ * Receives the whole content of one version of a key, in the order of these methods. Calls are made
+ * one at a time on a thread of the reader's callback executor, and may block.
+ */
+public interface KeyVisitor {
+  /**
+   * Starts a version. If a checkpoint deletes its pages during the scan, this is called again with
+   * a newer version, and everything received so far must be discarded.
+   */
+  void onStart(long round, long version, boolean paused);
+
+  /** Receives the entries, by name. */
+  void onEntry(Entry entry);
+
+  /** Receives the timers, by id. */
+  void onTimer(Timer timer);
+
+  /** Receives the outbox entries, by id. */
+  void onOutboxEntry(OutboxEntry entry);
+
+  /** Receives the request ids, in no particular order. */
+  void onRequest(SavedRequest request);
+}

@@ -1,0 +1,112 @@
+package io.orgledger.api;
+
+import java.time.Duration;
+import java.util.concurrent.CompletionStage;
+
+/**
+ * A kind of external effect, such as a webhook or a payment.
+ *
+ * <p>A command {@linkplain Transaction#enqueue enqueues} a message. After that write is saved, the
+ * key's holder calls the registered {@link Handler}, at least once and always with the same id. The
+ * handler's answer is saved by one write that removes the entry and runs the {@link Completion}, so
+ * the completion takes effect once.
+ *
+ * @param name identifies the outbox in the stored state; same syntax as a command name
+ * @param messageCodec the codec of messages, which must keep decoding those already stored
+ * @param answerCodec the codec of answers
+ * @param completion applies an answer to the key's state
+ * @param retryPolicy timeouts, backoff and maximum age
+ * @param <M> the message type
+ * @param <A> the answer type
+ */
+public record Outbox<M, A>(
+    String name,
+    Codec<M> messageCodec,
+    Codec<A> answerCodec,
+    Completion<M, A> completion,
+    RetryPolicy retryPolicy) {
+  /** Validates {@code name}. */
+  public Outbox {
+    Operation.checkName(name);
+  }
+
+  /** Defines an outbox with {@link RetryPolicy#DEFAULT}. */
+  public static <M, A> Outbox<M, A> of(
+      String name, Codec<M> messageCodec, Codec<A> answerCodec, Completion<M, A> completion) {
+    return new Outbox<>(name, messageCodec, answerCodec, completion, RetryPolicy.DEFAULT);
+  }
+
+  /** Returns a copy with {@code policy}. The policy of the registered definition applies. */
+  public Outbox<M, A> withRetryPolicy(RetryPolicy policy) {
+    return new Outbox<>(name, messageCodec, answerCodec, completion, policy);
+  }
+
+  /**
+   * Performs the external effect.
+   *
+   * @param <M> the message type
+   * @param <A> the answer type
+   */
+  @FunctionalInterface
+  public interface Handler<M, A> {
+    /**
+     * Starts one attempt, on the callback executor. Throwing, completing exceptionally or exceeding
+     * the attempt timeout leads to another attempt. Attempts can overlap, so the receiver must
+     * deduplicate by key and id.
+     */
+    CompletionStage<A> deliver(Delivery<M> delivery);
+  }
+
+  /**
+   * Applies an answer, under the rules of a {@link Command}.
+   *
+   * @param <M> the message type
+   * @param <A> the answer type
+   */
+  @FunctionalInterface
+  public interface Completion<M, A> {
+    /**
+     * Runs in the write that removes the entry {@code id}. If it throws, the attempt has failed.
+     */
+    void complete(Transaction transaction, String id, M message, A answer);
+  }
+
+  /**
+   * One attempt to deliver a message.
+   *
+   * @param key the key of the entry
+   * @param id the id of the entry, the same in every attempt
+   * @param round the round that saved this attempt, which a receiver can use as a fencing token
+   * @param attempt the number of this attempt, from 1
+   * @param message the message
+   * @param <M> the message type
+   */
+  public record Delivery<M>(String key, String id, long round, int attempt, M message) {}
+
+  /**
+   * When an unanswered entry is delivered again.
+   *
+   * @param attemptTimeout how long to wait for an answer
+   * @param initialBackoff the delay after the first failure, which doubles with each failure
+   * @param maxBackoff the limit of that delay
+   * @param maxAge the time from the first attempt after which the entry is parked
+   */
+  public record RetryPolicy(
+      Duration attemptTimeout, Duration initialBackoff, Duration maxBackoff, Duration maxAge) {
+    /** A timeout of 30 seconds, backoff from 1 second to 10 minutes, parked after 20 hours. */
+    public static final RetryPolicy DEFAULT =
+        new RetryPolicy(
+            Duration.ofSeconds(30),
+            Duration.ofSeconds(1),
+            Duration.ofMinutes(10),
+            Duration.ofHours(20));
+
+    /** Validates that all durations are positive. */
+    public RetryPolicy {
+      Arguments.checkPositive("attemptTimeout", attemptTimeout);
+      Arguments.checkPositive("initialBackoff", initialBackoff);
+      Arguments.checkPositive("maxBackoff", maxBackoff);
+      Arguments.checkPositive("maxAge", maxAge);
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package io.orgledger.api;
+
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A message whose answer is not saved yet.
+ *
+ * @param id the entry's id within its key
+ * @param outboxName the name of its {@link Outbox}
+ * @param message the encoded message
+ * @param enqueueTime when it was enqueued
+ * @param attemptCount the number of deliveries that have started
+ * @param firstAttemptTime the start of its maximum age; null before the first attempt
+ * @param nextAttemptTime when it is delivered next; null if it is parked
+ * @param lastError why the last attempt failed; empty if none has
+ */
+public record OutboxEntry(
+    String id,
+    String outboxName,
+    byte[] message,
+    Instant enqueueTime,
+    int attemptCount,
+    @Nullable Instant firstAttemptTime,
+    @Nullable Instant nextAttemptTime,
+    String lastError) {
+  /** Returns whether the entry waits for {@link Transaction#retryOutboxEntry}. */
+  public boolean isParked() {
+    return nextAttemptTime == null;
+  }
+}

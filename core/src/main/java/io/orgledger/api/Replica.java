@@ -1,0 +1,112 @@
+package io.orgledger.api;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * One member of the cluster that shares a bucket. Any replica accepts any request, and routes it to
+ * the key's holder. All methods are thread-safe.
+ *
+ * <pre>{@code
+ * try (Replica replica = Replica.newBuilder().setStore(store).addCommand(CHARGE).build()) {
+ *   replica.start();
+ *   RequestId requestId = RequestId.of("order-17", order.createdAt());
+ *   WriteResult<Long> result = replica.submit("acme", requestId, CHARGE, 500L).join();
+ * }
+ * }</pre>
+ *
+ * <p>The futures of writes and queries always complete normally, on the callback executor: every
+ * failure is a status of the result. A replica never exits the JVM.
+ */
+public interface Replica extends AutoCloseable {
+  /**
+   * Verifies that the store enforces conditional puts, joins the cluster, and blocks until the
+   * replica serves.
+   *
+   * @throws OrgledgerException with the cause, if that fails or exceeds the start timeout; the
+   *     replica is then closed
+   * @throws IllegalStateException if the replica was started or closed before
+   */
+  void start();
+
+  /** Returns whether the replica serves and is not draining. Use it for a readiness probe. */
+  boolean isReady();
+
+  /** Returns the replica's name. */
+  String getName();
+
+  /** Returns the advertised peer address as host:port, once the replica has started. */
+  String getAddress();
+
+  /** Submits {@code Write.of(key, requestId, command, input)} with the default request timeout. */
+  <I, R> CompletableFuture<WriteResult<R>> submit(
+      String key, RequestId requestId, Command<I, R> command, I input);
+
+  /**
+   * Submits a write. It is reported as saved only after the store has accepted it. Submitting it
+   * again is always safe within the window of its {@link RequestId}. Concurrent writes are applied
+   * in no particular order.
+   */
+  <R> CompletableFuture<WriteResult<R>> submit(Write<R> write, Duration timeout);
+
+  /**
+   * Submits independent writes, of any keys, with one thread hop and no futures.
+   *
+   * <p>{@code listener} runs on {@code executor}. The results that are ready together, from all
+   * calls with the same executor instance, are delivered by one task; tasks overlap unless the
+   * executor is serial. With {@code Runnable::run} the listener runs on the protocol thread, and
+   * must not block. {@code writes} must not be modified during the call.
+   */
+  <R> void submitAll(
+      List<Write<R>> writes, Duration timeout, Executor executor, WriteListener<R> listener);
+
+  /** Runs a linearizable query at the key's holder, with the default request timeout. */
+  <I, R> CompletableFuture<QueryResult<R>> query(String key, Query<I, R> query, I input);
+
+  /**
+   * Runs a linearizable query at the key's holder.
+   *
+   * @throws IllegalArgumentException if {@code key} is empty, too long, or not well-formed Unicode
+   */
+  <I, R> CompletableFuture<QueryResult<R>> query(
+      String key, Query<I, R> query, I input, Duration timeout);
+
+  /** Asks the holder of {@code key} for its name, round and diagnostics. */
+  CompletableFuture<QueryResult<KeyExplanation>> explain(String key);
+
+  /** Returns this replica's view, by name and then newest generation first. */
+  CompletableFuture<List<MemberInfo>> getMembers();
+
+  /**
+   * Returns all counters and gauges by Prometheus series name without the product prefix, such as
+   * {@code slow_commands_total{command="charge"}}. Counter names end in {@code _total}.
+   */
+  CompletableFuture<SortedMap<String, Long>> getMetrics();
+
+  /** Returns this replica's latest takeovers, newest first. */
+  CompletableFuture<List<Handoff>> getRecentHandoffs();
+
+  /** Returns the request counts of the busiest held keys, highest first. */
+  CompletableFuture<Map<String, Long>> getBusiestKeys();
+
+  /** Returns a reader of this replica's bucket, which is closed with the replica. */
+  StoreReader getStoreReader();
+
+  /**
+   * Stops being ready, hands all keys to other replicas, and blocks until the replica has left the
+   * cluster. Keys that are left after {@code timeout} are recovered as after a crash, without loss.
+   * Call it on shutdown before {@link #close}, and not from a callback.
+   */
+  void drain(Duration timeout);
+
+  /**
+   * Drains for up to 5 seconds unless that was done, answers all pending requests, and releases
+   * threads and sockets. Later requests are {@code UNAVAILABLE}.
+   */
+  @Override
+  void close();
+}

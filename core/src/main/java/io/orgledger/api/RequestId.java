@@ -1,0 +1,67 @@
+package io.orgledger.api;
+
+import com.dynatrace.hash4j.hashing.HashValue128;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.orgledger.internal.base.Text;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Identifies a write within its key, so that a retry is applied once. Only a 96-bit fingerprint of
+ * the id's text is sent and stored.
+ *
+ * <p>Every id is matched against all that the key received in the last 24 hours. An id with a
+ * timestamp is matched for 35 days, and after that it is rejected with {@link
+ * ErrorCodes#OUTSIDE_WINDOW}, so it is never applied twice. A retry must repeat the timestamp.
+ *
+ * @param fingerprintHigh the first 64 bits of the fingerprint
+ * @param fingerprintLow the other 32 bits
+ * @param timestampMillis when the request originated, in epoch milliseconds, or null
+ */
+public record RequestId(long fingerprintHigh, int fingerprintLow, @Nullable Long timestampMillis) {
+  /**
+   * Returns an id that is remembered for 24 hours. A later retry is applied again.
+   *
+   * @throws IllegalArgumentException if {@code id} is empty, too long, or not well-formed Unicode
+   */
+  public static RequestId of(String id) {
+    return computeFingerprint(id, null);
+  }
+
+  /**
+   * Returns an id with the time at which the request originated, which may be up to 35 days ago and
+   * up to one hour ahead.
+   *
+   * @throws IllegalArgumentException if {@code id} is empty, too long, or not well-formed Unicode
+   */
+  public static RequestId of(String id, Instant timestamp) {
+    return of(id, timestamp.toEpochMilli());
+  }
+
+  /** Like {@link #of(String, Instant)}, with a timestamp in epoch milliseconds. */
+  public static RequestId of(String id, long timestampMillis) {
+    return computeFingerprint(id, timestampMillis);
+  }
+
+  /** Returns a new random id. Keep the returned object to retry with it. */
+  public static RequestId random() {
+    return of(UUID.randomUUID().toString());
+  }
+
+  private static RequestId computeFingerprint(String id, @Nullable Long timestampMillis) {
+    Text.checkIdentifier("request id", id, Limits.MAX_NAME_BYTES);
+    HashValue128 hash = Hashing.xxh3_128().hashBytesTo128Bits(id.getBytes(StandardCharsets.UTF_8));
+    return new RequestId(
+        hash.getMostSignificantBits(), (int) hash.getLeastSignificantBits(), timestampMillis);
+  }
+
+  @Override
+  public String toString() {
+    HexFormat hex = HexFormat.of();
+    String fingerprint = hex.toHexDigits(fingerprintHigh) + hex.toHexDigits(fingerprintLow);
+    return timestampMillis == null ? fingerprint : fingerprint + "@" + timestampMillis;
+  }
+}

@@ -1,0 +1,60 @@
+package io.orgledger.api;
+
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One key's state: entries sorted by name, timers, and outbox entries, each with its own namespace.
+ * A view is valid only during the call that received it, on that thread.
+ *
+ * <p>Any method may abort the function with an unchecked exception, so that it runs again when a
+ * page is loaded. Catching that exception is harmless: the run is discarded all the same. A
+ * malformed name causes a {@link RejectedException}.
+ */
+public interface StateView {
+  /** Returns the key. */
+  String getKey();
+
+  /** Returns the version being read; in a {@link Transaction}, the version being written. */
+  long getVersion();
+
+  /** Returns the wall clock at the start of this run. It can move backward between runs. */
+  Instant getTime();
+
+  /** Returns a copy of the value of {@code name}, or null if there is no such entry. */
+  byte @Nullable [] get(String name);
+
+  /** Returns the decoded value of {@code name}, or null if there is no such entry. */
+  default <T> @Nullable T get(String name, Codec<T> codec) {
+    byte[] value = get(name);
+    return value == null ? null : codec.decode(value);
+  }
+
+  /** Returns the counter {@code name} as {@link Transaction#add} stores it, or 0 if absent. */
+  default long getLong(String name) {
+    Long value = get(name, Codec.LONG);
+    return value == null ? 0 : value;
+  }
+
+  /** Returns the first {@code limit} entries of {@code range}, in ascending order. */
+  List<Entry> scan(NameRange range, int limit);
+
+  /** Returns the last {@code limit} entries of {@code range}, in descending order. */
+  List<Entry> scanReverse(NameRange range, int limit);
+
+  /** Returns the pending timer {@code id}, or null. */
+  @Nullable Timer findTimer(String id);
+
+  /** Returns the first {@code limit} pending timers whose ids are in {@code range}. */
+  List<Timer> listTimers(NameRange range, int limit);
+
+  /** Returns the unanswered outbox entry {@code id}, or null. */
+  @Nullable OutboxEntry findOutboxEntry(String id);
+
+  /** Returns the first {@code limit} unanswered outbox entries whose ids are in {@code range}. */
+  List<OutboxEntry> listOutboxEntries(NameRange range, int limit);
+
+  /** Returns whether the key's timers and outbox entries are paused. */
+  boolean isPaused();
+}

@@ -1,0 +1,38 @@
+package io.orgledger.api;
+
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads keys straight from the bucket, whether or not any replica runs. A read sees one version
+ * that includes every write saved before the read began. It writes nothing.
+ *
+ * <p>Thread-safe. Any number of reads may be submitted; those beyond the concurrency limit wait.
+ * Futures fail with an {@link OrgledgerException} on timeout or corruption.
+ */
+public interface StoreReader extends AutoCloseable {
+  /**
+   * Runs {@code query}, which needs no registration and whose codecs are not used.
+   *
+   * @throws IllegalArgumentException if {@code key} is empty, too long, or not well-formed Unicode
+   */
+  <I, R> CompletableFuture<QueryResult<R>> query(String key, Query<I, R> query, I input);
+
+  /**
+   * Streams the whole content of {@code key} to {@code visitor}, in bounded memory. The future
+   * fails with the visitor's exception if it throws.
+   */
+  CompletableFuture<Void> scanKey(String key, KeyVisitor visitor);
+
+  /**
+   * Lists up to {@code limit} keys, from {@code cursor} or, if that is null, from the start. A full
+   * listing has every key that existed when it began, once. It can include keys at version 0.
+   *
+   * @throws IllegalArgumentException if {@code cursor} is malformed or {@code limit} is below 1
+   */
+  CompletableFuture<KeyPage> listKeys(@Nullable String cursor, int limit);
+
+  /** Fails the pending reads, and releases threads and connections. */
+  @Override
+  void close();
+}

@@ -1,0 +1,37 @@
+package io.orgledger.api;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Imports whole keys straight into the bucket, whether or not replicas run. An import is atomic and
+ * create-only: it never changes a key that has writes.
+ *
+ * <p>Thread-safe. Imports beyond the concurrency limit wait without calling their function. Futures
+ * fail with an {@link OrgledgerException} on timeout or corruption; repeating the import is safe.
+ */
+public interface StoreWriter extends AutoCloseable {
+  /** The outcome of an import. */
+  enum ImportStatus {
+    /** The key now has the imported content. */
+    CREATED,
+    /** The key started from an import with the same content hash; it may have later writes. */
+    ALREADY_IMPORTED,
+    /** The key has other data, and is unchanged. */
+    CONFLICT
+  }
+
+  /**
+   * Creates {@code key} with what {@code content} writes. If that includes timers or outbox
+   * entries, the key is {@linkplain Transaction#setPaused paused}. The function runs once, on a
+   * thread of the writer, and must not block; if it throws, the future fails with its exception and
+   * nothing is written.
+   *
+   * @throws IllegalArgumentException if {@code key} is empty, too long, or not well-formed Unicode
+   */
+  CompletableFuture<ImportStatus> importKey(String key, Consumer<ImportTransaction> content);
+
+  /** Fails the pending imports, and releases threads and connections. */
+  @Override
+  void close();
+}

@@ -1,0 +1,90 @@
+package io.orgledger.api;
+
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one key during a command. Reads see the transaction's own changes. The changes and
+ * the request id are saved together when the command returns, and are discarded if it throws.
+ * Exceeding one of the {@link Limits} causes a {@link RejectedException}.
+ */
+public interface Transaction extends StateView {
+  /** Sets the value of {@code name}. The array must not be modified afterwards. */
+  void put(String name, byte[] value);
+
+  /** Sets the value of {@code name} to the encoding of {@code value}. */
+  default <T> void put(String name, Codec<T> codec, T value) {
+    put(name, codec.encode(value));
+  }
+
+  /** Removes the entry {@code name}, if there is one. */
+  void delete(String name);
+
+  /**
+   * Adds {@code amount} to the counter {@code name}, which starts at 0, and returns the sum.
+   *
+   * @throws RejectedException with {@link ErrorCodes#LIMIT_EXCEEDED} if the sum overflows
+   */
+  default long add(String name, long amount) {
+    long sum;
+    try {
+      sum = Math.addExact(getLong(name), amount);
+    } catch (ArithmeticException e) {
+      throw new RejectedException(
+          ErrorCodes.LIMIT_EXCEEDED, "adding " + amount + " overflows the counter " + name);
+    }
+    put(name, Codec.LONG, sum);
+    return sum;
+  }
+
+  /**
+   * Removes all entries, timers and outbox entries, and ends a pause, in constant time. The key
+   * keeps its round, version and request ids.
+   */
+  void clear();
+
+  /**
+   * Schedules {@code command} to run once at or after {@code dueTime}, replacing any timer with the
+   * same {@code id}. It fires even if the key gets no traffic. The write that runs the command also
+   * removes the timer, so its effect is applied once; the command may set the timer again.
+   *
+   * <p>If the command throws, or the holder has not registered it, the timer stays with its {@link
+   * Timer#lastError} and is tried again with backoff. Other timers are not delayed.
+   */
+  <I> void setTimer(String id, Instant dueTime, Command<I, ?> command, I input);
+
+  /** Removes the timer {@code id}, and returns whether there was one. */
+  boolean cancelTimer(String id);
+
+  /** Ends the backoff of the timer {@code id}, and returns whether there is such a timer. */
+  boolean retryTimer(String id);
+
+  /** Returns the timer that runs this command, or null if a request does. */
+  @Nullable Timer getFiredTimer();
+
+  /**
+   * Adds an outbox entry. Once this write is saved, {@code message} is delivered to the outbox's
+   * handler at least once.
+   *
+   * @return false, with nothing changed, if an unanswered entry of any outbox has this {@code id}
+   */
+  <M> boolean enqueue(Outbox<M, ?> outbox, String id, M message);
+
+  /**
+   * Removes the outbox entry {@code id}, and returns whether there was one. An attempt that is in
+   * flight continues, and its answer is ignored.
+   */
+  boolean cancelOutboxEntry(String id);
+
+  /**
+   * Makes the outbox entry {@code id} due now, and returns whether there is such an entry. A parked
+   * entry starts a new maximum age.
+   */
+  boolean retryOutboxEntry(String id);
+
+  /**
+   * Pauses or resumes all timers and outbox entries of the key, including those added during the
+   * pause. What became due during the pause runs after it.
+   */
+  void setPaused(boolean paused);
+}

@@ -1,0 +1,46 @@
+package io.orgledger.internal.base;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/**
+ * Validates users' text. The JDK encodes every unpaired surrogate as a question mark, which would
+ * make different identifiers equal.
+ */
+public final class Text {
+  private Text() {}
+
+  /** Returns {@code text} if it is well formed and has 1 to {@code maxBytes} bytes in UTF-8. */
+  public static String checkIdentifier(String parameter, String text, int maxBytes) {
+    int byteCount = countBytes(parameter, text);
+    if (byteCount == 0 || byteCount > maxBytes) {
+      throw new IllegalArgumentException(
+          parameter + " must have 1 to " + maxBytes + " bytes in UTF-8, got " + byteCount);
+    }
+    return text;
+  }
+
+  /** Returns the UTF-8 bytes of well-formed {@code text}. */
+  public static byte[] encode(String parameter, String text) {
+    countBytes(parameter, text);
+    return text.getBytes(UTF_8);
+  }
+
+  private static int countBytes(String parameter, String text) {
+    int byteCount = text.length();
+    for (int index = 0; index < text.length(); index++) {
+      char unit = text.charAt(index);
+      if (unit < 0x80) {
+        continue;
+      }
+      byteCount += unit < 0x800 ? 1 : 2;
+      if (Character.isSurrogate(unit)) {
+        if (!Character.isSupplementaryCodePoint(text.codePointAt(index))) {
+          throw new IllegalArgumentException(
+              parameter + " has an unpaired surrogate at index " + index);
+        }
+        index++;
+      }
+    }
+    return byteCount;
+  }
+}

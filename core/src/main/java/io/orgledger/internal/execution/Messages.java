@@ -1,0 +1,127 @@
+package io.orgledger.internal.execution;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.orgledger.api.Codec;
+import io.orgledger.api.ErrorCodes;
+import io.orgledger.api.Limits;
+import io.orgledger.api.Operation;
+import io.orgledger.api.Query;
+import io.orgledger.api.QueryResult;
+import io.orgledger.api.RequestId;
+import io.orgledger.api.Write;
+import io.orgledger.api.WriteResult;
+import io.orgledger.internal.base.Text;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Response;
+import org.jspecify.annotations.Nullable;
+
+/** Converts between the public types and the messages that travel to a key's holder. */
+public final class Messages {
+  private Messages() {}
+
+  public static Request encodeWrite(Write<?> write) {
+    RequestId requestId = write.requestId();
+    Request.Builder request =
+        newRequest(write.key(), write.command(), write.input())
+            .setIdHigh(requestId.fingerprintHigh())
+            .setIdLow(requestId.fingerprintLow())
+            .setRequestHash(write.requestHash());
+    if (requestId.timestampMillis() != null) {
+      request.setIdTimestampMillis(requestId.timestampMillis());
+    }
+    return request.build();
+  }
+
+  public static <I> Request encodeQuery(String key, Query<I, ?> query, I input) {
+    return newRequest(checkKey(key), query, query.getInputCodec().encode(input))
+        .setKind(Request.Kind.KIND_QUERY)
+        .build();
+  }
+
+  public static Request encodeExplain(String key) {
+    return Request.newBuilder().setKey(checkKey(key)).setKind(Request.Kind.KIND_EXPLAIN).build();
+  }
+
+  public static String checkKey(String key) {
+    return Text.checkIdentifier("key", key, Limits.MAX_KEY_BYTES);
+  }
+
+  /** Returns the rejection of a request that is too large to be sent, or null. */
+  public static @Nullable Response findSizeViolation(Request request) {
+    int inputBytes = request.getInput().size();
+    if (inputBytes <= Limits.MAX_INPUT_BYTES) {
+      return null;
+    }
+    return createError(
+        Response.Status.STATUS_REJECTED,
+        ErrorCodes.LIMIT_EXCEEDED,
+        "input has " + inputBytes + " bytes, limit is " + Limits.MAX_INPUT_BYTES);
+  }
+
+  public static Response createError(Response.Status status, String code, String message) {
+    return Response.newBuilder()
+        .setStatus(status)
+        .setErrorCode(code)
+        .setErrorMessage(message)
+        .build();
+  }
+
+  public static <R> WriteResult<R> decodeWriteResult(Response response, Codec<R> codec) {
+    WriteResult.Status status =
+        switch (response.getStatus()) {
+          case STATUS_SAVED -> WriteResult.Status.SAVED;
+          case STATUS_DUPLICATE -> WriteResult.Status.DUPLICATE;
+          case STATUS_REJECTED -> WriteResult.Status.REJECTED;
+          case STATUS_UNAVAILABLE -> WriteResult.Status.UNAVAILABLE;
+          case STATUS_UNKNOWN, STATUS_READ, UNRECOGNIZED -> WriteResult.Status.UNKNOWN;
+        };
+    boolean saved = status == WriteResult.Status.SAVED || status == WriteResult.Status.DUPLICATE;
+    return decodeResult(response, status, saved ? codec : null, WriteResult<R>::new);
+  }
+
+  public static <R> QueryResult<R> decodeQueryResult(Response response, Codec<R> codec) {
+    QueryResult.Status status =
+        switch (response.getStatus()) {
+          case STATUS_READ -> QueryResult.Status.OK;
+          case STATUS_REJECTED -> QueryResult.Status.REJECTED;
+          default -> QueryResult.Status.UNAVAILABLE;
+        };
+    return decodeResult(
+        response, status, status == QueryResult.Status.OK ? codec : null, QueryResult<R>::new);
+  }
+
+  private interface ResultConstructor<S, R, T> {
+    T create(S status, long round, long version, @Nullable R value, String code, String message);
+  }
+
+  private static <S, R, T> T decodeResult(
+      Response response, S status, @Nullable Codec<R> codec, ResultConstructor<S, R, T> result) {
+    long round = response.getRound();
+    long version = response.getVersion();
+    if (codec == null) {
+      return result.create(
+          status, round, version, null, response.getErrorCode(), response.getErrorMessage());
+    }
+    try {
+      R value = codec.decode(response.getResult().toByteArray());
+      return result.create(status, round, version, value, "", "");
+    } catch (RuntimeException e) {
+      // The status must survive: a saved write is saved whatever the caller's codec does.
+      return result.create(
+          status, round, version, null, ErrorCodes.UNDECODABLE_RESULT, e.toString());
+    }
+  }
+
+  static ByteString wrapBytes(byte[] bytes) {
+    return bytes.length == 0 ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(bytes);
+  }
+
+  private static Request.Builder newRequest(String key, Operation<?, ?> operation, byte[] input) {
+    return Request.newBuilder()
+        .setKey(key)
+        .setOperation(operation.getName())
+        .setOperationVersion(operation.getVersion())
+        .setInput(wrapBytes(input));
+  }
+}
