@@ -76,6 +76,7 @@ public final class Main implements Callable<Integer> {
   static Map<String, Class<?>> getSubcommands() {
     Map<String, Class<?>> subcommands = new LinkedHashMap<>();
     // One line per subcommand: subcommands.put("get", GetCommand.class);
+    subcommands.put("store", StoreCommand.class);
     return subcommands;
   }
 

@@ -1,0 +1,2 @@
+/** The types of the {@code /_admin} API, and its client. */
+package io.orgledger.emulator.admin;

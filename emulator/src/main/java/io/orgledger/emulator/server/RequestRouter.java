@@ -1,0 +1,102 @@
+package io.orgledger.emulator.server;
+
+import io.netty.buffer.ByteBuf;
+import io.orgledger.emulator.admin.RequestType;
+import io.orgledger.emulator.server.Authenticator.SignatureChain;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Authenticates, counts and validates a request, applies faults, and starts its operation. */
+record RequestRouter(
+    String bucket,
+    ReadOperations reads,
+    WriteOperations writes,
+    FaultInjector faults,
+    RequestCounters counters,
+    AdminApi adminApi) {
+  private static final int MAX_NAME_BYTES = 1024;
+  // Some SDKs add the name of the operation to the query.
+  private static final Set<String> OBJECT_PARAMETERS = Set.of("x-id");
+
+  void routeRequest(Exchange exchange, @Nullable Authenticator authenticator) throws IOException {
+    S3Request request = S3Request.parse(exchange.getRequest());
+    SignatureChain signatures = authenticator == null ? null : authenticator.verifyRequest(request);
+    if (request.bucket().equals(AdminApi.BUCKET)) {
+      ByteBuf payload = PayloadDecoder.decodePayload(request, signatures);
+      exchange.sendResponse(adminApi.handleRequest(request, payload));
+      return;
+    }
+    RequestType type = classifyRequest(request);
+    String name = type == RequestType.LIST ? request.getParameter("prefix", "") : request.name();
+    boolean isBatchDelete = type == RequestType.DELETE && name.isEmpty();
+    counters.recordRequest(type, name, request.http().content().readableBytes());
+    if (!request.bucket().equals(bucket)) {
+      throw new S3Exception(
+          S3Error.NO_SUCH_BUCKET, "Bucket " + request.bucket() + " does not exist; use " + bucket);
+    }
+    if (name.length() > MAX_NAME_BYTES) {
+      throw new S3Exception(
+          S3Error.KEY_TOO_LONG,
+          "The key has " + name.length() + " bytes; the limit is " + MAX_NAME_BYTES);
+    }
+    ByteBuf payload = PayloadDecoder.decodePayload(request, signatures);
+    if (isBatchDelete) {
+      DeleteList deleteList = DeleteList.parse(request, payload);
+      faults.runOperation(
+          exchange,
+          request.client(),
+          type,
+          deleteList.getNames(),
+          () -> writes.deleteObjects(exchange, request, deleteList));
+    } else {
+      faults.runOperation(
+          exchange,
+          request.client(),
+          type,
+          List.of(name),
+          () -> startOperation(exchange, request, type, payload));
+    }
+  }
+
+  private void startOperation(
+      Exchange exchange, S3Request request, RequestType type, ByteBuf payload) throws IOException {
+    if (type != RequestType.LIST && request.name().isEmpty()) {
+      // HeadBucket, or CreateBucket for the bucket that exists.
+      exchange.sendResponse(Responses.createEmptyResponse(200));
+      return;
+    }
+    switch (type) {
+      case PUT -> writes.putObject(exchange, request, payload);
+      case DELETE -> writes.deleteObject(exchange, request);
+      case GET, HEAD -> reads.getObject(exchange, request, type == RequestType.HEAD);
+      case LIST -> reads.listObjects(exchange, request);
+    }
+  }
+
+  private static RequestType classifyRequest(S3Request request) {
+    String method = request.http().method().name();
+    boolean isForBucket = request.name().isEmpty();
+    if (isForBucket && method.equals("GET") && request.getParameter("list-type", "").equals("2")) {
+      return RequestType.LIST;
+    }
+    if (isForBucket && method.equals("POST") && request.parameters().containsKey("delete")) {
+      return RequestType.DELETE;
+    }
+    if (OBJECT_PARAMETERS.containsAll(request.parameters().keySet())) {
+      if (method.equals("PUT") && request.getHeader("x-amz-copy-source") == null) {
+        return RequestType.PUT;
+      } else if (method.equals("HEAD")) {
+        return RequestType.HEAD;
+      } else if (method.equals("GET") && !isForBucket) {
+        return RequestType.GET;
+      } else if (method.equals("DELETE") && !isForBucket) {
+        return RequestType.DELETE;
+      }
+    }
+    throw new S3Exception(
+        S3Error.NOT_IMPLEMENTED,
+        "The emulator does not implement this operation: " + method + " " + request.http().uri());
+  }
+}

@@ -1,0 +1,105 @@
+package io.orgledger.emulator.server;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.ImmediateEventExecutor;
+import io.orgledger.emulator.storage.Storage;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+
+/** Listens on a socket and serves one {@link Storage}, which it owns. */
+public final class S3Server implements Closeable {
+  private static final int LARGE_READ_THREAD_COUNT = 4;
+
+  private final Storage storage;
+  private final EventLoopGroup eventLoops;
+  private final ChannelGroup channels =
+      new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
+  private final ExecutorService largeReadExecutor =
+      Executors.newFixedThreadPool(
+          LARGE_READ_THREAD_COUNT, new DefaultThreadFactory("emulator-read", true));
+  private final InetSocketAddress address;
+
+  public S3Server(ServerOptions options, Storage storage) throws IOException {
+    this.storage = storage;
+    eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            options.threadCount(),
+            new DefaultThreadFactory("emulator-http"),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    ChannelFuture bound = createBootstrap(options).bind(options.address()).awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      close();
+      throw new IOException(
+          "cannot listen on " + options.address() + ": " + bound.cause().getMessage(),
+          bound.cause());
+    }
+    channels.add(bound.channel());
+    address = (InetSocketAddress) bound.channel().localAddress();
+  }
+
+  private ServerBootstrap createBootstrap(ServerOptions options) {
+    RuntimeSettings settings = new RuntimeSettings(options.latencyModel());
+    FaultInjector faults = new FaultInjector();
+    RequestCounters counters = new RequestCounters(options.statsPrefix());
+    RequestRouter router =
+        new RequestRouter(
+            options.bucket(),
+            new ReadOperations(storage, settings, largeReadExecutor),
+            new WriteOperations(storage, settings),
+            faults,
+            counters,
+            new AdminApi(storage, settings, faults, counters));
+    return new ServerBootstrap()
+        .group(eventLoops)
+        .channel(
+            Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .childOption(
+            ChannelOption.RECVBUF_ALLOCATOR,
+            new AdaptiveRecvByteBufAllocator(2 << 10, 32 << 10, 256 << 10))
+        .childHandler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel channel) {
+                channels.add(channel);
+                new ConnectionHandler(channel, router, counters, options.secretKey())
+                    .installPipeline();
+              }
+            });
+  }
+
+  public InetSocketAddress getAddress() {
+    return address;
+  }
+
+  @Override
+  public void close() throws IOException {
+    channels.close().awaitUninterruptibly();
+    try {
+      // The event loops outlive the storage, because its last commits complete on them.
+      storage.close();
+    } finally {
+      eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+      largeReadExecutor.shutdown();
+    }
+  }
+}
