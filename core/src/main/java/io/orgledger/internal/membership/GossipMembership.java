@@ -1,46 +1,455 @@
 package io.orgledger.internal.membership;
 
+import static io.orgledger.internal.membership.MembershipContext.NEVER;
+import static io.orgledger.internal.store.ObjectNames.formatLogId;
+import static java.util.Objects.requireNonNull;
+
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.network.Network;
+import io.orgledger.internal.proto.Ack;
 import io.orgledger.internal.proto.OwnershipMessage;
+import io.orgledger.internal.proto.PeerMessage;
 import io.orgledger.internal.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Membership by gossip, ring monitors and seals. Only the constructor is final so far. */
+/**
+ * Membership by gossip, ring monitors and seals in the store. This class has the life cycle of the
+ * replica's logs, and dispatches messages. The phases and their transitions are:
+ *
+ * <ul>
+ *   <li>{@code Joining} to {@code Serving}: the host has opened the log.
+ *   <li>{@code Joining} or {@code Serving} to {@code Fenced}: the log is sealed.
+ *   <li>{@code Fenced} to {@code Joining}: the {@link RejoinGate} opens, unless draining.
+ *   <li>Any phase to {@code Inactive}: {@link #leave}, a fatal error, or a fence while draining.
+ * </ul>
+ */
 public final class GossipMembership implements Membership {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GossipMembership.class);
+  private static final int MAX_EARLY_MESSAGE_COUNT = 1024;
+  private static final int MAX_OWN_LOG_COUNT = 1024;
+  private static final int MIN_BACKOFF_TICKS = 2;
+  private static final int MAX_BACKOFF_TICKS = 32;
+  private static final int BACKOFF_RESET_TICKS = 300;
+
+  private sealed interface Phase {}
+
+  private record Inactive() implements Phase {}
+
+  /** Peers that list the members can send {@code earlyMessages} before the log is open. */
+  private record Joining(long logId, List<PeerMessage> earlyMessages) implements Phase {}
+
+  private record Serving(StoreHealth health, FailureDetector detector, PartitionRule partitionRule)
+      implements Phase {}
+
+  private record Fenced(RejoinGate gate) implements Phase {}
+
+  private final MembershipContext context;
+  private final Network network;
+  private final MemberTable table;
+  private final ViewPublisher publisher;
+  private final PeerLinks links;
+  private final Gossip gossip;
+  private final LogSealer sealer;
+  private final MemberDirectory directory;
+  private final MembershipParts parts;
+  private final DuplicateFilter duplicateFilter = new DuplicateFilter();
+  private final Set<Long> ownLogIds = new LinkedHashSet<>();
+  private final List<Runnable> stopCallbacks = new ArrayList<>();
+
+  private @Nullable Host host;
+  private Phase phase = new Inactive();
+  private boolean hasOpenedLog;
+  private boolean draining;
+  private boolean sealingOwnLog;
+  private long winnerLogId;
+  private long backoffTicks;
+  private long lastFenceTick = NEVER;
+
   public GossipMembership(
       Scheduler scheduler,
       Network network,
       ObjectStore store,
       Metrics metrics,
-      MembershipSettings settings) {}
-
-  @Override
-  public void start(Host host) {}
-
-  @Override
-  public View getView() {
-    return View.EMPTY;
+      MembershipSettings settings) {
+    this.network = network;
+    context = new MembershipContext(scheduler, store, metrics, settings);
+    table = context.table;
+    publisher = new ViewPublisher(context, this::notifyViewChange);
+    Overlay overlay = new Overlay(context);
+    links = new PeerLinks(context, network, this::notifyMessageLoss, this::onRefused);
+    gossip = new Gossip(context, overlay, links);
+    sealer = new LogSealer(context, this::onLogSealed);
+    directory = new MemberDirectory(context, sealer, this::fail);
+    LivenessChallenge challenge = new LivenessChallenge(context, this::onChallenger);
+    parts = new MembershipParts(context, overlay, links, sealer, directory, challenge);
+    table.addListener((member, source) -> onMemberChanged(member));
+    metrics.setGauge("live_members", () -> table.getRing().size());
   }
 
   @Override
-  public void send(long logId, OwnershipMessage message) {}
+  public void start(Host host) {
+    this.host = host;
+    network.setListener(
+        new Network.Listener() {
+          @Override
+          public void onMessage(PeerMessage message) {
+            if (!context.stopped) {
+              dispatchMessage(message);
+            }
+          }
+
+          @Override
+          public void onConnectionFailure(String address, boolean refused) {
+            if (!context.stopped) {
+              links.onConnectionFailure(address, refused);
+            }
+          }
+        });
+    context.schedule(context.tickNanos, this::runTick);
+    directory.scheduleListing();
+    join();
+  }
 
   @Override
-  public void reportUnresponsive(long logId) {}
+  public View getView() {
+    return publisher.getView();
+  }
 
   @Override
-  public void reportSealed(long logId) {}
+  public void send(long logId, OwnershipMessage message) {
+    Member target = table.findMember(logId);
+    if (ownLogIds.contains(logId)) {
+      long senderLogId = context.getSelf().logId();
+      context.schedule(0, () -> getHost().onMessage(senderLogId, message));
+    } else if (target != null) {
+      links.sendOwnershipMessage(target, message);
+    } else {
+      reportUnresponsive(logId);
+      notifyMessageLoss(logId);
+    }
+  }
 
   @Override
-  public void reportRetired(long logId) {}
+  public void reportUnresponsive(long logId) {
+    if (context.stopped) {
+      return;
+    }
+    Member member = table.findMember(logId);
+    if (member == null) {
+      directory.lookUpLog(logId, null);
+      return;
+    }
+    publisher.publish(member);
+    if (member.isLive() && !ownLogIds.contains(logId)) {
+      links.probe(links.getLink(member));
+    }
+  }
 
   @Override
-  public void reportFenced() {}
+  public void reportSealed(long logId) {
+    recordState(logId, Member.State.SEALED);
+  }
 
   @Override
-  public void startDrain() {}
+  public void reportRetired(long logId) {
+    Member member = recordState(logId, Member.State.RETIRED);
+    directory.deleteMember(member);
+  }
 
   @Override
-  public void leave(Runnable onLeft) {}
+  public void reportFenced() {
+    reportSealed(context.getSelf().logId());
+  }
+
+  @Override
+  public void startDrain() {
+    draining = true;
+    if (phase instanceof Fenced) {
+      setPhase(new Inactive());
+    } else if (context.getSelf().isLive()) {
+      recordState(context.getSelf().logId(), Member.State.DRAINING);
+    }
+  }
+
+  @Override
+  public void leave(Runnable onLeft) {
+    draining = true;
+    stopAfterSeal(LogSealer.Reason.LEFT, onLeft);
+  }
+
+  private Host getHost() {
+    return requireNonNull(host, "start has not been called");
+  }
+
+  private Member recordState(long logId, Member.State state) {
+    table.advanceState(logId, state);
+    Member member = requireNonNull(table.findMember(logId));
+    publisher.publish(member);
+    return member;
+  }
+
+  private void setPhase(Phase nextPhase) {
+    if (phase instanceof Serving serving) {
+      serving.detector().stop();
+    }
+    phase = nextPhase;
+  }
+
+  private void join() {
+    long logId = context.scheduler.getRandom().nextLong(1, Long.MAX_VALUE);
+    ownLogIds.add(logId);
+    if (ownLogIds.size() > MAX_OWN_LOG_COUNT) {
+      ownLogIds.remove(ownLogIds.iterator().next());
+    }
+    sealingOwnLog = false;
+    winnerLogId = 0;
+    setPhase(new Joining(logId, new ArrayList<>()));
+    // Of two processes that each put their member object before listing, at least one lists the
+    // other. So of two with the same name, the earlier is sealed or stops.
+    directory.takeGeneration(
+        logId,
+        self ->
+            directory.putMember(self, () -> directory.listMembers(() -> sealPredecessors(self))));
+  }
+
+  private boolean isJoining(long logId) {
+    return phase instanceof Joining joining && joining.logId() == logId;
+  }
+
+  private void sealPredecessors(Member self) {
+    if (isJoining(self.logId()) && table.getMembers().stream().anyMatch(directory::isSuccessor)) {
+      fail(directory.describeSupersession());
+    }
+    List<Long> logIds =
+        table.getRing().values().stream()
+            .filter(member -> member.name().equals(self.name()))
+            .filter(member -> member.generation() < self.generation())
+            .map(Member::logId)
+            .toList();
+    sealLogsAndOpen(logIds.iterator(), self);
+  }
+
+  private void sealLogsAndOpen(Iterator<Long> logIds, Member self) {
+    if (!isJoining(self.logId())) {
+      return;
+    }
+    if (logIds.hasNext()) {
+      sealer.seal(logIds.next(), LogSealer.Reason.SUPERSEDED, () -> sealLogsAndOpen(logIds, self));
+      return;
+    }
+    table.merge(self, MemberTable.Source.LISTING);
+    context.setSelf(self);
+    // The log may have been sealed or the replica told to drain in the meantime.
+    onMemberChanged(recordState(self.logId(), draining ? Member.State.DRAINING : self.state()));
+    if (isJoining(self.logId())) {
+      getHost().openLog(context.getSelf(), () -> onLogOpened(self.logId()));
+    }
+  }
+
+  private void onLogOpened(long logId) {
+    if (!(phase instanceof Joining joining) || joining.logId() != logId) {
+      return;
+    }
+    StoreHealth health = new StoreHealth(context, getHost());
+    FailureDetector detector = new FailureDetector(parts, health);
+    setPhase(new Serving(health, detector, new PartitionRule(context, getHost(), links, detector)));
+    hasOpenedLog = true;
+    LOGGER.info(
+        "replica {} joined: log={} generation={} liveMemberCount={}",
+        context.settings.name(),
+        formatLogId(logId),
+        context.getSelf().generation(),
+        table.getRing().size());
+    gossip.announceSelf();
+    detector.onTick();
+    context.schedule(
+        0,
+        () -> {
+          notifyViewChange();
+          joining.earlyMessages().forEach(this::deliverMessage);
+        });
+  }
+
+  private void runTick() {
+    context.schedule(context.tickNanos, this::runTick);
+    context.tick++;
+    if (phase instanceof Serving serving) {
+      serving.health().beginTick();
+      parts.challenge().pollIfDue(serving.health());
+      serving.detector().onTick();
+      Link winner = serving.partitionRule().findWinner();
+      if (winner != null && !sealingOwnLog) {
+        winnerLogId = winner.logId;
+        sealOwnLog(LogSealer.Reason.PARTITION);
+      }
+      if (!sealingOwnLog) {
+        serving.health().endTick();
+      }
+    } else if (phase instanceof Fenced fenced && fenced.gate().pollReadiness()) {
+      join();
+    }
+    links.onTick();
+  }
+
+  private void sealOwnLog(LogSealer.Reason reason) {
+    sealingOwnLog = true;
+    sealer.seal(context.getSelf().logId(), reason, () -> {});
+  }
+
+  private void onMemberChanged(Member member) {
+    if (member.logId() == context.getSelf().logId()) {
+      onOwnStateChanged(member);
+    } else if (directory.isSuccessor(member) && !draining && !(phase instanceof Inactive)) {
+      fail(directory.describeSupersession());
+    }
+  }
+
+  private void onOwnStateChanged(Member self) {
+    boolean wasLive = context.getSelf().isLive();
+    context.setSelf(self);
+    if (phase instanceof Inactive || !wasLive) {
+      return;
+    }
+    if (self.isLive()) {
+      if (self.state() == Member.State.DRAINING && !draining && !sealingOwnLog) {
+        sealOwnLog(LogSealer.Reason.UNREADABLE_ROOT);
+      }
+      return;
+    }
+    context.metrics.getCounter("fences_total").increment();
+    LOGGER.warn("replica {} is fenced: log {} is sealed", self.name(), formatLogId(self.logId()));
+    backoffTicks =
+        context.getTicksSince(lastFenceTick) > BACKOFF_RESET_TICKS
+            ? MIN_BACKOFF_TICKS
+            : Math.min(MAX_BACKOFF_TICKS, 2 * backoffTicks);
+    lastFenceTick = context.tick;
+    long delayTicks = context.scheduler.getRandom().nextLong(backoffTicks / 2, backoffTicks) + 1;
+    setPhase(
+        draining ? new Inactive() : new Fenced(new RejoinGate(parts, winnerLogId, delayTicks)));
+  }
+
+  private void fail(String reason) {
+    LOGGER.error("replica {} stops: {}", context.settings.name(), reason);
+    stopAfterSeal(LogSealer.Reason.SUPERSEDED, () -> getHost().onFatalError(reason));
+  }
+
+  private void stopAfterSeal(LogSealer.Reason reason, Runnable onStopped) {
+    long logId = phase instanceof Joining joining ? joining.logId() : context.getSelf().logId();
+    setPhase(new Inactive());
+    stopCallbacks.add(onStopped);
+    if (context.stopped || !table.isLive(logId)) {
+      context.scheduler.execute(this::stop);
+    } else {
+      sealer.seal(logId, reason, this::stop);
+    }
+  }
+
+  private void stop() {
+    gossip.flushChanges();
+    context.stopped = true;
+    List<Runnable> callbacks = List.copyOf(stopCallbacks);
+    stopCallbacks.clear();
+    callbacks.forEach(Runnable::run);
+  }
+
+  private void onLogSealed(Member member) {
+    if (!ownLogIds.contains(member.logId())) {
+      gossip.notifySealedMember(member);
+    }
+  }
+
+  private void onChallenger(Member challenger) {
+    // The challenge object may be years old, so the root decides whether its log still counts.
+    if (challenger.isLive() && table.findMember(challenger.logId()) == null) {
+      directory.lookUpLog(challenger.logId(), challenger);
+    }
+  }
+
+  private void onRefused(long logId) {
+    if (phase instanceof Serving serving) {
+      serving.detector().onRefused(logId);
+    }
+  }
+
+  private void notifyViewChange() {
+    if (hasOpenedLog) {
+      getHost().onViewChanged(publisher.getView());
+    }
+  }
+
+  private void notifyMessageLoss(long logId) {
+    context.schedule(0, () -> getHost().onMessagesLost(logId));
+  }
+
+  private void dispatchMessage(PeerMessage message) {
+    if (!message.getDestinationAddress().isEmpty()) {
+      links.relay(message);
+      return;
+    }
+    Member sender = mergeSender(MemberCodec.fromRecord(message.getSender()));
+    switch (message.getBodyCase()) {
+      case OWNERSHIP -> receiveOwnershipMessage(sender, message);
+      case PING -> links.answerPing(message, sender, buildAck(message.getTargetLogId()));
+      case ACK -> {
+        Ack ack = message.getAck();
+        links.onAck(ack, message.getRelayed());
+        if (sender.isLive() && sender.logId() == ack.getLogId()) {
+          gossip.compareDigest(sender, ack.getTableDigest());
+        }
+      }
+      case UPDATES -> gossip.onUpdates(sender, message.getUpdates());
+      // A later release may add bodies, which this one ignores.
+      case BODY_NOT_SET -> {}
+    }
+  }
+
+  /** Returns the sender in its latest known state, and tells it if that state is news to it. */
+  private Member mergeSender(Member claimed) {
+    if (claimed.logId() == 0) {
+      return claimed;
+    }
+    table.merge(claimed, MemberTable.Source.PEER);
+    Member known = requireNonNull(table.findMember(claimed.logId()));
+    if (claimed.isLive() && !known.isLive()) {
+      gossip.notifySealedMember(known);
+    }
+    return known;
+  }
+
+  private Ack.Builder buildAck(long targetLogId) {
+    return Ack.newBuilder()
+        .setWrongProcess(!ownLogIds.contains(targetLogId))
+        .setCommitStalled(phase instanceof Serving serving && serving.health().isCommitStalled())
+        .setTableDigest(table.getDigest());
+  }
+
+  private void receiveOwnershipMessage(Member sender, PeerMessage message) {
+    long targetLogId = message.getTargetLogId();
+    if (!ownLogIds.contains(targetLogId)
+        || !duplicateFilter.acceptMessage(sender.logId(), targetLogId, message.getSequence())) {
+      return;
+    }
+    if (sender.logId() != 0) {
+      publisher.publish(sender);
+    }
+    if (phase instanceof Joining joining && joining.logId() == targetLogId) {
+      if (joining.earlyMessages().size() < MAX_EARLY_MESSAGE_COUNT) {
+        joining.earlyMessages().add(message);
+      }
+    } else if (hasOpenedLog) {
+      deliverMessage(message);
+    }
+  }
+
+  private void deliverMessage(PeerMessage message) {
+    getHost().onMessage(message.getSender().getLogId(), message.getOwnership());
+  }
 }

@@ -15,6 +15,11 @@ public record Member(long logId, String name, long generation, String address, S
     return state == State.JOINED || state == State.DRAINING;
   }
 
+  /** Returns whether this state comes after that of {@code other}. */
+  public boolean isLaterThan(Member other) {
+    return state.compareTo(other.state) > 0;
+  }
+
   public Member withState(State newState) {
     return new Member(logId, name, generation, address, newState);
   }

@@ -10,7 +10,7 @@ import java.util.List;
  *
  * @param address the host:port that peers connect to
  * @param pingIntervalNanos time between two pings of a ring neighbor
- * @param suspicionTimeoutNanos silence after which a member's root is watched
+ * @param suspicionTimeoutNanos age of an unanswered ping at which a member is suspected
  * @param sealWaitNanos time for which a suspect's root must stay unchanged before it is sealed
  * @param listIntervalNanos mean time between two listings of the member objects
  * @param maxViewDelayNanos upper bound of a random delay of second-hand facts, for tests and
@@ -51,9 +51,9 @@ public record MembershipSettings(
     return new MembershipSettings(
         name,
         address,
-        MILLISECONDS.toNanos(100),
-        MILLISECONDS.toNanos(400),
-        MILLISECONDS.toNanos(900),
+        MILLISECONDS.toNanos(200),
+        MILLISECONDS.toNanos(300),
+        MILLISECONDS.toNanos(800),
         SECONDS.toNanos(60),
         0);
   }

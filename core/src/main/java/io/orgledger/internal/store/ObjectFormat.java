@@ -23,6 +23,7 @@ public enum ObjectFormat {
   RUN_INDEX('I'),
   RUN_RECORD('D'),
   MEMBER('M'),
+  CHALLENGE('L'),
   GENERATION('G');
 
   public static final int FORMAT_VERSION = 1;

@@ -1,0 +1,235 @@
+package io.orgledger.internal.membership;
+
+import static io.orgledger.internal.membership.MembershipContext.NEVER;
+import static io.orgledger.internal.membership.MembershipContext.PING_INTERVAL_TICKS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Decides, for the life of one open log, which members are pinged, suspected and sealed. */
+final class FailureDetector {
+  private static final int FINGER_PING_INTERVAL_TICKS = 10;
+
+  /** Each member that is presumed dead extends the monitored part of the ring by this many. */
+  private static final int EXPANSION_FACTOR = 4;
+
+  /** Time for a relayed ping, and for the last put of a killed process to land. */
+  private static final long REFUSAL_WAIT_NANOS = MILLISECONDS.toNanos(70);
+
+  /** Members other than ring monitors wait for 1 to 2 times this, so that few read the root. */
+  private static final int NON_MONITOR_DELAY_TICKS = 15;
+
+  /** Covers the store's request timeout and backoff, by which recoveries from an outage differ. */
+  private static final int OUTAGE_SEAL_WAIT_TICKS = 70;
+
+  private static final int MUTUAL_PING_TICKS = 10;
+  private static final int MAX_CONCURRENT_READ_COUNT = 64;
+
+  private final MembershipContext context;
+  private final Overlay overlay;
+  private final PeerLinks links;
+  private final MembershipParts parts;
+  private final StoreHealth health;
+  private final Map<Long, RootWatch> watches = new LinkedHashMap<>();
+
+  /** For each refused neighbor whose short wait is over, the ack count at the refusal. */
+  private final Map<Long, Long> refusalAckCounts = new HashMap<>();
+
+  private final long nonMonitorDelayTicks;
+
+  FailureDetector(MembershipParts parts, StoreHealth health) {
+    this.parts = parts;
+    context = parts.context();
+    overlay = parts.overlay();
+    links = parts.links();
+    this.health = health;
+    nonMonitorDelayTicks =
+        context
+            .scheduler
+            .getRandom()
+            .nextLong(NON_MONITOR_DELAY_TICKS, 2 * NON_MONITOR_DELAY_TICKS);
+  }
+
+  Collection<RootWatch> getWatches() {
+    return watches.values();
+  }
+
+  void stop() {
+    watches.values().forEach(RootWatch::cancel);
+    watches.clear();
+  }
+
+  boolean isSilent(Link link) {
+    return link.refused || link.getSilentTicks(context.tick) >= context.suspicionTicks;
+  }
+
+  void onTick() {
+    Set<Link> suspects = new LinkedHashSet<>();
+    monitorRingSide(suspects, /* ascending= */ true);
+    monitorRingSide(suspects, /* ascending= */ false);
+    for (Member peer : overlay.getPeers()) {
+      Link link = links.getLink(peer);
+      links.monitor(link, FINGER_PING_INTERVAL_TICKS, /* isNeighbor= */ false);
+      suspectAfterDelay(suspects, link);
+    }
+    links.getProbedLinks().forEach(link -> suspectAfterDelay(suspects, link));
+    updateWatches(suspects);
+  }
+
+  /** Starts the short wait for a ring neighbor whose process seems to be gone. */
+  void onRefused(long logId) {
+    int rank = findNeighborRank(logId);
+    if (rank < 0) {
+      return;
+    }
+    Link link = links.getLink(overlay.getNeighbors().get(rank));
+    RootWatch watch = startWatch(link);
+    watch.readRoot();
+    links.searchRelays(link);
+    long ackCount = links.getAckCount();
+    overlay.getPeers().forEach(peer -> links.pingOnce(links.getLink(peer)));
+    context.schedule(
+        (rank + 1) * REFUSAL_WAIT_NANOS,
+        () -> {
+          if (watch.equals(watches.get(logId)) && link.refused) {
+            refusalAckCounts.put(logId, ackCount);
+            watch.readRoot();
+          }
+        });
+  }
+
+  /** Pings the nearest members, and goes past dead ones, so that a mass failure takes one wave. */
+  private void monitorRingSide(Set<Link> suspects, boolean ascending) {
+    long selfLogId = context.getSelf().logId();
+    long position = selfLogId;
+    int aliveCount = 0;
+    int distanceLimit = Overlay.NEIGHBORS_PER_SIDE;
+    for (int distance = 0;
+        distance < distanceLimit && aliveCount < Overlay.NEIGHBORS_PER_SIDE;
+        distance++) {
+      Member member = overlay.findNextMember(position, ascending);
+      if (member == null || member.logId() == selfLogId) {
+        return;
+      }
+      position = member.logId();
+      Link link = links.getLink(member);
+      links.monitor(link, PING_INTERVAL_TICKS, distance < Overlay.NEIGHBORS_PER_SIDE);
+      if (isSilent(link) || link.commitStalled) {
+        suspects.add(link);
+      }
+      RootWatch watch = watches.get(position);
+      if (!isSilent(link)) {
+        aliveCount += link.lastAckTick == NEVER ? 0 : 1;
+      } else if (watch != null && watch.isAdvancing()) {
+        aliveCount++;
+      } else if (watch != null && watch.isPresumedDead()) {
+        distanceLimit += EXPANSION_FACTOR;
+      }
+    }
+  }
+
+  private void suspectAfterDelay(Set<Link> suspects, Link link) {
+    if (link.getSilentTicks(context.tick) >= nonMonitorDelayTicks) {
+      suspects.add(link);
+    }
+  }
+
+  private void updateWatches(Set<Link> suspects) {
+    int readCount = 0;
+    for (Iterator<RootWatch> iterator = watches.values().iterator(); iterator.hasNext(); ) {
+      RootWatch watch = iterator.next();
+      if (!suspects.contains(watch.link)) {
+        watch.cancel();
+        iterator.remove();
+        refusalAckCounts.remove(watch.link.logId);
+      } else if (watch.isRequestInFlight()) {
+        readCount++;
+      }
+    }
+    for (Link link : suspects) {
+      RootWatch watch = startWatch(link);
+      if (!watch.isUnreadable()) {
+        // This is both the proof that the store works and the defense against the suspect, which
+        // may be alive and watching this replica's root.
+        health.requestCommit();
+      }
+      if (readCount < MAX_CONCURRENT_READ_COUNT && watch.isReadDue()) {
+        readCount++;
+        watch.readRoot();
+      }
+    }
+  }
+
+  private RootWatch startWatch(Link link) {
+    RootWatch watch = watches.get(link.logId);
+    if (watch == null) {
+      long silenceStartTick = context.tick - link.getSilentTicks(context.tick);
+      boolean isMutual =
+          !isSilent(link) || silenceStartTick - link.lastNeighborPingTick <= MUTUAL_PING_TICKS;
+      watch = new RootWatch(parts, health, this::findSealReason, link, isMutual);
+      watches.put(link.logId, watch);
+      context.metrics.getCounter("suspicions_total").increment();
+    }
+    return watch;
+  }
+
+  private LogSealer.@Nullable Reason findSealReason(RootWatch watch) {
+    Link link = watch.link;
+    Long refusalAckCount = refusalAckCounts.get(link.logId);
+    if (link.refused
+        && refusalAckCount != null
+        && !watch.hasAdvancedTwice()
+        && reachesHalfOfPeers(refusalAckCount)) {
+      return LogSealer.Reason.REFUSED;
+    }
+    // Monitors act one after another, so that one put usually suffices.
+    int rank = findNeighborRank(link.logId);
+    long stalledTicks =
+        watch.getStalledTicks() - (rank < 0 ? 2 * Overlay.NEIGHBORS_PER_SIDE : rank);
+    if (isSilent(link)) {
+      long waitTicks = watch.isMutual ? context.sealWaitTicks : parts.challenge().getAnswerTicks();
+      return stalledTicks >= waitTicks ? LogSealer.Reason.SUSPECTED : null;
+    }
+    boolean isStoreImpaired = health.hasRecentFailure() || isAnotherPeerStalled(link);
+    return link.commitStalled
+            && stalledTicks >= (isStoreImpaired ? OUTAGE_SEAL_WAIT_TICKS : context.sealWaitTicks)
+        ? LogSealer.Reason.STORE_UNREACHABLE
+        : null;
+  }
+
+  /** A replica behind a rejecting firewall sees every peer refuse, and must not seal them all. */
+  private boolean reachesHalfOfPeers(long sinceAckCount) {
+    int reachedCount = 1;
+    for (Member peer : overlay.getPeers()) {
+      reachedCount += links.getLink(peer).lastAckNumber > sinceAckCount ? 1 : 0;
+    }
+    return 2 * reachedCount >= overlay.getPeers().size() + 1;
+  }
+
+  private boolean isAnotherPeerStalled(Link suspect) {
+    for (Member peer : overlay.getPeers()) {
+      if (peer.logId() != suspect.logId && links.getLink(peer).commitStalled) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private int findNeighborRank(long logId) {
+    List<Member> neighbors = overlay.getNeighbors();
+    for (int rank = 0; rank < neighbors.size(); rank++) {
+      if (neighbors.get(rank).logId() == logId) {
+        return rank;
+      }
+    }
+    return -1;
+  }
+}

@@ -1,0 +1,151 @@
+package io.orgledger.internal.membership;
+
+import static io.orgledger.internal.membership.MembershipContext.NEVER;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.proto.MemberRecord;
+import io.orgledger.internal.proto.MemberUpdates;
+import io.orgledger.internal.proto.PeerMessage;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Floods each change over the overlay, and exchanges whole tables with a peer that differs. */
+final class Gossip {
+  private static final long FLUSH_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
+
+  /** Tables differ for a moment while a change spreads, which needs no repair. */
+  private static final int QUIET_TICKS = 3;
+
+  private static final int MIN_SYNC_INTERVAL_TICKS = 10;
+  private static final int MAX_MISMATCH_TICKS = 20;
+
+  private final MembershipContext context;
+  private final Overlay overlay;
+  private final PeerLinks links;
+  private final Throttle flushThrottle;
+  private final Metrics.Counter syncCounter;
+  private final Map<Long, Member> pendingChanges = new LinkedHashMap<>();
+
+  /** Members known only from a listing; their announcement must still be passed on. */
+  private final Set<Long> unannouncedLogIds = new HashSet<>();
+
+  private long lastChangeTick = NEVER;
+  private long lastMatchTick = NEVER;
+  private long lastSyncTick = NEVER;
+
+  Gossip(MembershipContext context, Overlay overlay, PeerLinks links) {
+    this.context = context;
+    this.overlay = overlay;
+    this.links = links;
+    flushThrottle = new Throttle(context, FLUSH_INTERVAL_NANOS, this::flushChanges);
+    syncCounter = context.metrics.getCounter("member_syncs_total");
+    context.table.addListener(this::onMemberChanged);
+  }
+
+  /** Announces this replica's new log, and asks the first peer that answers for the states. */
+  void announceSelf() {
+    spreadChange(context.getSelf());
+    lastChangeTick = NEVER;
+    lastSyncTick = NEVER;
+    lastMatchTick = NEVER;
+  }
+
+  void flushChanges() {
+    if (pendingChanges.isEmpty()) {
+      return;
+    }
+    MemberUpdates updates = buildUpdates(MemberUpdates.Kind.GOSSIP, pendingChanges.values());
+    pendingChanges.clear();
+    for (Member peer : overlay.getPeers()) {
+      sendUpdates(peer, updates);
+    }
+  }
+
+  /** Tells the process that wrote a sealed log about the seal, at most once per tick. */
+  void notifySealedMember(Member member) {
+    Link link = links.getLink(member);
+    if (link.lastCorrectionTick != context.tick) {
+      link.lastCorrectionTick = context.tick;
+      sendUpdates(member, buildUpdates(MemberUpdates.Kind.GOSSIP, List.of(member)));
+    }
+  }
+
+  void compareDigest(Member peer, long digest) {
+    if (digest == context.table.getDigest()) {
+      lastMatchTick = context.tick;
+    } else if (context.getTicksSince(lastSyncTick) >= MIN_SYNC_INTERVAL_TICKS
+        && (context.getTicksSince(lastChangeTick) >= QUIET_TICKS
+            || context.getTicksSince(lastMatchTick) >= MAX_MISMATCH_TICKS)) {
+      lastSyncTick = context.tick;
+      syncCounter.increment();
+      sendUpdates(peer, buildUpdates(MemberUpdates.Kind.SYNC_REQUEST, context.table.getMembers()));
+    }
+  }
+
+  void onUpdates(Member sender, MemberUpdates updates) {
+    List<Member> facts = new ArrayList<>(updates.getMembersCount());
+    for (MemberRecord record : updates.getMembersList()) {
+      Member fact = MemberCodec.fromRecord(record);
+      facts.add(fact);
+      context.table.merge(fact, MemberTable.Source.PEER);
+      if (updates.getKind() == MemberUpdates.Kind.GOSSIP
+          && unannouncedLogIds.contains(fact.logId())) {
+        spreadChange(fact);
+      }
+    }
+    if (updates.getKind() == MemberUpdates.Kind.SYNC_REQUEST) {
+      answerSyncRequest(sender, facts);
+    }
+  }
+
+  private void answerSyncRequest(Member sender, List<Member> facts) {
+    List<Member> missing = new ArrayList<>();
+    Set<Long> mentionedLogIds = new HashSet<>();
+    for (Member fact : facts) {
+      mentionedLogIds.add(fact.logId());
+      Member known = context.table.findMember(fact.logId());
+      if (known != null && known.isLaterThan(fact)) {
+        missing.add(known);
+      }
+    }
+    for (Member known : context.table.getMembers()) {
+      if (!mentionedLogIds.contains(known.logId())) {
+        missing.add(known);
+      }
+    }
+    if (!missing.isEmpty()) {
+      sendUpdates(sender, buildUpdates(MemberUpdates.Kind.SYNC_RESPONSE, missing));
+    }
+  }
+
+  private void onMemberChanged(Member member, MemberTable.Source source) {
+    lastChangeTick = context.tick;
+    if (source != MemberTable.Source.LISTING) {
+      spreadChange(member);
+    } else if (member.state() == Member.State.JOINED) {
+      unannouncedLogIds.add(member.logId());
+    }
+  }
+
+  private void spreadChange(Member member) {
+    unannouncedLogIds.remove(member.logId());
+    pendingChanges.put(member.logId(), member);
+    flushThrottle.requestRun();
+  }
+
+  private void sendUpdates(Member target, MemberUpdates updates) {
+    links.send(links.getLink(target), PeerMessage.newBuilder().setUpdates(updates));
+  }
+
+  private static MemberUpdates buildUpdates(MemberUpdates.Kind kind, Collection<Member> members) {
+    MemberUpdates.Builder updates = MemberUpdates.newBuilder().setKind(kind);
+    members.forEach(member -> updates.addMembers(MemberCodec.toRecord(member)));
+    return updates.build();
+  }
+}

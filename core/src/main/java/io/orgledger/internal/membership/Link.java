@@ -1,0 +1,64 @@
+package io.orgledger.internal.membership;
+
+import static io.orgledger.internal.membership.MembershipContext.NEVER;
+
+import org.jspecify.annotations.Nullable;
+
+/** The route to one log, and what pings have shown about it. {@link PeerLinks} updates it. */
+final class Link {
+  /** The relay address that stands for no relay. */
+  static final String DIRECT = "";
+
+  final long logId;
+  String address;
+  String relayAddress = DIRECT;
+  long nextSequence;
+  long lastUseTick;
+  boolean mayHaveMessagesInFlight;
+
+  long lastPingTick = NEVER;
+  long lastAckTick = NEVER;
+  long lastDirectAckTick = NEVER;
+  long lastNeighborPingTick = NEVER;
+  long lastCorrectionTick = NEVER;
+
+  /** Counts all acks of this replica, to order an ack and another event within one tick. */
+  long lastAckNumber;
+
+  /** The tick of the oldest ping since the last ack on any path. */
+  long silenceStartTick = NEVER;
+
+  /** The tick of the oldest ping since the last ack on the current route. */
+  long routeSilenceStartTick = NEVER;
+
+  /** A relay that answered while the current route did not. */
+  @Nullable String alternativeRoute;
+
+  long alternativeRouteTick;
+  long lastRelaySearchTick = NEVER;
+  int relayCursor;
+  int connectionFailureCount;
+
+  /** Since the last ack, nothing listened at the address, or another process answered there. */
+  boolean refused;
+
+  boolean commitStalled;
+
+  Link(long logId, String address, long firstSequence) {
+    this.logId = logId;
+    this.address = address;
+    nextSequence = firstSequence;
+  }
+
+  boolean isRelayed() {
+    return !relayAddress.isEmpty();
+  }
+
+  long getSilentTicks(long tick) {
+    return silenceStartTick == NEVER ? 0 : tick - silenceStartTick;
+  }
+
+  long getRouteSilentTicks(long tick) {
+    return routeSilenceStartTick == NEVER ? 0 : tick - routeSilenceStartTick;
+  }
+}

@@ -1,0 +1,123 @@
+package io.orgledger.internal.membership;
+
+import static io.orgledger.internal.membership.MembershipContext.NEVER;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.proto.Challenge;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Failed;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A request through the store that all replicas advance their roots once. An idle replica writes
+ * nothing and only misses its own neighbors, so without this a replica that it does not know, such
+ * as one that joins behind a firewall, could not tell it from a dead one.
+ */
+final class LivenessChallenge {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LivenessChallenge.class);
+  private static final int POLL_INTERVAL_TICKS = 10;
+
+  /** Covers the read of the challenge and the tick at which the answering commit starts. */
+  private static final int ANSWER_MARGIN_TICKS = 2;
+
+  private static final long MIN_PUT_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
+  private final MembershipContext context;
+  private final Consumer<Member> onChallenger;
+  private final Throttle putThrottle;
+  private List<Runnable> waitingCallbacks = new ArrayList<>();
+  private boolean putInFlight;
+  private boolean pollInFlight;
+  private long lastPollTick = NEVER;
+  private @Nullable String lastEtag;
+
+  LivenessChallenge(MembershipContext context, Consumer<Member> onChallenger) {
+    this.onChallenger = onChallenger;
+    this.context = context;
+    putThrottle = new Throttle(context, MIN_PUT_INTERVAL_NANOS, this::putChallenge);
+  }
+
+  /** Returns the time after a challenge within which every working replica has committed. */
+  long getAnswerTicks() {
+    return POLL_INTERVAL_TICKS + ANSWER_MARGIN_TICKS + context.sealWaitTicks;
+  }
+
+  /** Runs {@code onStored} when the store has accepted a challenge put after this call. */
+  void issueChallenge(Runnable onStored) {
+    waitingCallbacks.add(onStored);
+    putThrottle.requestRun();
+  }
+
+  /** Polls for a challenge, which also shows an idle replica that it has lost the store. */
+  void pollIfDue(StoreHealth health) {
+    long ageTicks = context.getTicksSince(lastPollTick);
+    if (pollInFlight && ageTicks > context.suspicionTicks) {
+      health.recordFailure();
+      health.requestCommit();
+    }
+    if (pollInFlight || ageTicks < POLL_INTERVAL_TICKS) {
+      return;
+    }
+    pollInFlight = true;
+    lastPollTick = context.tick;
+    context.store.get(
+        new GetRequest(ObjectNames.CHALLENGE, 0, 0, lastEtag),
+        result -> {
+          pollInFlight = false;
+          if (result instanceof Failed) {
+            // The poll may have missed a challenge.
+            health.recordFailure();
+            health.requestCommit();
+          } else if (result instanceof Found found && !context.stopped) {
+            lastEtag = found.etag();
+            health.requestCommit();
+            mergeChallenger(found.body());
+          }
+        });
+  }
+
+  private void mergeChallenger(ByteString body) {
+    try {
+      Challenge challenge =
+          ObjectFormat.CHALLENGE.decode(ObjectNames.CHALLENGE, body, Challenge.parser());
+      onChallenger.accept(MemberCodec.fromRecord(challenge.getChallenger()));
+    } catch (CorruptObjectException e) {
+      LOGGER.error("cannot identify the sender of a liveness challenge: {}", e.getMessage());
+    }
+  }
+
+  private void putChallenge() {
+    if (putInFlight || waitingCallbacks.isEmpty()) {
+      return;
+    }
+    putInFlight = true;
+    List<Runnable> callbacks = waitingCallbacks;
+    waitingCallbacks = new ArrayList<>();
+    context.metrics.getCounter("liveness_challenges_total").increment();
+    Challenge challenge =
+        Challenge.newBuilder()
+            .setChallenger(context.getSelfRecord())
+            .setNonce(context.scheduler.getRandom().nextLong())
+            .build();
+    context.storeClient.put(
+        ObjectNames.CHALLENGE,
+        ObjectFormat.CHALLENGE.encode(challenge),
+        () -> {
+          putInFlight = false;
+          callbacks.forEach(Runnable::run);
+          if (!waitingCallbacks.isEmpty()) {
+            putThrottle.requestRun();
+          }
+        });
+  }
+}

@@ -1,0 +1,160 @@
+package io.orgledger.internal.membership;
+
+import static io.orgledger.internal.store.ObjectNames.formatLogId;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.proto.LogState;
+import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.StoreClient.Superseded;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads and seals roots, and enters what it finds into the member table. */
+final class LogSealer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogSealer.class);
+
+  /** Writes to all keys of the log wait for the seal, so a slow put is worth repeating. */
+  private static final long HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(60);
+
+  /** Why a log is sealed; the label of the {@code seals_total} counter. */
+  enum Reason {
+    /** Nothing listens at the member's address. */
+    REFUSED("refused"),
+    /** The member answers no ping. */
+    SUSPECTED("suspected"),
+    /** The member answers pings and cannot commit. */
+    STORE_UNREACHABLE("store_unreachable"),
+    /** This replica is on the losing side of a peer partition. */
+    PARTITION("partition"),
+    /** A later generation has the log's replica name. */
+    SUPERSEDED("superseded"),
+    /** Another replica could not decode this replica's root, and took it out of placement. */
+    UNREADABLE_ROOT("unreadable_root"),
+    /** This replica shuts down. */
+    LEFT("left");
+
+    private final String label;
+
+    Reason(String label) {
+      this.label = label;
+    }
+  }
+
+  /** What a read of a root found. */
+  sealed interface RootStatus {}
+
+  /** An open root; {@code etag} is null if it has not been created. */
+  record Open(Root root, @Nullable String etag) implements RootStatus {}
+
+  record Ended(boolean retired) implements RootStatus {}
+
+  /** A corrupt root, or one of an unknown format version. It must not be overwritten. */
+  record Unreadable() implements RootStatus {}
+
+  private final MembershipContext context;
+  private final Consumer<Member> onSealed;
+
+  LogSealer(MembershipContext context, Consumer<Member> onSealed) {
+    this.context = context;
+    this.onSealed = onSealed;
+    for (Reason reason : Reason.values()) {
+      getSealCounter(reason);
+    }
+  }
+
+  /** Reads a root; the result is {@code previous} itself if the root has not changed. */
+  void readRoot(long logId, @Nullable Open previous, Consumer<RootStatus> callback) {
+    String name = ObjectNames.getRootName(logId);
+    String etag = previous == null ? null : previous.etag();
+    context.storeClient.get(
+        etag == null ? GetRequest.of(name) : GetRequest.ifChanged(name, etag),
+        result -> {
+          Found found = result instanceof Found object ? object : null;
+          boolean isUnchanged = found == null || found.etag().equals(etag);
+          callback.accept(previous != null && isUnchanged ? previous : decodeRoot(logId, found));
+        });
+  }
+
+  /** Seals the log if its root is still {@code expected}, and reports the status afterwards. */
+  void sealIfUnchanged(long logId, Open expected, Reason reason, Consumer<RootStatus> callback) {
+    Root sealed = expected.root().toBuilder().setState(LogState.LOG_STATE_SEALED).build();
+    context.storeClient.compareAndSwap(
+        ObjectNames.getRootName(logId),
+        ObjectFormat.ROOT.encode(sealed),
+        expected.etag(),
+        HEDGE_DELAY_NANOS,
+        result -> {
+          if (result instanceof Superseded superseded) {
+            callback.accept(decodeRoot(logId, superseded.current()));
+            return;
+          }
+          getSealCounter(reason).increment();
+          context.table.advanceState(logId, Member.State.SEALED);
+          Member member = requireNonNull(context.table.findMember(logId));
+          LOGGER.info(
+              "replica {} sealed log {} of replica {}: reason={}",
+              context.settings.name(),
+              formatLogId(logId),
+              member.name(),
+              reason.label);
+          onSealed.accept(member);
+          callback.accept(new Ended(/* retired= */ false));
+        });
+  }
+
+  /** Seals the log even if it advances. {@code onDone} also runs if the root is unreadable. */
+  void seal(long logId, Reason reason, Runnable onDone) {
+    readRoot(logId, null, status -> continueSeal(logId, status, reason, onDone));
+  }
+
+  private void continueSeal(long logId, RootStatus status, Reason reason, Runnable onDone) {
+    if (status instanceof Open open) {
+      sealIfUnchanged(logId, open, reason, next -> continueSeal(logId, next, reason, onDone));
+    } else {
+      onDone.run();
+    }
+  }
+
+  private RootStatus decodeRoot(long logId, @Nullable Found object) {
+    if (object == null) {
+      return new Open(Root.newBuilder().setLogId(logId).build(), null);
+    }
+    String name = ObjectNames.getRootName(logId);
+    Root root;
+    try {
+      root = ObjectFormat.ROOT.decode(name, object.body(), Root.parser());
+      if (root.getLogId() != logId || root.getState() == LogState.UNRECOGNIZED) {
+        throw new CorruptObjectException(
+            name, "has log id " + formatLogId(root.getLogId()) + ", state " + root.getStateValue());
+      }
+    } catch (CorruptObjectException e) {
+      context.metrics.getCounter("unreadable_roots_total").increment();
+      LOGGER.error(
+          "cannot seal log {}; its keys are unavailable: {}", formatLogId(logId), e.getMessage());
+      // Keys in other logs must not be placed on a member that can never be sealed.
+      context.table.advanceState(logId, Member.State.DRAINING);
+      return new Unreadable();
+    }
+    if (root.getState() == LogState.LOG_STATE_OPEN) {
+      return new Open(root, object.etag());
+    }
+    boolean retired = root.getState() == LogState.LOG_STATE_RETIRED;
+    // A known log stays SEALED until its recoverer has also deleted the runs.
+    boolean isForgotten = retired && context.table.findMember(logId) == null;
+    context.table.advanceState(logId, isForgotten ? Member.State.RETIRED : Member.State.SEALED);
+    return new Ended(retired);
+  }
+
+  private Metrics.Counter getSealCounter(Reason reason) {
+    return context.metrics.getCounter("seals_total{reason=\"" + reason.label + "\"}");
+  }
+}

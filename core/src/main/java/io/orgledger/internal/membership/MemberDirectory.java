@@ -1,0 +1,207 @@
+package io.orgledger.internal.membership;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.proto.MemberRecord;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.StoreClient.Swapped;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The member and generation objects, through which replicas find each other. */
+final class MemberDirectory {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MemberDirectory.class);
+  private static final long MIN_LIST_INTERVAL_NANOS = SECONDS.toNanos(1);
+  private static final int MAX_LOOKUP_COUNT = 64;
+
+  private final MembershipContext context;
+  private final LogSealer sealer;
+  private final Consumer<String> onFatalError;
+  private final Throttle listThrottle;
+  private final Set<Long> lookupLogIds = new HashSet<>();
+  private List<Runnable> listCallbacks = new ArrayList<>();
+  private @Nullable String ownGenerationEtag;
+  private long ownGeneration;
+
+  MemberDirectory(MembershipContext context, LogSealer sealer, Consumer<String> onFatalError) {
+    this.context = context;
+    this.sealer = sealer;
+    this.onFatalError = onFatalError;
+    listThrottle = new Throttle(context, MIN_LIST_INTERVAL_NANOS, this::listForCallbacks);
+  }
+
+  /** Takes the next generation of the name; after the first, only directly from its own. */
+  void takeGeneration(long logId, Consumer<Member> callback) {
+    if (ownGenerationEtag != null) {
+      swapGeneration(logId, ownGeneration + 1, ownGenerationEtag, callback);
+      return;
+    }
+    String name = ObjectNames.getGenerationName(context.settings.name());
+    context.storeClient.get(
+        GetRequest.of(name),
+        result -> {
+          if (!(result instanceof Found found)) {
+            swapGeneration(logId, 1, null, callback);
+            return;
+          }
+          try {
+            MemberRecord previous =
+                ObjectFormat.GENERATION.decode(name, found.body(), MemberRecord.parser());
+            swapGeneration(logId, previous.getGeneration() + 1, found.etag(), callback);
+          } catch (CorruptObjectException e) {
+            onFatalError.accept(e.getMessage());
+          }
+        });
+  }
+
+  private void swapGeneration(
+      long logId, long generation, @Nullable String etag, Consumer<Member> callback) {
+    MembershipSettings settings = context.settings;
+    Member member =
+        new Member(logId, settings.name(), generation, settings.address(), Member.State.JOINED);
+    context.storeClient.compareAndSwap(
+        ObjectNames.getGenerationName(settings.name()),
+        ObjectFormat.GENERATION.encode(MemberCodec.toRecord(member)),
+        etag,
+        0,
+        result -> {
+          if (result instanceof Swapped swapped) {
+            ownGenerationEtag = swapped.etag();
+            ownGeneration = generation;
+            callback.accept(member);
+          } else if (ownGenerationEtag == null) {
+            takeGeneration(logId, callback);
+          } else {
+            onFatalError.accept(describeSupersession());
+          }
+        });
+  }
+
+  /** Returns whether {@code member} belongs to a later process with this replica's name. */
+  boolean isSuccessor(Member member) {
+    return ownGenerationEtag != null
+        && member.generation() > ownGeneration
+        && member.name().equals(context.settings.name());
+  }
+
+  String describeSupersession() {
+    return "replica name \""
+        + context.settings.name()
+        + "\" is superseded: another process has taken a generation after "
+        + ownGeneration
+        + "; every running replica needs its own name";
+  }
+
+  void putMember(Member member, Runnable onStored) {
+    context.storeClient.put(
+        MemberCodec.getObjectName(member),
+        ObjectFormat.MEMBER.encode(MemberCodec.toRecord(member)),
+        onStored);
+  }
+
+  /** Deletes the member object; if its name is not known, a later listing does. */
+  void deleteMember(Member member) {
+    if (!member.name().isEmpty()) {
+      context.storeClient.deleteAll(List.of(MemberCodec.getObjectName(member)), () -> {});
+    }
+  }
+
+  /** Lists the members at jittered intervals, which repairs whatever gossip has missed. */
+  void scheduleListing() {
+    long meanNanos = context.settings.listIntervalNanos();
+    context.schedule(
+        meanNanos / 2 + context.scheduler.getRandom().nextLong(meanNanos),
+        () -> listMembers(this::scheduleListing));
+  }
+
+  /** Merges a listing that starts after this call into the table. */
+  void listMembers(Runnable onListed) {
+    Set<Long> unlistedLogIds = new LinkedHashSet<>();
+    context.table.getMembers().forEach(member -> unlistedLogIds.add(member.logId()));
+    context.storeClient.listAll(
+        ObjectNames.MEMBER_PREFIX,
+        names -> {
+          List<String> retiredNames = new ArrayList<>();
+          for (String name : names) {
+            try {
+              Member listed = MemberCodec.parseObjectName(name);
+              unlistedLogIds.remove(listed.logId());
+              Member known = context.table.findMember(listed.logId());
+              if (known != null && known.state() == Member.State.RETIRED) {
+                retiredNames.add(name);
+              } else {
+                context.table.merge(listed, MemberTable.Source.LISTING);
+              }
+            } catch (CorruptObjectException e) {
+              LOGGER.error("ignoring a member object: {}", e.getMessage());
+            }
+          }
+          context.storeClient.deleteAll(retiredNames, () -> {});
+          confirmRetirements(unlistedLogIds.iterator());
+          onListed.run();
+        });
+  }
+
+  /** Enters a log that a head or a challenge names into the table. Cheap to repeat. */
+  void lookUpLog(long logId, @Nullable Member identity) {
+    if (lookupLogIds.size() >= MAX_LOOKUP_COUNT || !lookupLogIds.add(logId)) {
+      return;
+    }
+    sealer.readRoot(
+        logId,
+        null,
+        status -> {
+          if (identity != null) {
+            lookupLogIds.remove(logId);
+            context.table.merge(identity, MemberTable.Source.LISTING);
+          } else if (status instanceof LogSealer.Open) {
+            listCallbacks.add(() -> finishLookup(logId));
+            listThrottle.requestRun();
+          } else {
+            lookupLogIds.remove(logId);
+          }
+        });
+  }
+
+  private void finishLookup(long logId) {
+    lookupLogIds.remove(logId);
+    if (context.table.findMember(logId) == null) {
+      // The member object is missing. As a draining member the log gets monitors, which seal it.
+      context.table.advanceState(logId, Member.State.DRAINING);
+    }
+  }
+
+  private void listForCallbacks() {
+    List<Runnable> callbacks = listCallbacks;
+    listCallbacks = new ArrayList<>();
+    listMembers(() -> callbacks.forEach(Runnable::run));
+  }
+
+  private void confirmRetirements(Iterator<Long> logIds) {
+    if (!logIds.hasNext()) {
+      return;
+    }
+    long logId = logIds.next();
+    sealer.readRoot(
+        logId,
+        null,
+        status -> {
+          if (status instanceof LogSealer.Ended ended && ended.retired()) {
+            context.table.advanceState(logId, Member.State.RETIRED);
+          }
+          confirmRetirements(logIds);
+        });
+  }
+}

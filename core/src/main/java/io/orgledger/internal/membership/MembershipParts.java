@@ -1,0 +1,10 @@
+package io.orgledger.internal.membership;
+
+/** The components that last as long as the process, across all of its logs. */
+record MembershipParts(
+    MembershipContext context,
+    Overlay overlay,
+    PeerLinks links,
+    LogSealer sealer,
+    MemberDirectory directory,
+    LivenessChallenge challenge) {}

@@ -1,0 +1,79 @@
+package io.orgledger.internal.membership;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The few peers that a replica keeps in contact with. Live members form a ring by log id. The
+ * neighbors on the ring monitor each other, and pseudo-random fingers give gossip a logarithmic
+ * diameter. One membership change alters the peers of only a few replicas.
+ */
+final class Overlay {
+  static final int NEIGHBORS_PER_SIDE = 2;
+  private static final int FINGER_COUNT = 4;
+
+  private final MembershipContext context;
+  private @Nullable Peers peers;
+
+  private record Peers(long selfLogId, List<Member> neighbors, List<Member> all) {}
+
+  Overlay(MembershipContext context) {
+    this.context = context;
+    context.table.addListener((member, source) -> peers = null);
+  }
+
+  /** Returns the ring neighbors, nearest first, alternating between the two sides. */
+  List<Member> getNeighbors() {
+    return getCurrentPeers().neighbors();
+  }
+
+  /** Returns the ring neighbors, followed by the fingers. */
+  List<Member> getPeers() {
+    return getCurrentPeers().all();
+  }
+
+  /** Returns the next live member after {@code logId} on the ring, or null if there is none. */
+  @Nullable Member findNextMember(long logId, boolean ascending) {
+    NavigableMap<Long, Member> ring = context.table.getRing();
+    Map.Entry<Long, Member> entry = ascending ? ring.higherEntry(logId) : ring.lowerEntry(logId);
+    if (entry == null) {
+      entry = ascending ? ring.firstEntry() : ring.lastEntry();
+    }
+    return entry == null ? null : entry.getValue();
+  }
+
+  private Peers getCurrentPeers() {
+    long selfLogId = context.getSelf().logId();
+    if (peers == null || peers.selfLogId() != selfLogId) {
+      List<Member> selected = new ArrayList<>();
+      long successorId = selfLogId;
+      long predecessorId = selfLogId;
+      for (int distance = 0; distance < NEIGHBORS_PER_SIDE; distance++) {
+        successorId = selectNextMember(selected, successorId, /* ascending= */ true);
+        predecessorId = selectNextMember(selected, predecessorId, /* ascending= */ false);
+      }
+      List<Member> neighbors = List.copyOf(selected);
+      for (int index = 0; index < FINGER_COUNT; index++) {
+        long position = Hashing.xxh3_64().hashLongLongToLong(selfLogId, index);
+        selectNextMember(selected, position, /* ascending= */ true);
+      }
+      peers = new Peers(selfLogId, neighbors, List.copyOf(selected));
+    }
+    return peers;
+  }
+
+  private long selectNextMember(List<Member> selected, long logId, boolean ascending) {
+    Member member = findNextMember(logId, ascending);
+    if (member == null) {
+      return logId;
+    }
+    if (member.logId() != context.getSelf().logId() && !selected.contains(member)) {
+      selected.add(member);
+    }
+    return member.logId();
+  }
+}

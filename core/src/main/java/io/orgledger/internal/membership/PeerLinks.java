@@ -1,0 +1,316 @@
+package io.orgledger.internal.membership;
+
+import static io.orgledger.internal.membership.MembershipContext.NEVER;
+import static io.orgledger.internal.membership.MembershipContext.PING_INTERVAL_TICKS;
+
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.network.Network;
+import io.orgledger.internal.proto.Ack;
+import io.orgledger.internal.proto.OwnershipMessage;
+import io.orgledger.internal.proto.PeerMessage;
+import io.orgledger.internal.proto.Ping;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongConsumer;
+
+/** Sends messages and pings to members, and routes them through a relay where a link is cut. */
+final class PeerLinks {
+  private static final int RELAY_SEARCH_TICKS = 2;
+  private static final int RELAYS_PER_SEARCH = 4;
+
+  /** After this much silence the member is probably dead, and pings and searches slow down. */
+  private static final int LONG_SILENCE_TICKS = 20;
+
+  private static final int SLOW_INTERVAL_TICKS = 10;
+  private static final int RELAY_CANDIDATE_TICKS = 15;
+
+  /** A member that was only paused answers on all paths at about the same time. */
+  private static final int ROUTE_SWITCH_TICKS = 2;
+
+  private static final int MAX_IMMEDIATE_PING_COUNT = 3;
+  private static final int IDLE_LINK_TICKS = 300;
+
+  private final MembershipContext context;
+  private final Network network;
+  private final LongConsumer onMessagesLost;
+  private final LongConsumer onRefused;
+  private final Metrics.Counter relayedCounter;
+  private final Map<Long, Link> links = new LinkedHashMap<>();
+
+  /** Links that are pinged until they answer on the direct path. */
+  private final Set<Link> probedLinks = new LinkedHashSet<>();
+
+  private final List<String> relayCandidates = new ArrayList<>();
+  private long relayCandidatesTick = NEVER;
+  private String lastWorkingRelay = Link.DIRECT;
+  private long sentMessageCount;
+  private long ackCount;
+
+  PeerLinks(
+      MembershipContext context,
+      Network network,
+      LongConsumer onMessagesLost,
+      LongConsumer onRefused) {
+    this.context = context;
+    this.network = network;
+    this.onMessagesLost = onMessagesLost;
+    this.onRefused = onRefused;
+    relayedCounter = context.metrics.getCounter("peer_messages_relayed_total");
+  }
+
+  Link getLink(Member member) {
+    Link link = links.get(member.logId());
+    if (link == null) {
+      // Starting above every earlier sequence number makes it safe to forget an idle link.
+      link = new Link(member.logId(), member.address(), sentMessageCount + 1);
+      links.put(member.logId(), link);
+    }
+    link.address = member.address();
+    link.lastUseTick = context.tick;
+    return link;
+  }
+
+  long getAckCount() {
+    return ackCount;
+  }
+
+  Collection<Link> getProbedLinks() {
+    return probedLinks;
+  }
+
+  void sendOwnershipMessage(Member target, OwnershipMessage message) {
+    Link link = getLink(target);
+    link.mayHaveMessagesInFlight = true;
+    sentMessageCount++;
+    send(link, PeerMessage.newBuilder().setOwnership(message).setSequence(link.nextSequence++));
+  }
+
+  void send(Link link, PeerMessage.Builder message) {
+    transmit(link.address, link.relayAddress, message.setTargetLogId(link.logId));
+  }
+
+  /** Passes on a message for which this replica is the relay. */
+  void relay(PeerMessage message) {
+    relayedCounter.increment();
+    network.send(
+        message.getDestinationAddress(),
+        message.toBuilder().clearDestinationAddress().setRelayed(true).build());
+  }
+
+  /** Answers on the current route, and on the path of the ping, since either may be cut. */
+  void answerPing(PeerMessage message, Member sender, Ack.Builder ack) {
+    Link link = getLink(sender);
+    String pingRelay = message.getPing().getRelayAddress();
+    ack.setLogId(message.getTargetLogId()).setRelayAddress(pingRelay);
+    send(link, PeerMessage.newBuilder().setAck(ack));
+    if (!pingRelay.equals(link.relayAddress)) {
+      transmit(link.address, pingRelay, PeerMessage.newBuilder().setAck(ack));
+    }
+    if (ack.getWrongProcess()) {
+      return;
+    }
+    if (message.getPing().getFromNeighbor()) {
+      link.lastNeighborPingTick = context.tick;
+    }
+    if (message.getRelayed() && context.getTicksSince(link.lastAckTick) > SLOW_INTERVAL_TICKS) {
+      // The sender may be using a relay because the direct path from here to it is cut.
+      probe(link);
+    }
+  }
+
+  /** Pings {@code link} if it is due. The caller repeats this on every tick. */
+  void monitor(Link link, int intervalTicks, boolean isNeighbor) {
+    long silentTicks = link.getRouteSilentTicks(context.tick);
+    int retryTicks = silentTicks < LONG_SILENCE_TICKS ? PING_INTERVAL_TICKS : SLOW_INTERVAL_TICKS;
+    if (context.getTicksSince(link.lastPingTick)
+        >= (silentTicks == 0 ? intervalTicks : retryTicks)) {
+      pingRoutes(link, isNeighbor);
+    }
+    if (link.alternativeRoute != null) {
+      if (context.getTicksSince(link.alternativeRouteTick) >= ROUTE_SWITCH_TICKS) {
+        switchRoute(link, link.alternativeRoute);
+        reportLoss(link);
+      }
+    } else if (silentTicks >= RELAY_SEARCH_TICKS
+        && context.getTicksSince(link.lastRelaySearchTick) >= retryTicks) {
+      searchRelays(link);
+    }
+  }
+
+  /** Monitors {@code link} until it answers directly or its log is sealed. Cheap to repeat. */
+  void probe(Link link) {
+    if (probedLinks.add(link) && link.routeSilenceStartTick == NEVER) {
+      pingRoutes(link, /* isNeighbor= */ false);
+    }
+  }
+
+  /** Sends one ping on the current route, whose loss starts no suspicion. */
+  void pingOnce(Link link) {
+    sendPing(link, link.relayAddress, /* isNeighbor= */ false);
+  }
+
+  void onTick() {
+    probedLinks.removeIf(link -> !context.table.isLive(link.logId));
+    if (context.tick % IDLE_LINK_TICKS == 0) {
+      links.values().removeIf(link -> context.getTicksSince(link.lastUseTick) > IDLE_LINK_TICKS);
+      probedLinks.removeIf(link -> !links.containsKey(link.logId));
+    }
+    for (Link link : List.copyOf(probedLinks)) {
+      monitor(link, SLOW_INTERVAL_TICKS, /* isNeighbor= */ false);
+    }
+  }
+
+  void onAck(Ack ack, boolean relayed) {
+    Link link = links.get(ack.getLogId());
+    if (link == null) {
+      return;
+    }
+    if (ack.getWrongProcess()) {
+      markRefused(link);
+      return;
+    }
+    link.lastAckTick = context.tick;
+    link.lastAckNumber = ++ackCount;
+    link.silenceStartTick = NEVER;
+    link.refused = false;
+    link.commitStalled = ack.getCommitStalled();
+    String route = ack.getRelayAddress();
+    if (route.isEmpty()) {
+      boolean wasSilent = link.getRouteSilentTicks(context.tick) >= RELAY_SEARCH_TICKS;
+      link.lastDirectAckTick = context.tick;
+      link.connectionFailureCount = 0;
+      switchRoute(link, Link.DIRECT);
+      if (wasSilent && relayed) {
+        // Only the way back is cut, so the answers to earlier messages are lost.
+        reportLoss(link);
+      }
+    } else if (route.equals(link.relayAddress)) {
+      switchRoute(link, route);
+    } else if (link.routeSilenceStartTick != NEVER && link.alternativeRoute == null) {
+      link.alternativeRoute = route;
+      link.alternativeRouteTick = context.tick;
+    }
+  }
+
+  void onConnectionFailure(String address, boolean refused) {
+    for (Link link : List.copyOf(links.values())) {
+      boolean isTarget = link.address.equals(address);
+      if (!isTarget && !link.relayAddress.equals(address)) {
+        continue;
+      }
+      boolean isInUse =
+          link.mayHaveMessagesInFlight
+              || context.getTicksSince(link.lastPingTick) <= SLOW_INTERVAL_TICKS;
+      if (isTarget && link.isRelayed()) {
+        // The direct path is known to be cut, and a ping through the relay tests the member.
+        continue;
+      }
+      reportLoss(link);
+      if (!isInUse || !context.table.isLive(link.logId)) {
+        continue;
+      }
+      probedLinks.add(link);
+      if (refused && isTarget) {
+        markRefused(link);
+      } else if (link.connectionFailureCount++ < MAX_IMMEDIATE_PING_COUNT) {
+        // Reconnecting at once tells a killed process, which refuses, from a lost connection.
+        pingRoutes(link, /* isNeighbor= */ false);
+      }
+    }
+  }
+
+  /** Pings {@code link} through the next few members that answer directly. */
+  void searchRelays(Link link) {
+    link.lastRelaySearchTick = context.tick;
+    if (relayCandidatesTick != context.tick) {
+      relayCandidatesTick = context.tick;
+      relayCandidates.clear();
+      for (Link candidate : links.values()) {
+        if (context.getTicksSince(candidate.lastDirectAckTick) <= RELAY_CANDIDATE_TICKS
+            && candidate.getRouteSilentTicks(context.tick) == 0) {
+          relayCandidates.add(candidate.address);
+        }
+      }
+    }
+    Set<String> relays = new LinkedHashSet<>(List.of(lastWorkingRelay));
+    for (int count = 0; count < Math.min(RELAYS_PER_SEARCH, relayCandidates.size()); count++) {
+      relays.add(relayCandidates.get(Math.floorMod(link.relayCursor++, relayCandidates.size())));
+    }
+    for (String relay : relays) {
+      if (!relay.isEmpty() && !relay.equals(link.address)) {
+        sendPing(link, relay, /* isNeighbor= */ false);
+      }
+    }
+  }
+
+  private void markRefused(Link link) {
+    if (!link.refused) {
+      link.refused = true;
+      onRefused.accept(link.logId);
+    }
+  }
+
+  private void switchRoute(Link link, String relayAddress) {
+    link.relayAddress = relayAddress;
+    link.alternativeRoute = null;
+    link.routeSilenceStartTick = NEVER;
+    if (link.isRelayed()) {
+      lastWorkingRelay = relayAddress;
+      probedLinks.add(link);
+    } else {
+      probedLinks.remove(link);
+    }
+  }
+
+  private void reportLoss(Link link) {
+    if (link.mayHaveMessagesInFlight) {
+      link.mayHaveMessagesInFlight = false;
+      onMessagesLost.accept(link.logId);
+    }
+  }
+
+  private void pingRoutes(Link link, boolean isNeighbor) {
+    if (context.getTicksSince(link.lastPingTick) > 2 * SLOW_INTERVAL_TICKS) {
+      // Silence from an earlier period of monitoring says nothing about the member now.
+      link.silenceStartTick = NEVER;
+      link.routeSilenceStartTick = NEVER;
+      link.refused = false;
+    }
+    link.lastPingTick = context.tick;
+    if (link.silenceStartTick == NEVER) {
+      link.silenceStartTick = context.tick;
+    }
+    if (link.routeSilenceStartTick == NEVER) {
+      link.routeSilenceStartTick = context.tick;
+    }
+    sendPing(link, Link.DIRECT, isNeighbor);
+    if (link.isRelayed()) {
+      sendPing(link, link.relayAddress, isNeighbor);
+    }
+  }
+
+  private void sendPing(Link link, String relayAddress, boolean isNeighbor) {
+    Ping.Builder ping = Ping.newBuilder().setRelayAddress(relayAddress).setFromNeighbor(isNeighbor);
+    transmit(
+        link.address,
+        relayAddress,
+        PeerMessage.newBuilder().setTargetLogId(link.logId).setPing(ping));
+  }
+
+  private void transmit(String address, String relayAddress, PeerMessage.Builder message) {
+    if (address.isEmpty()) {
+      return;
+    }
+    message.setSender(context.getSelfRecord());
+    if (relayAddress.isEmpty()) {
+      network.send(address, message.build());
+    } else {
+      network.send(relayAddress, message.setDestinationAddress(address).build());
+    }
+  }
+}

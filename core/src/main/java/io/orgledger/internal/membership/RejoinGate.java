@@ -1,0 +1,121 @@
+package io.orgledger.internal.membership;
+
+import static io.orgledger.internal.membership.MembershipContext.PING_INTERVAL_TICKS;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+
+/**
+ * Holds a fenced replica back until it reaches a live member, or the store shows that none is
+ * running. A replica that rejoined earlier would attract keys that nobody can forward to it.
+ */
+final class RejoinGate {
+  private static final int RECENT_ACK_TICKS = 5;
+
+  private final MembershipContext context;
+  private final Overlay overlay;
+  private final PeerLinks links;
+  private final LogSealer sealer;
+  private final MemberDirectory directory;
+  private final LivenessChallenge challenge;
+  private final long winnerLogId;
+  private final long earliestTick;
+  private final long ackCountAtFence;
+  private boolean checkInProgress;
+  private boolean othersAreDead;
+
+  /**
+   * Creates the gate of one fence.
+   *
+   * @param winnerLogId the member that this replica yielded to in a partition, or 0
+   */
+  RejoinGate(MembershipParts parts, long winnerLogId, long backoffTicks) {
+    context = parts.context();
+    overlay = parts.overlay();
+    links = parts.links();
+    sealer = parts.sealer();
+    directory = parts.directory();
+    challenge = parts.challenge();
+    this.winnerLogId = winnerLogId;
+    earliestTick = context.tick + backoffTicks;
+    ackCountAtFence = links.getAckCount();
+  }
+
+  /** Runs once per tick. Returns whether the replica may rejoin now. */
+  boolean pollReadiness() {
+    // These pings keep the table current, and find the members that can relay.
+    for (Member peer : overlay.getPeers()) {
+      links.monitor(links.getLink(peer), PING_INTERVAL_TICKS, /* isNeighbor= */ false);
+    }
+    boolean reached = false;
+    for (Member member : selectTargets()) {
+      Link link = links.getLink(member);
+      links.monitor(link, PING_INTERVAL_TICKS, /* isNeighbor= */ false);
+      reached |=
+          link.lastAckNumber > ackCountAtFence
+              && context.getTicksSince(link.lastAckTick) <= RECENT_ACK_TICKS;
+    }
+    if (context.tick < earliestTick) {
+      return false;
+    }
+    if (reached || othersAreDead) {
+      return true;
+    }
+    if (!checkInProgress) {
+      checkInProgress = true;
+      directory.listMembers(() -> readBaselines(selectTargets().iterator(), new ArrayList<>()));
+    }
+    return false;
+  }
+
+  private List<Member> selectTargets() {
+    Member winner = context.table.findMember(winnerLogId);
+    return winner != null && winner.isLive() ? List.of(winner) : overlay.getPeers();
+  }
+
+  private void readBaselines(Iterator<Member> targets, List<LogSealer.Open> baselines) {
+    if (targets.hasNext()) {
+      sealer.readRoot(
+          targets.next().logId(),
+          null,
+          status -> {
+            if (status instanceof LogSealer.Ended) {
+              // The table has changed, so the targets are chosen again.
+              readBaselines(selectTargets().iterator(), new ArrayList<>());
+              return;
+            }
+            if (status instanceof LogSealer.Open open) {
+              baselines.add(open);
+            }
+            readBaselines(targets, baselines);
+          });
+    } else if (baselines.isEmpty()) {
+      othersAreDead = true;
+    } else {
+      challenge.issueChallenge(
+          () ->
+              context.schedule(
+                  challenge.getAnswerTicks() * context.tickNanos,
+                  () -> compareBaselines(baselines.iterator())));
+    }
+  }
+
+  private void compareBaselines(Iterator<LogSealer.Open> baselines) {
+    if (!baselines.hasNext()) {
+      othersAreDead = true;
+      return;
+    }
+    LogSealer.Open baseline = baselines.next();
+    sealer.readRoot(
+        baseline.root().getLogId(),
+        baseline,
+        status -> {
+          if (status.equals(baseline)) {
+            compareBaselines(baselines);
+          } else {
+            checkInProgress = false;
+          }
+        });
+  }
+}

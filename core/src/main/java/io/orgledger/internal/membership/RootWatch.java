@@ -1,0 +1,155 @@
+package io.orgledger.internal.membership;
+
+import static io.orgledger.internal.membership.MembershipContext.NEVER;
+
+import io.orgledger.internal.proto.Reachability;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Polls the root of one suspect, and seals it if it does not advance. */
+final class RootWatch {
+  private static final int FAST_POLL_TICKS = 2;
+  private static final int SLOW_POLL_TICKS = 6;
+  private static final int UNREADABLE_POLL_TICKS = 100;
+
+  /** The root of a working suspect advances within this time; if not, probing goes past it. */
+  private static final int PRESUMED_DEAD_TICKS = 4;
+
+  /** The decisions that depend on more than this suspect. */
+  interface Policy {
+    /** Returns why the log may be sealed if its root is unchanged, or null if it may not. */
+    LogSealer.@Nullable Reason findSealReason(RootWatch watch);
+  }
+
+  final Link link;
+
+  /** The suspect was pinging this replica as its neighbor, so it commits without a challenge. */
+  final boolean isMutual;
+
+  private final MembershipContext context;
+  private final LogSealer sealer;
+  private final LivenessChallenge challenge;
+  private final StoreHealth health;
+  private final Policy policy;
+
+  private LogSealer.@Nullable Open baseline;
+  private long firstSequence;
+  private long baselineTick;
+  private long lastReadTick = NEVER;
+  private long lastAdvanceTick = NEVER;
+
+  /** The healthy tick count from which the suspect has had a reason to advance its root. */
+  private long waitStart = NEVER;
+
+  private boolean requestInFlight;
+  private boolean readRequested;
+  private boolean unreadable;
+  private boolean cancelled;
+
+  RootWatch(MembershipParts parts, StoreHealth health, Policy policy, Link link, boolean isMutual) {
+    context = parts.context();
+    sealer = parts.sealer();
+    challenge = parts.challenge();
+    this.health = health;
+    this.policy = policy;
+    this.link = link;
+    this.isMutual = isMutual;
+  }
+
+  void cancel() {
+    cancelled = true;
+  }
+
+  boolean isRequestInFlight() {
+    return requestInFlight;
+  }
+
+  boolean isUnreadable() {
+    return unreadable;
+  }
+
+  /** Returns for how many healthy ticks the root has stayed unchanged although it should not. */
+  long getStalledTicks() {
+    return waitStart == NEVER ? 0 : health.getHealthyTickCount() - waitStart;
+  }
+
+  /** A killed process may have had one put in flight, so a second one proves that it runs. */
+  boolean hasAdvancedTwice() {
+    return baseline != null && baseline.root().getSequence() > firstSequence + 1;
+  }
+
+  boolean isAdvancing() {
+    return context.getTicksSince(lastAdvanceTick) <= challenge.getAnswerTicks();
+  }
+
+  boolean isPresumedDead() {
+    return unreadable
+        || (!isAdvancing()
+            && (link.refused
+                || (baseline != null && lastReadTick - baselineTick >= PRESUMED_DEAD_TICKS)));
+  }
+
+  Reachability getPublishedReachability() {
+    return baseline == null ? Reachability.getDefaultInstance() : baseline.root().getReachability();
+  }
+
+  boolean isReadDue() {
+    long ageTicks = context.getTicksSince(lastReadTick);
+    if (unreadable) {
+      return !requestInFlight && ageTicks >= UNREADABLE_POLL_TICKS;
+    }
+    return !requestInFlight
+        && (ageTicks >= (isMutual || isAdvancing() ? FAST_POLL_TICKS : SLOW_POLL_TICKS)
+            || policy.findSealReason(this) != null);
+  }
+
+  /** Reads the root now, or after the request in flight. */
+  void readRoot() {
+    if (requestInFlight) {
+      readRequested = true;
+      return;
+    }
+    requestInFlight = true;
+    readRequested = false;
+    lastReadTick = context.tick;
+    sealer.readRoot(link.logId, baseline, this::onRootStatus);
+  }
+
+  private void onRootStatus(LogSealer.RootStatus status) {
+    requestInFlight = false;
+    unreadable = status instanceof LogSealer.Unreadable;
+    if (cancelled || !(status instanceof LogSealer.Open open)) {
+      return;
+    }
+    if (!open.equals(baseline)) {
+      restartWait(open);
+    }
+    LogSealer.Reason reason = policy.findSealReason(this);
+    if (reason != null) {
+      requestInFlight = true;
+      sealer.sealIfUnchanged(link.logId, open, reason, this::onRootStatus);
+    } else if (readRequested) {
+      readRoot();
+    }
+  }
+
+  private void restartWait(LogSealer.Open root) {
+    if (baseline == null) {
+      firstSequence = root.root().getSequence();
+    } else {
+      lastAdvanceTick = context.tick;
+    }
+    baseline = root;
+    baselineTick = context.tick;
+    waitStart = isMutual ? health.getHealthyTickCount() : NEVER;
+    if (!isMutual) {
+      String etag = root.etag();
+      challenge.issueChallenge(
+          () -> {
+            if (baseline != null && Objects.equals(baseline.etag(), etag)) {
+              waitStart = health.getHealthyTickCount();
+            }
+          });
+    }
+  }
+}

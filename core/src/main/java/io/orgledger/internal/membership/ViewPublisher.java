@@ -1,0 +1,84 @@
+package io.orgledger.internal.membership;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Copies changes of the member table into the view: first-hand facts at once, others batched. */
+final class ViewPublisher {
+  /** Each new view makes the engine recompute the placement of its keys. */
+  private static final long BATCH_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+
+  private static final long RETIRED_RETENTION_NANOS = SECONDS.toNanos(30);
+
+  private final MembershipContext context;
+  private final Map<Long, Member> members = new LinkedHashMap<>();
+  private final List<Member> batch = new ArrayList<>();
+  private final Throttle batchThrottle;
+  private final Throttle notificationThrottle;
+  private @Nullable View view;
+
+  ViewPublisher(MembershipContext context, Runnable onViewChanged) {
+    this.context = context;
+    batchThrottle = new Throttle(context, BATCH_INTERVAL_NANOS, this::publishBatch);
+    notificationThrottle = new Throttle(context, 0, onViewChanged);
+    context.table.addListener(this::onMemberChanged);
+  }
+
+  View getView() {
+    if (view == null) {
+      view = new View(members.values());
+    }
+    return view;
+  }
+
+  /** Puts {@code member} into the view now, unless the view has a later state. */
+  void publish(Member member) {
+    Member published = members.get(member.logId());
+    if (member.equals(published) || (published != null && published.isLaterThan(member))) {
+      return;
+    }
+    members.put(member.logId(), member);
+    invalidateView();
+    if (member.state() == Member.State.RETIRED) {
+      context.schedule(
+          RETIRED_RETENTION_NANOS + context.settings.maxViewDelayNanos(),
+          () -> {
+            members.remove(member.logId());
+            invalidateView();
+          });
+    }
+  }
+
+  private void onMemberChanged(Member member, MemberTable.Source source) {
+    long maxDelayNanos = context.settings.maxViewDelayNanos();
+    if (source != MemberTable.Source.PEER || member.logId() == context.getSelf().logId()) {
+      publish(member);
+    } else if (maxDelayNanos > 0) {
+      context.schedule(
+          context.scheduler.getRandom().nextLong(maxDelayNanos), () -> addToBatch(member));
+    } else {
+      addToBatch(member);
+    }
+  }
+
+  private void addToBatch(Member member) {
+    batch.add(member);
+    batchThrottle.requestRun();
+  }
+
+  private void publishBatch() {
+    batch.forEach(this::publish);
+    batch.clear();
+  }
+
+  private void invalidateView() {
+    view = null;
+    notificationThrottle.requestRun();
+  }
+}
