@@ -1,0 +1,140 @@
+package io.orgledger.ledger.job;
+
+import com.cronutils.model.CronType;
+import com.cronutils.model.definition.CronDefinitionBuilder;
+import com.cronutils.model.time.ExecutionTime;
+import com.cronutils.parser.CronParser;
+import io.orgledger.ledger.value.InvalidInputException;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * A five-field cron expression in a time zone.
+ *
+ * <p>cron-utils only matches local times here; daylight saving follows the rules of Vixie cron. A
+ * schedule with {@code *} in its minute or hour field follows the clock: it has no runs in a
+ * skipped hour, and runs again in a repeated one. Any other schedule runs once per matching local
+ * time: at the end of a skipped hour, and in the first pass of a repeated one.
+ */
+public final class CronSchedule {
+  private static final int MAX_EXPRESSION_LENGTH = 512;
+  private static final CronParser PARSER =
+      new CronParser(CronDefinitionBuilder.instanceDefinitionFor(CronType.UNIX));
+  private static final Map<String, String> MACROS =
+      Map.of(
+          "@hourly", "0 * * * *",
+          "@daily", "0 0 * * *",
+          "@midnight", "0 0 * * *",
+          "@weekly", "0 0 * * 0",
+          "@monthly", "0 0 1 * *",
+          "@yearly", "0 0 1 1 *",
+          "@annually", "0 0 1 1 *");
+
+  private final ExecutionTime matcher;
+  private final ZoneRules zoneRules;
+  private final boolean followsClock;
+
+  private CronSchedule(ExecutionTime matcher, ZoneRules zoneRules, boolean followsClock) {
+    this.matcher = matcher;
+    this.zoneRules = zoneRules;
+    this.followsClock = followsClock;
+  }
+
+  /** Returns {@code expression} with macros expanded, in upper case and with single spaces. */
+  public static String normalizeExpression(String expression) {
+    String stripped = expression.strip().toLowerCase(Locale.ROOT);
+    // cron-utils reads SUN as 7, and would refuse SUN-THU as a descending range.
+    return MACROS
+        .getOrDefault(stripped, stripped)
+        .toUpperCase(Locale.ROOT)
+        .replaceAll("\\s+", " ")
+        .replace("SUN-", "0-");
+  }
+
+  /** Parses a normalized expression, or throws {@link InvalidInputException}. */
+  public static CronSchedule parse(String expression, String timezone) {
+    List<String> fields = List.of(expression.split(" "));
+    if (fields.size() != 5 || expression.length() > MAX_EXPRESSION_LENGTH) {
+      throw new InvalidInputException(
+          "cron",
+          "have the five fields minute, hour, day of month, month and day of week, in at most "
+              + MAX_EXPRESSION_LENGTH
+              + " characters",
+          expression);
+    }
+    ZoneRules zoneRules;
+    try {
+      zoneRules = ZoneId.of(timezone).getRules();
+    } catch (DateTimeException e) {
+      throw new InvalidInputException(
+          "timezone", "be an IANA time zone such as Europe/Berlin", timezone);
+    }
+    try {
+      return new CronSchedule(
+          ExecutionTime.forCron(PARSER.parse(expression)),
+          zoneRules,
+          fields.get(0).startsWith("*") || fields.get(1).startsWith("*"));
+    } catch (IllegalArgumentException e) {
+      throw new InvalidInputException("cron", "be valid (" + e.getMessage() + ")", expression);
+    }
+  }
+
+  /** Returns the first run after {@code after}, unless the expression matches no date. */
+  public Optional<Instant> findNextRun(Instant after) {
+    return followsClock ? findNextByClock(after) : findNextByLocalTime(after);
+  }
+
+  private Optional<Instant> findNextByClock(Instant after) {
+    Instant start = after;
+    ZoneOffset offset = zoneRules.getOffset(after);
+    ZoneOffsetTransition transition = zoneRules.nextTransition(after);
+    // The bound ends the search for a schedule that only matches skipped hours.
+    for (int transitionCount = 0; transitionCount < 100; transitionCount++) {
+      Optional<LocalDateTime> match = findNextMatch(LocalDateTime.ofInstant(start, offset));
+      if (match.isEmpty()) {
+        break;
+      }
+      Instant run = match.get().toInstant(offset);
+      if (transition == null || run.isBefore(transition.getInstant())) {
+        return Optional.of(run);
+      }
+      start = transition.getInstant().minusSeconds(1);
+      offset = transition.getOffsetAfter();
+      transition = zoneRules.nextTransition(transition.getInstant());
+    }
+    return Optional.empty();
+  }
+
+  private Optional<Instant> findNextByLocalTime(Instant after) {
+    Optional<LocalDateTime> match =
+        findNextMatch(LocalDateTime.ofInstant(after, zoneRules.getOffset(after)));
+    // In the second pass of a repeated hour, the rest of that hour has already run.
+    while (match.isPresent() && !toFirstInstant(match.get()).isAfter(after)) {
+      match = findNextMatch(match.get());
+    }
+    return match.map(this::toFirstInstant);
+  }
+
+  private Instant toFirstInstant(LocalDateTime localTime) {
+    ZoneOffsetTransition transition = zoneRules.getTransition(localTime);
+    return transition != null && transition.isGap()
+        ? transition.getInstant()
+        : localTime.toInstant(zoneRules.getOffset(localTime));
+  }
+
+  private Optional<LocalDateTime> findNextMatch(LocalDateTime after) {
+    return matcher
+        .nextExecution(after.withNano(0).atZone(ZoneOffset.UTC))
+        .map(ZonedDateTime::toLocalDateTime);
+  }
+}

@@ -1,0 +1,2 @@
+/** One-time and cron jobs, built on the library's timers. */
+package io.orgledger.ledger.job;

@@ -1,0 +1,69 @@
+package io.orgledger.ledger.storage;
+
+import java.util.HexFormat;
+
+/**
+ * The names of all entries in an organization's state. The first character gives the kind, and is a
+ * single one because a name goes to the log with every write. A job's timer has the job's id.
+ */
+public final class EntryNames {
+  /** Counter: the number of meters. */
+  public static final String METER_COUNT = "M";
+
+  /** Counter: the number of the newest invoice. It survives erasure. */
+  public static final String LAST_INVOICE_NUMBER = "N";
+
+  /** Followed by the meter. The value is a {@code MeterEntry}. */
+  public static final String METER_PREFIX = "m";
+
+  /** Followed by the invoice's number, in 16 hexadecimal digits. The value is an Invoice. */
+  public static final String INVOICE_PREFIX = "i";
+
+  /** Followed by the job's id. The value is a Job. */
+  public static final String JOB_PREFIX = "j";
+
+  /** Followed by the application's own name. The value is an ApplicationEntry without the name. */
+  public static final String APPLICATION_PREFIX = "e";
+
+  private static final String QUARTER_HOUR_PREFIX = "q";
+  private static final String INVOICE_ID_PREFIX = "n";
+  private static final HexFormat HEX = HexFormat.of();
+
+  private EntryNames() {}
+
+  public static String ofMeter(String meter) {
+    return METER_PREFIX.concat(meter);
+  }
+
+  /** Has the meter's length, so that no meter's prefix starts with another's. */
+  public static String ofQuarterHourPrefix(String meter) {
+    return QUARTER_HOUR_PREFIX + HEX.toHexDigits((byte) meter.length()) + meter;
+  }
+
+  /** Names a decimal: unbilled usage that is not in the meter's own entry. Sorts by time. */
+  public static String ofQuarterHour(String meter, int quarterHour) {
+    return ofQuarterHourPrefix(meter) + HEX.toHexDigits(quarterHour ^ Integer.MIN_VALUE);
+  }
+
+  /** Returns the quarter hour of a name that {@link #ofQuarterHour} made. */
+  public static int parseQuarterHour(String name) {
+    return HexFormat.fromHexDigits(name, name.length() - 8, name.length()) ^ Integer.MIN_VALUE;
+  }
+
+  public static String ofInvoice(long number) {
+    return INVOICE_PREFIX + HEX.toHexDigits(number);
+  }
+
+  /** Names a counter that holds the number of the invoice {@code id}. */
+  public static String ofInvoiceId(String id) {
+    return INVOICE_ID_PREFIX + id;
+  }
+
+  public static String ofJob(String id) {
+    return JOB_PREFIX + id;
+  }
+
+  public static String ofApplicationEntry(String name) {
+    return APPLICATION_PREFIX + name;
+  }
+}

@@ -1,0 +1,2 @@
+/** Usage events, meter totals and the unbilled usage per quarter hour. */
+package io.orgledger.ledger.usage;

@@ -1,0 +1,55 @@
+package io.orgledger.server;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of a {@link LedgerServer}.
+ *
+ * @param address where to listen; port 0 selects a free port
+ * @param apiToken the bearer token of the API; required unless {@code address} is loopback
+ * @param adminToken the bearer token for erasing an organization; null to disable that
+ * @param certificateChain a PEM file that turns on TLS, together with {@code privateKey}
+ * @param privateKey the PEM file of the first certificate's key
+ * @param threadCount the number of event loops
+ * @param maxInFlightBytes the limit on the bodies of unanswered requests, plus 1 KiB for each
+ */
+public record ServerSettings(
+    InetSocketAddress address,
+    @Nullable String apiToken,
+    @Nullable String adminToken,
+    @Nullable Path certificateChain,
+    @Nullable Path privateKey,
+    int threadCount,
+    long maxInFlightBytes) {
+  public static final long DEFAULT_MAX_IN_FLIGHT_BYTES = 48 << 20;
+
+  /** Refuses settings that would expose the API without authentication. */
+  public ServerSettings {
+    if (address.isUnresolved()) {
+      throw new IllegalArgumentException("--http host " + address.getHostString() + " is unknown");
+    }
+    if (apiToken == null && !address.getAddress().isLoopbackAddress()) {
+      throw new IllegalArgumentException(
+          "--http host "
+              + address.getHostString()
+              + " is not loopback, so --api-token is required");
+    }
+    if ((apiToken != null && apiToken.isBlank()) || (adminToken != null && adminToken.isBlank())) {
+      throw new IllegalArgumentException("--api-token and --admin-token must not be blank");
+    }
+    if (adminToken != null && adminToken.equals(apiToken)) {
+      throw new IllegalArgumentException("--admin-token must differ from --api-token");
+    }
+    if (threadCount < 1) {
+      throw new IllegalArgumentException("--http-threads must be positive, got " + threadCount);
+    }
+  }
+
+  /** Omits the tokens. */
+  @Override
+  public String toString() {
+    return "ServerSettings[address=" + address + "]";
+  }
+}

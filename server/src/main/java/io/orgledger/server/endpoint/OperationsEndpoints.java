@@ -1,0 +1,57 @@
+package io.orgledger.server.endpoint;
+
+import io.orgledger.api.ErrorCodes;
+import io.orgledger.api.Replica;
+import io.orgledger.server.http.Exchange;
+import io.orgledger.server.http.JsonWriter;
+import io.orgledger.server.http.Problem;
+import io.orgledger.server.http.Router;
+import io.orgledger.server.http.Router.Access;
+import io.orgledger.server.json.ClusterJson;
+
+/** Probes, membership and ownership. */
+final class OperationsEndpoints {
+  private OperationsEndpoints() {}
+
+  static void addRoutes(Router router, Replica replica) {
+    router.addRoute("GET", "/healthz", Access.PUBLIC, exchange -> sendStatus(exchange, "ok"));
+    router.addRoute(
+        "GET",
+        "/readyz",
+        Access.PUBLIC,
+        exchange -> {
+          if (!replica.isReady()) {
+            throw new Problem(
+                503, ErrorCodes.UNAVAILABLE, "the replica is starting, rejoining or draining");
+          }
+          sendStatus(exchange, "ready");
+        });
+    router.addRoute(
+        "GET",
+        "/v1/members",
+        exchange ->
+            exchange.awaitResult(
+                replica.getMembers(),
+                members -> exchange.sendJson(200, ClusterJson.toJson(replica.getName(), members))));
+    router.addRoute(
+        "GET",
+        "/v1/orgs/{org}/owner",
+        exchange ->
+            OwnerCalls.sendQueryResult(
+                exchange,
+                replica.explain(exchange.getPathParameter("org")),
+                (json, explanation) -> json.putText("replica", explanation.holder())));
+    router.addRoute(
+        "GET",
+        "/v1/orgs/{org}/explain",
+        exchange ->
+            OwnerCalls.sendQueryResult(
+                exchange,
+                replica.explain(exchange.getPathParameter("org")),
+                ClusterJson::putExplanation));
+  }
+
+  private static void sendStatus(Exchange exchange, String status) {
+    exchange.sendJson(200, new JsonWriter().beginObject().putText("status", status).endObject());
+  }
+}

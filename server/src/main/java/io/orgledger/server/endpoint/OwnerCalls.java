@@ -1,0 +1,135 @@
+package io.orgledger.server.endpoint;
+
+import io.orgledger.api.Command;
+import io.orgledger.api.ErrorCodes;
+import io.orgledger.api.Query;
+import io.orgledger.api.QueryResult;
+import io.orgledger.api.Replica;
+import io.orgledger.api.RequestId;
+import io.orgledger.api.Write;
+import io.orgledger.api.WriteResult;
+import io.orgledger.ledger.value.Identifiers;
+import io.orgledger.ledger.value.InvalidInputException;
+import io.orgledger.server.http.Exchange;
+import io.orgledger.server.http.JsonWriter;
+import io.orgledger.server.http.Problem;
+import io.orgledger.server.json.UsageJson;
+import java.util.concurrent.CompletionStage;
+import java.util.function.BiConsumer;
+
+/** Runs an operation on the organization in a request's path, and answers with its outcome. */
+final class OwnerCalls {
+  private static final String KEY_HEADER = "Idempotency-Key";
+
+  /** Longer than any event id, so that an event id and an idempotency key never collide. */
+  private static final String KEY_NAMESPACE = "k".repeat(Identifiers.MAX_BYTES);
+
+  private final Replica replica;
+
+  OwnerCalls(Replica replica) {
+    this.replica = replica;
+  }
+
+  /** Refuses a request without a key, for a write that a retry would otherwise apply again. */
+  static void requireIdempotencyKey(Exchange exchange) {
+    if (exchange.getHeader(KEY_HEADER) == null) {
+      throw new InvalidInputException(
+          "the header " + KEY_HEADER + " is required, so that a retry is not applied twice");
+    }
+  }
+
+  <I, R> void runQuery(
+      Exchange exchange, Query<I, R> query, I input, BiConsumer<JsonWriter, R> putMembers) {
+    String org = exchange.getPathParameter("org");
+    sendQueryResult(exchange, replica.query(org, query, input, exchange.getTimeout()), putMembers);
+  }
+
+  static <R> void sendQueryResult(
+      Exchange exchange,
+      CompletionStage<QueryResult<R>> pendingResult,
+      BiConsumer<JsonWriter, R> putMembers) {
+    exchange.awaitResult(
+        pendingResult,
+        result -> {
+          Outcome outcome = new Outcome(exchange, result.round(), result.version());
+          switch (result.status()) {
+            case OK -> outcome.sendValue(200, result.requireValue(), putMembers);
+            case REJECTED -> outcome.sendRejection(result.errorCode(), result.errorMessage());
+            case UNAVAILABLE ->
+                outcome.sendProblem(503, ErrorCodes.UNAVAILABLE, result.errorMessage());
+          }
+        });
+  }
+
+  <I, R> void runCommand(
+      Exchange exchange,
+      Command<I, R> command,
+      I input,
+      int successStatus,
+      BiConsumer<JsonWriter, R> putMembers) {
+    Write<R> write =
+        Write.of(exchange.getPathParameter("org"), getRequestId(exchange), command, input);
+    exchange.awaitResult(
+        replica.submit(write, exchange.getTimeout()),
+        result -> {
+          Outcome outcome = new Outcome(exchange, result.round(), result.version());
+          if (result.status() == WriteResult.Status.DUPLICATE) {
+            exchange.putHeader("idempotent-replayed", "true");
+          }
+          switch (result.status()) {
+            case SAVED, DUPLICATE ->
+                outcome.sendValue(successStatus, result.requireValue(), putMembers);
+            case REJECTED -> outcome.sendRejection(result.errorCode(), result.errorMessage());
+            case UNAVAILABLE ->
+                outcome.sendProblem(503, ErrorCodes.UNAVAILABLE, result.errorMessage());
+            case UNKNOWN -> outcome.sendProblem(504, ErrorCodes.UNKNOWN, result.errorMessage());
+          }
+        });
+  }
+
+  private static RequestId getRequestId(Exchange exchange) {
+    String header = exchange.getHeader(KEY_HEADER);
+    if (header == null) {
+      return RequestId.random();
+    }
+    // The IETF draft quotes the key; most clients do not.
+    boolean isQuoted = header.length() >= 2 && header.startsWith("\"") && header.endsWith("\"");
+    String key = isQuoted ? header.substring(1, header.length() - 1) : header;
+    // A header arrives as ISO 8859-1, so its length is its byte count.
+    if (key.isEmpty() || key.length() > Identifiers.MAX_BYTES) {
+      throw new InvalidInputException(
+          KEY_HEADER, "have 1 to " + Identifiers.MAX_BYTES + " bytes", key);
+    }
+    return RequestId.of(KEY_NAMESPACE + key);
+  }
+
+  /** Where in an organization's history a request was answered. */
+  private record Outcome(Exchange exchange, long round, long version) {
+    <R> void sendValue(int status, R value, BiConsumer<JsonWriter, R> putMembers) {
+      JsonWriter json = putPosition(new JsonWriter().beginObject());
+      putMembers.accept(json, value);
+      exchange.sendJson(status, json.endObject());
+    }
+
+    void sendRejection(String code, String message) {
+      int status =
+          switch (code) {
+            case ErrorCodes.INVALID -> 400;
+            case "not_found" -> 404;
+            case ErrorCodes.ID_CONFLICT, ErrorCodes.LIMIT_EXCEEDED -> 422;
+            case ErrorCodes.COMMAND_FAILED -> 500;
+            default -> 409;
+          };
+      sendProblem(status, code, message);
+    }
+
+    void sendProblem(int status, String code, String message) {
+      exchange.sendProblem(
+          status, putPosition(Exchange.beginProblem(new Problem(status, code, message))));
+    }
+
+    private JsonWriter putPosition(JsonWriter json) {
+      return UsageJson.putPosition(json, exchange.getPathParameter("org"), round, version);
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package io.orgledger.server.endpoint;
+
+import io.orgledger.api.Empty;
+import io.orgledger.api.Replica;
+import io.orgledger.ledger.usage.Usage;
+import io.orgledger.server.http.Router;
+import io.orgledger.server.json.UsageJson;
+
+/** Saving and reading usage. */
+final class UsageEndpoints {
+  private UsageEndpoints() {}
+
+  static void addRoutes(Router router, Replica replica, OwnerCalls owner) {
+    router.addRoute("POST", "/v1/events", exchange -> new EventBatch(exchange).submitTo(replica));
+    router.addRoute(
+        "GET",
+        "/v1/orgs/{org}/usage",
+        exchange -> owner.runQuery(exchange, Usage.READ, Empty.INSTANCE, UsageJson::putMeters));
+  }
+}

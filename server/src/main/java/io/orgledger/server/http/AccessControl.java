@@ -1,0 +1,65 @@
+package io.orgledger.server.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.orgledger.server.http.Router.Access;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerRequest;
+import java.security.MessageDigest;
+import org.jspecify.annotations.Nullable;
+
+/** Checks bearer tokens. The admin token also grants everything that the API token does. */
+public final class AccessControl {
+  private static final String BEARER_PREFIX = "Bearer ";
+
+  private final byte @Nullable [] apiToken;
+  private final byte @Nullable [] adminToken;
+
+  public AccessControl(@Nullable String apiToken, @Nullable String adminToken) {
+    this.apiToken = apiToken == null ? null : apiToken.getBytes(UTF_8);
+    this.adminToken = adminToken == null ? null : adminToken.getBytes(UTF_8);
+  }
+
+  /** Throws a {@link Problem} unless {@code request} has the credential for {@code access}. */
+  void checkAccess(HttpServerRequest request, Access access) {
+    if (access == Access.API_TOKEN) {
+      checkApiAccess(request);
+    } else if (access == Access.ADMIN_TOKEN) {
+      checkAdminAccess(request);
+    }
+  }
+
+  private void checkApiAccess(HttpServerRequest request) {
+    if (apiToken == null) {
+      // Any web page can make a browser post to loopback. Browsers mark such requests with Origin.
+      if (request.method() != HttpMethod.GET && request.headers().contains(HttpHeaders.ORIGIN)) {
+        throw new Problem(403, "forbidden", "a write with an Origin header requires --api-token");
+      }
+    } else if (!hasToken(request, apiToken) && !hasToken(request, adminToken)) {
+      throw new Problem(401, "unauthorized", "send the API token as 'Authorization: Bearer TOKEN'");
+    }
+  }
+
+  private void checkAdminAccess(HttpServerRequest request) {
+    if (!hasToken(request, adminToken)) {
+      checkApiAccess(request);
+      throw new Problem(
+          403,
+          "forbidden",
+          adminToken == null
+              ? "this operation is disabled because the replica has no --admin-token"
+              : "send the admin token as 'Authorization: Bearer TOKEN'");
+    }
+  }
+
+  private static boolean hasToken(HttpServerRequest request, byte @Nullable [] expected) {
+    String header = request.getHeader(HttpHeaders.AUTHORIZATION);
+    return expected != null
+        && header != null
+        && header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
+        && MessageDigest.isEqual(
+            header.substring(BEARER_PREFIX.length()).strip().getBytes(ISO_8859_1), expected);
+  }
+}

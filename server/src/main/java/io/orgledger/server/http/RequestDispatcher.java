@@ -1,0 +1,61 @@
+package io.orgledger.server.http;
+
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.orgledger.server.http.Router.Route;
+import io.vertx.core.Context;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerRequest;
+import java.util.concurrent.Executor;
+
+/** Routes and authorizes the requests of one event loop, before any body is buffered. */
+public final class RequestDispatcher {
+  public static final int MAX_REQUEST_LINE_BYTES = 8192;
+  public static final int MAX_HEADER_BYTES = 16_384;
+
+  private final Executor eventLoop;
+  private final Router router;
+  private final AccessControl accessControl;
+  private final RequestBudget budget;
+
+  public RequestDispatcher(
+      Context context, Router router, AccessControl accessControl, RequestBudget budget) {
+    this.eventLoop = task -> context.runOnContext(unused -> task.run());
+    this.router = router;
+    this.accessControl = accessControl;
+    this.budget = budget;
+  }
+
+  public void dispatchRequest(HttpServerRequest request) {
+    Exchange exchange = new Exchange(eventLoop, request, budget);
+    try {
+      Route route = router.findRoute(exchange, request.method().name(), request.path());
+      accessControl.checkAccess(request, route.access());
+      exchange.readBody(route);
+    } catch (RuntimeException e) {
+      exchange.sendError(e);
+    }
+  }
+
+  /** Answers a request that is not valid HTTP. Vert.x then closes the connection. */
+  public void refuseMalformedRequest(HttpServerRequest request) {
+    Throwable cause = request.decoderResult().cause();
+    Problem problem;
+    if (cause instanceof TooLongHttpLineException) {
+      problem =
+          new Problem(
+              414,
+              "limit_exceeded",
+              "the request line exceeds " + MAX_REQUEST_LINE_BYTES + " bytes");
+    } else if (cause instanceof TooLongHttpHeaderException) {
+      problem =
+          new Problem(
+              431, "limit_exceeded", "the request headers exceed " + MAX_HEADER_BYTES + " bytes");
+    } else {
+      problem = new Problem(400, "invalid", "the request is not valid HTTP/1.1");
+    }
+    request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
+    new Exchange(eventLoop, request, budget).sendError(problem);
+    request.connection().close();
+  }
+}

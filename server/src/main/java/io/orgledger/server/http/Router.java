@@ -1,0 +1,115 @@
+package io.orgledger.server.http;
+
+import io.orgledger.ledger.value.Identifiers;
+import io.orgledger.ledger.value.InvalidInputException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maps a method and a path to a route. Paths are split before they are decoded and are never
+ * normalized, so an identifier may contain slashes or be {@code ..}. A path without parameters
+ * costs one hash lookup. Immutable once the server listens.
+ */
+public final class Router {
+  /** The credential that a route needs. */
+  public enum Access {
+    PUBLIC,
+    API_TOKEN,
+    ADMIN_TOKEN
+  }
+
+  /** One operation. Its handler runs on the request's event loop, once the body has arrived. */
+  record Route(Access access, Consumer<Exchange> handler, LatencyHistogram latency) {}
+
+  private record Resource(String template, String[] segments, Map<String, Route> routesByMethod) {}
+
+  private final Map<String, Resource> literalResources = new HashMap<>();
+  private final Map<String, Resource> templatedResources = new TreeMap<>();
+
+  public void addRoute(String method, String template, Consumer<Exchange> handler) {
+    addRoute(method, template, Access.API_TOKEN, handler);
+  }
+
+  /** Adds a route. Each {@code {name}} segment of {@code template} matches one identifier. */
+  public void addRoute(String method, String template, Access access, Consumer<Exchange> handler) {
+    (template.contains("{") ? templatedResources : literalResources)
+        .computeIfAbsent(template, key -> new Resource(key, key.split("/", -1), new TreeMap<>()))
+        .routesByMethod()
+        .put(method, new Route(access, handler, new LatencyHistogram()));
+  }
+
+  /** Returns each route's latency, by its method and template, such as {@code GET /healthz}. */
+  public Map<String, LatencyHistogram> getLatencies() {
+    List<Resource> resources = new ArrayList<>(literalResources.values());
+    resources.addAll(templatedResources.values());
+    Map<String, LatencyHistogram> latencies = new TreeMap<>();
+    for (Resource resource : resources) {
+      resource
+          .routesByMethod()
+          .forEach(
+              (method, route) ->
+                  latencies.put(method + " " + resource.template(), route.latency()));
+    }
+    return latencies;
+  }
+
+  /** Finds the route of {@code exchange} and sets its path parameters. */
+  Route findRoute(Exchange exchange, String method, String path) {
+    Resource resource = literalResources.get(path);
+    if (resource == null) {
+      resource = matchTemplate(exchange, path.split("/", -1));
+    }
+    if (resource == null) {
+      throw new Problem(
+          404,
+          "not_found",
+          "no resource has the path "
+              + InvalidInputException.quoteText(path)
+              + "; see /openapi.json");
+    }
+    Route route = resource.routesByMethod().get(method.equals("HEAD") ? "GET" : method);
+    if (route == null) {
+      Set<String> methods = new TreeSet<>(resource.routesByMethod().keySet());
+      exchange.putHeader("allow", String.join(", ", methods));
+      throw new Problem(405, "method_not_allowed", resource.template() + " allows " + methods);
+    }
+    return route;
+  }
+
+  private @Nullable Resource matchTemplate(Exchange exchange, String[] segments) {
+    for (Resource resource : templatedResources.values()) {
+      if (matchesSegments(resource.segments(), segments)) {
+        exchange.setPathParameters(decodeParameters(resource.segments(), segments));
+        return resource;
+      }
+    }
+    return null;
+  }
+
+  private static boolean matchesSegments(String[] template, String[] segments) {
+    boolean matches = template.length == segments.length;
+    for (int index = 0; matches && index < template.length; index++) {
+      matches = template[index].startsWith("{") || template[index].equals(segments[index]);
+    }
+    return matches;
+  }
+
+  private static Map<String, String> decodeParameters(String[] template, String[] segments) {
+    Map<String, String> parameters = new HashMap<>();
+    for (int index = 0; index < template.length; index++) {
+      if (template[index].startsWith("{")) {
+        String name = template[index].substring(1, template[index].length() - 1);
+        String value = PercentEncoding.decodePathSegment(name, segments[index]);
+        parameters.put(name, Identifiers.checkIdentifier(name, value));
+      }
+    }
+    return parameters;
+  }
+}

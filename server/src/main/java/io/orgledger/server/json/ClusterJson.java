@@ -1,0 +1,64 @@
+package io.orgledger.server.json;
+
+import io.orgledger.api.Handoff;
+import io.orgledger.api.KeyExplanation;
+import io.orgledger.api.MemberInfo;
+import io.orgledger.server.http.JsonWriter;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+
+/** Members, handoffs and the diagnostics of a key. */
+public final class ClusterJson {
+  private ClusterJson() {}
+
+  /** Returns the view of the replica {@code replicaName}. */
+  public static JsonWriter toJson(String replicaName, List<MemberInfo> members) {
+    JsonWriter json =
+        new JsonWriter().beginObject().putText("replica", replicaName).beginArray("members");
+    for (MemberInfo member : members) {
+      json.beginObject()
+          .putText("name", member.name())
+          .putText("state", member.state().name().toLowerCase(Locale.ROOT))
+          .putNumber("generation", member.generation())
+          .putText("address", member.address())
+          .putText("log_id", member.logId())
+          .endObject();
+    }
+    return json.endArray().endObject();
+  }
+
+  public static void putExplanation(JsonWriter json, KeyExplanation explanation) {
+    json.putText("holder", explanation.holder())
+        .putText("preferred_owner", explanation.preferredOwner())
+        .putNumber("queue_depth", explanation.queueDepth())
+        .putNumber("state_bytes", explanation.stateBytes())
+        .putNumber("log_bytes", explanation.logBytes())
+        .putNumber("request_count", explanation.requestCount())
+        .putJson("forward_ms", formatMillis(explanation.forwardTime()))
+        .putJson("load_ms", formatMillis(explanation.loadTime()))
+        .putJson("execute_ms", formatMillis(explanation.executeTime()))
+        .putJson("commit_ms", formatMillis(explanation.commitTime()));
+    putHandoffs(json, explanation.handoffs());
+  }
+
+  public static void putHandoffs(JsonWriter json, List<Handoff> handoffs) {
+    json.beginArray("handoffs");
+    for (Handoff handoff : handoffs) {
+      json.beginObject()
+          .putText("org", handoff.key())
+          .putNumber("round", handoff.round())
+          .putText("time", handoff.time().toString())
+          .putText("cause", handoff.cause())
+          .putText("previous_holder", handoff.previousHolder())
+          .putJson("duration_ms", formatMillis(handoff.duration()))
+          .endObject();
+    }
+    json.endArray();
+  }
+
+  private static String formatMillis(Duration duration) {
+    return BigDecimal.valueOf(duration.toNanos() / 1000, 3).toPlainString();
+  }
+}

@@ -1,0 +1,178 @@
+package io.orgledger.server.json;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import io.orgledger.ledger.usage.UsageEvent;
+import io.orgledger.ledger.value.Decimals;
+import io.orgledger.ledger.value.Identifiers;
+import io.orgledger.ledger.value.InvalidInputException;
+import io.orgledger.ledger.value.Timestamps;
+import io.orgledger.server.http.Problem;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses the body of {@code POST /v1/events} in one pass. A syntax error refuses the whole request;
+ * an invalid event affects only itself. Unknown members are skipped: every member that changes the
+ * result is required, so a misspelled one is reported as missing.
+ */
+public final class EventBatchParser {
+  public static final int MAX_EVENT_COUNT = 1000;
+
+  private static final JsonFactory FACTORY = JsonSyntax.newFactory();
+  private static final String BODY_SHAPE = "the body must be one object {\"events\": [...]}";
+
+  /** One element of the batch. {@code id} and {@code org} are echoed in its result. */
+  public sealed interface ParsedEvent {
+    @Nullable String id();
+
+    @Nullable String org();
+  }
+
+  public record ValidEvent(String id, String org, UsageEvent event) implements ParsedEvent {}
+
+  public record InvalidEvent(@Nullable String id, @Nullable String org, String reason)
+      implements ParsedEvent {}
+
+  private final JsonParser parser;
+  private @Nullable String firstError;
+
+  private EventBatchParser(JsonParser parser) {
+    this.parser = parser;
+  }
+
+  public static List<ParsedEvent> parseBatch(byte[] body) {
+    try (JsonParser parser = FACTORY.createParser(body)) {
+      return new EventBatchParser(parser).parseBody();
+    } catch (IOException e) {
+      throw JsonSyntax.toProblem(e);
+    }
+  }
+
+  private List<ParsedEvent> parseBody() throws IOException {
+    List<ParsedEvent> events = null;
+    if (parser.nextToken() != JsonToken.START_OBJECT) {
+      throw new InvalidInputException(BODY_SHAPE);
+    }
+    for (String name; (name = parser.nextFieldName()) != null; ) {
+      JsonToken token = parser.nextToken();
+      if (!name.equals("events")) {
+        parser.skipChildren();
+      } else if (token == JsonToken.START_ARRAY && events == null) {
+        events = parseEvents();
+      } else {
+        throw new InvalidInputException(BODY_SHAPE + ", with one events array");
+      }
+    }
+    if (parser.nextToken() != null) {
+      throw new InvalidInputException(BODY_SHAPE + ", but another value follows it");
+    }
+    if (events == null || events.isEmpty()) {
+      throw new InvalidInputException(BODY_SHAPE + ", with 1 to " + MAX_EVENT_COUNT + " events");
+    }
+    return events;
+  }
+
+  private List<ParsedEvent> parseEvents() throws IOException {
+    List<ParsedEvent> events = new ArrayList<>();
+    for (JsonToken token; (token = parser.nextToken()) != JsonToken.END_ARRAY; ) {
+      if (events.size() == MAX_EVENT_COUNT) {
+        throw new Problem(
+            413,
+            "limit_exceeded",
+            "a request may have at most " + MAX_EVENT_COUNT + " events; none was applied");
+      }
+      if (token == JsonToken.START_OBJECT) {
+        events.add(parseEvent());
+      } else {
+        parser.skipChildren();
+        events.add(new InvalidEvent(null, null, "an event must be an object"));
+      }
+    }
+    return events;
+  }
+
+  private ParsedEvent parseEvent() throws IOException {
+    firstError = null;
+    String id = null;
+    String org = null;
+    String meter = null;
+    String quantity = null;
+    String timestamp = null;
+    long propertiesHash = 0;
+    for (String name; (name = parser.nextFieldName()) != null; ) {
+      parser.nextToken();
+      switch (name) {
+        case "id" -> id = readIdentifier(name, id);
+        case "org" -> org = readIdentifier(name, org);
+        case "meter" -> meter = readIdentifier(name, meter);
+        case "quantity" -> quantity = readScalar(name, quantity);
+        case "timestamp" -> timestamp = readScalar(name, timestamp);
+        case "properties" -> propertiesHash += ContentHash.hashValue(parser);
+        default -> parser.skipChildren();
+      }
+    }
+    if (firstError != null) {
+      return new InvalidEvent(id, org, firstError);
+    }
+    try {
+      return new ValidEvent(
+          Identifiers.checkIdentifier("id", requireMember("id", id)),
+          Identifiers.checkIdentifier("org", requireMember("org", org)),
+          new UsageEvent(
+              requireMember("meter", meter),
+              parseQuantity(requireMember("quantity", quantity)),
+              Timestamps.parseTimestamp("timestamp", requireMember("timestamp", timestamp)),
+              propertiesHash));
+    } catch (InvalidInputException e) {
+      return new InvalidEvent(id, org, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static BigDecimal parseQuantity(String text) {
+    return Decimals.parseDecimal("quantity", text);
+  }
+
+  /** Accepts an integer as its digits. {@code 1.0} could stand for several identifiers. */
+  private @Nullable String readIdentifier(String name, @Nullable String earlierValue)
+      throws IOException {
+    if (parser.currentToken() == JsonToken.VALUE_NUMBER_FLOAT) {
+      recordError(name + " must be a string or an integer");
+      return null;
+    }
+    return readScalar(name, earlierValue);
+  }
+
+  private @Nullable String readScalar(String name, @Nullable String earlierValue)
+      throws IOException {
+    JsonToken token = parser.currentToken();
+    if (earlierValue != null) {
+      recordError(name + " must occur once in an event");
+    }
+    if (token == JsonToken.VALUE_STRING || token.isNumeric()) {
+      return parser.getText();
+    }
+    if (token != JsonToken.VALUE_NULL) {
+      recordError(name + " must not be a boolean, an array or an object");
+      parser.skipChildren();
+    }
+    return null;
+  }
+
+  private void recordError(String reason) {
+    if (firstError == null) {
+      firstError = reason;
+    }
+  }
+
+  private static String requireMember(String name, @Nullable String value) {
+    if (value == null) {
+      throw new InvalidInputException(name + " is required");
+    }
+    return value;
+  }
+}

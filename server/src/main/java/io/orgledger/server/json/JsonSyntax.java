@@ -1,0 +1,47 @@
+package io.orgledger.server.json;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import io.orgledger.server.http.Problem;
+import java.io.IOException;
+
+/** The parser settings and limits that all request bodies share. */
+public final class JsonSyntax {
+  public static final int MAX_NESTING_DEPTH = 64;
+  public static final int MAX_TOKEN_COUNT = 1_000_000;
+
+  private JsonSyntax() {}
+
+  /** Returns a new factory; an {@code ObjectMapper} modifies the one that it is given. */
+  static JsonFactory newFactory() {
+    return JsonFactory.builder()
+        .streamReadConstraints(
+            StreamReadConstraints.builder()
+                .maxNestingDepth(MAX_NESTING_DEPTH)
+                .maxTokenCount(MAX_TOKEN_COUNT)
+                .build())
+        .build();
+  }
+
+  /** Converts a parser's failure to the answer for the client. */
+  static Problem toProblem(IOException failure) {
+    if (!(failure instanceof JsonProcessingException syntaxError)) {
+      return new Problem(400, "invalid", "the body is not JSON in UTF-8: " + failure.getMessage());
+    }
+    // Jackson appends the names of its own settings, which mean nothing to a client.
+    String reason =
+        syntaxError.getOriginalMessage().split(", from `| \\(start marker|: enable `")[0];
+    if (failure instanceof StreamConstraintsException) {
+      return new Problem(413, "limit_exceeded", reason + ")");
+    }
+    JsonLocation location = syntaxError.getLocation();
+    String position =
+        location == null
+            ? ""
+            : " at line " + location.getLineNr() + ", column " + location.getColumnNr();
+    return new Problem(400, "invalid", "the body is not valid JSON" + position + ": " + reason);
+  }
+}

@@ -1,0 +1,2 @@
+/** The JSON form of the ledger's requests and answers. */
+package io.orgledger.server.json;
