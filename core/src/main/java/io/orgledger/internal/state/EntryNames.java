@@ -26,12 +26,21 @@ public final class EntryNames {
     return Character.isSurrogate(unit) ? unit + Character.MIN_SUPPLEMENTARY_CODE_POINT : unit;
   }
 
+  /** Returns -1 if {@code name} has an unpaired surrogate, which UTF-8 cannot encode. */
   static int getUtf8Length(String name) {
-    int length = name.length();
-    for (int index = 0; index < name.length(); index++) {
-      char unit = name.charAt(index);
-      if (unit >= 0x80) {
-        length += unit < 0x800 || Character.isSurrogate(unit) ? 1 : 2;
+    int length = 0;
+    int index = 0;
+    while (index < name.length()) {
+      int codePoint = name.codePointAt(index);
+      index += Character.charCount(codePoint);
+      if (codePoint < 0x800) {
+        length += codePoint < 0x80 ? 1 : 2;
+      } else if (Character.isSupplementaryCodePoint(codePoint)) {
+        length += 4;
+      } else if (Character.isSurrogate((char) codePoint)) {
+        return -1;
+      } else {
+        length += 3;
       }
     }
     return length;

@@ -105,6 +105,12 @@ public interface KeyState {
    */
   void prepareCheckpoint(long round, Consumer<CheckpointResult> callback);
 
+  /**
+   * Stops background merges and deletes their unpublished pages. Omitting this call costs only that
+   * work, and garbage until a later round collects it.
+   */
+  void discard();
+
   /** The order of a scan. */
   enum Direction {
     ASCENDING,

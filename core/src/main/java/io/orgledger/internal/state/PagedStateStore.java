@@ -5,11 +5,17 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.proto.WarmHint;
 import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
+import java.util.Iterator;
 import java.util.function.Consumer;
 
 /** Keeps states in immutable pages of the object store. */
 public final class PagedStateStore implements StateStore {
+  private static final int WARM_BATCH_PAGE_COUNT = 32;
+
+  private final StateContext context;
+
   /**
    * Creates a store with an empty cache.
    *
@@ -21,21 +27,54 @@ public final class PagedStateStore implements StateStore {
       StoreClient foreground,
       StoreClient background,
       Metrics metrics,
-      StateSettings settings) {}
+      StateSettings settings) {
+    PageStore pages =
+        new PageStore(scheduler, foreground, background, metrics, settings.cacheBytes());
+    context = new StateContext(scheduler, settings, pages);
+    metrics.setGauge("id_merges_running", context::getMergeCount);
+  }
 
   @Override
   public KeyState openState(String key, Snapshot snapshot) throws CorruptObjectException {
-    throw new UnsupportedOperationException();
+    return new PagedKeyState(key, snapshot, context);
   }
 
   @Override
   public void warmCache(String key, WarmHint hint, Runnable onDone) {
-    throw new UnsupportedOperationException();
+    warmPages(key, hint.getPagesList().iterator(), onDone);
+  }
+
+  private void warmPages(String key, Iterator<WarmHint.Page> hinted, Runnable onDone) {
+    PagePins pins = new PagePins();
+    for (int count = 0; count < WARM_BATCH_PAGE_COUNT && hinted.hasNext(); count++) {
+      WarmHint.Page page = hinted.next();
+      int length = Math.max(0, page.getFilterLength());
+      PageAddress.Kind kind = length == 0 ? PageAddress.Kind.NODE : PageAddress.Kind.ID_FILTER;
+      pins.addMiss(new PageAddress(key, page.getRound(), page.getPageId(), kind, 0, 0, length));
+    }
+    // The holder may have dropped a page since it sent the hint, so failures are ignored.
+    context.pages.loadMisses(
+        pins,
+        PageStore.Priority.BACKGROUND,
+        unused -> {
+          if (hinted.hasNext()) {
+            warmPages(key, hinted, onDone);
+          } else {
+            onDone.run();
+          }
+        });
   }
 
   @Override
   public void buildSnapshot(
       String key, long round, StateImage image, Consumer<BuildResult> callback) {
-    throw new UnsupportedOperationException();
+    new SnapshotBuilder(key, round, image, context, callback).writeBatch();
+  }
+
+  /** Reads and verifies every page that {@code snapshot} reaches, bypassing the cache. */
+  public void verifyPages(String key, Snapshot snapshot, Consumer<PageAuditor.Audit> callback)
+      throws CorruptObjectException {
+    PageAuditor.verifyPages(
+        context.pages, key, Layout.decode(ObjectNames.getHeadName(key), snapshot), callback);
   }
 }

@@ -5,7 +5,7 @@ package io.orgledger.internal.state;
  *
  * @param cacheBytes heap for the pages and filters of all keys
  * @param headBufferBytes the largest buffer that a checkpoint leaves in the head
- * @param pageBytes target size of a tree page; a value above a quarter of it gets its own page
+ * @param pageBytes target size of a tree page; a value above half of it gets its own page
  * @param idBlockCount request ids in a block, the unit of an index read
  * @param idPageCount request ids in an index page, the unit of an index write and of a filter
  * @param maxStateBytes limit of the total size of a key's entries
@@ -24,10 +24,10 @@ public record StateSettings(
   public static final int MAX_RESULT_BYTES = 1 << 20;
 
   public static final StateSettings DEFAULT =
-      new StateSettings(192L << 20, 32 << 10, 64 << 10, 512, 128 << 10, 256L << 20, 64);
+      new StateSettings(192L << 20, 16 << 10, 64 << 10, 256, 64 << 10, 256L << 20, 16);
 
   /** Makes flushes, splits, merges, evictions and collections happen within a few writes. */
-  public static final StateSettings TINY = new StateSettings(4096, 192, 128, 2, 8, 256L << 20, 2);
+  public static final StateSettings TINY = new StateSettings(4096, 192, 128, 2, 32, 256L << 20, 2);
 
   public StateSettings {
     if (cacheBytes < 0

@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The names of all objects, relative to the store prefix. Users' text appears only as base64url,
@@ -20,6 +23,8 @@ public final class ObjectNames {
   public static final String GENERATION_PREFIX = "generations/";
 
   private static final HexFormat HEX = HexFormat.of();
+  private static final Pattern PAGE_NAME =
+      Pattern.compile(PAGE_PREFIX + ".+/([0-9]{1,18})-[0-9a-f]{16}");
   private static final int HASH_DIGITS = 8;
 
   /** File-backed stores such as MinIO limit each path segment to 255 bytes. */
@@ -44,6 +49,14 @@ public final class ObjectNames {
 
   public static String getPageName(String key, long round, long pageId) {
     return getPagePrefix(key) + round + "-" + HEX.toHexDigits(pageId);
+  }
+
+  /** Returns the round in a name from {@link #getPageName}, or nothing for any other name. */
+  public static OptionalLong parsePageRound(String name) {
+    Matcher matcher = PAGE_NAME.matcher(name);
+    return matcher.matches()
+        ? OptionalLong.of(Long.parseLong(matcher.group(1)))
+        : OptionalLong.empty();
   }
 
   public static String formatLogId(long logId) {

@@ -1,0 +1,235 @@
+package io.orgledger.internal.state;
+
+import io.orgledger.internal.proto.IdRun;
+import io.orgledger.internal.state.KeyState.PageFailure;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a capture of one key's buffers into a snapshot that fits a head. While the buffers fit, it
+ * writes no page. Otherwise it flushes the entries or the ids, whichever exceed half of the limit.
+ */
+final class CheckpointWriter {
+  private final String key;
+  private final long round;
+  private final StateContext context;
+  private final IdCompactor compactor;
+  private final Capture capture;
+  private final List<IdRun> runs;
+  private final List<PageAddress> droppedPages = new ArrayList<>();
+  private final Consumer<Result> onWritten;
+  private final Consumer<PageFailure> onFailure;
+  private Node root;
+  private long idFloorMillis;
+
+  /** Flushes of the tree and of the ids that are still running. */
+  private int flushCount;
+
+  private @Nullable PageFailure failure;
+  private List<Item> bufferedItems;
+  private int flushedIdCount;
+
+  /**
+   * The state at one version.
+   *
+   * @param items all buffered items, sorted by name
+   * @param recentItems those after the base version, newest first
+   * @param ids of which the first {@code idCount}, with a size of {@code idBytes}, are captured
+   */
+  record Capture(
+      Layout layout,
+      long ageSeconds,
+      List<Item> items,
+      List<Item> recentItems,
+      IdRecords ids,
+      int idCount,
+      long idBytes) {}
+
+  /** The new layout, whose pages are all stored, and what remains in the buffers. */
+  record Result(
+      Layout layout, SortedItems items, int flushedIdCount, List<PageAddress> droppedPages) {}
+
+  CheckpointWriter(
+      String key,
+      long round,
+      StateContext context,
+      IdCompactor compactor,
+      Capture capture,
+      Consumer<Result> onWritten,
+      Consumer<PageFailure> onFailure) {
+    this.key = key;
+    this.round = round;
+    this.context = context;
+    this.compactor = compactor;
+    this.capture = capture;
+    this.onWritten = onWritten;
+    this.onFailure = onFailure;
+    this.root = capture.layout().root();
+    this.runs = new ArrayList<>(capture.layout().idRuns());
+    this.idFloorMillis = capture.layout().idFloorMillis();
+    this.bufferedItems = capture.items();
+  }
+
+  void start() {
+    int limitBytes = context.settings.headBufferBytes();
+    long itemBytes = Item.sumPackedBytes(capture.items());
+    boolean overflows = itemBytes + capture.idBytes() > limitBytes;
+    flushCount = 2;
+    List<Item> flushedItems =
+        (overflows && itemBytes > limitBytes / 2) || deletesMostOfTree()
+            ? selectFlushedItems(limitBytes / 4)
+            : List.of();
+    context.scheduler.execute(() -> flushItems(flushedItems, new PagePins()));
+    context.scheduler.execute(
+        overflows && capture.idBytes() > limitBytes / 2 ? this::flushIds : this::finishFlush);
+  }
+
+  /** An erased key may get no further write, and its pages must not outlive their entries. */
+  private boolean deletesMostOfTree() {
+    long tombstoneCount =
+        capture.items().stream().filter(item -> item.kind() == Item.Kind.TOMBSTONE).count();
+    return tombstoneCount > 0
+        && root.items().getCount() > 0
+        && 2 * tombstoneCount >= Node.sumItems(root.items().toList()).getEntryCount();
+  }
+
+  /** Leaves the newest values in the buffer, since they are the likeliest to be rewritten. */
+  private List<Item> selectFlushedItems(int retainedLimitBytes) {
+    Set<String> retainedNames = new HashSet<>();
+    long retainedBytes = 0;
+    for (Item item : capture.recentItems()) {
+      if (item.kind() == Item.Kind.VALUE
+          && retainedBytes + item.getPackedBytes() <= retainedLimitBytes) {
+        retainedNames.add(item.name());
+        retainedBytes += item.getPackedBytes();
+      }
+    }
+    List<Item> flushedItems = new ArrayList<>();
+    bufferedItems = new ArrayList<>();
+    for (Item item : capture.items()) {
+      (retainedNames.contains(item.name()) ? bufferedItems : flushedItems).add(item);
+    }
+    return flushedItems;
+  }
+
+  private void flushItems(List<Item> items, PagePins pins) {
+    if (items.isEmpty()) {
+      finishFlush();
+      return;
+    }
+    TreeRewrite rewrite = new TreeRewrite(key, round, context, pins);
+    int count;
+    try {
+      count = rewrite.selectBatch(root, items);
+      root = rewrite.apply(root, items.subList(0, count));
+    } catch (PageMissException e) {
+      context.pages.loadMisses(
+          pins,
+          PageStore.Priority.BACKGROUND,
+          loadFailure -> {
+            if (loadFailure == null) {
+              flushItems(items, pins);
+            } else {
+              failFlush(loadFailure);
+            }
+          });
+      return;
+    }
+    droppedPages.addAll(rewrite.droppedPages);
+    List<Item> remainingItems = items.subList(count, items.size());
+    Countdown writes =
+        new Countdown(
+            context.scheduler,
+            rewrite.newPages.size(),
+            unused -> flushItems(remainingItems, new PagePins()));
+    rewrite.newPages.forEach(page -> context.pages.write(page, writes::succeed));
+  }
+
+  /** Writes the next page of ids as a run. */
+  private void flushIds() {
+    int start = flushedIdCount;
+    if (start == capture.idCount()) {
+      finishFlush();
+      return;
+    }
+    int remainingCount = capture.idCount() - start;
+    int runCount = (remainingCount - 1) / context.settings.idPageCount() + 1;
+    flushedIdCount += remainingCount / runCount;
+    IdRecords sorted = capture.ids().sort(start, flushedIdCount);
+    IdRunWriter writer =
+        new IdRunWriter(
+            key,
+            round,
+            context,
+            run -> {
+              runs.add(run);
+              flushIds();
+            },
+            this::failFlush);
+    if (canExtendLastRun(sorted)) {
+      IdRun extended = runs.remove(runs.size() - 1);
+      writer.addRun(extended);
+      dropRun(extended);
+    }
+    writer.addRecords(sorted, capture.ageSeconds());
+    writer.start();
+  }
+
+  /** Rewriting a small run costs no more PUTs than adding one, and saves a filter. */
+  private boolean canExtendLastRun(IdRecords added) {
+    if (runs.isEmpty()) {
+      return false;
+    }
+    IdRun last = runs.get(runs.size() - 1);
+    return last.getSizeBytes() + added.getSizeBytes()
+            <= (long) context.settings.idPageCount() * IdRecords.RECORD_BYTES / 4
+        && IdWindows.canShareRun(last.getFirstAgeSeconds(), capture.ageSeconds())
+        && !compactor.isInput(last);
+  }
+
+  private void dropRun(IdRun run) {
+    droppedPages.addAll(PageAddress.listFilters(key, run));
+  }
+
+  private void failFlush(PageFailure newFailure) {
+    failure = newFailure;
+    finishFlush();
+  }
+
+  private void finishFlush() {
+    if (--flushCount > 0) {
+      return;
+    }
+    if (failure != null) {
+      onFailure.accept(failure);
+      return;
+    }
+    compactor.publishOutputs(runs).forEach(this::dropRun);
+    dropExpiredRuns();
+    onWritten.accept(
+        new Result(
+            new Layout(root, List.copyOf(runs), idFloorMillis),
+            SortedItems.of(bufferedItems),
+            flushedIdCount,
+            droppedPages));
+  }
+
+  private void dropExpiredRuns() {
+    long nowMillis = context.scheduler.getWallMillis();
+    for (Iterator<IdRun> iterator = runs.iterator(); iterator.hasNext(); ) {
+      IdRun run = iterator.next();
+      if (IdWindows.isExpired(run, capture.ageSeconds(), nowMillis) && !compactor.isInput(run)) {
+        iterator.remove();
+        dropRun(run);
+        if (run.hasMaxTimestampMillis()) {
+          idFloorMillis = Math.max(idFloorMillis, run.getMaxTimestampMillis() + 1);
+        }
+      }
+    }
+  }
+}

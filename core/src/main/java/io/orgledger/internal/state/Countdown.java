@@ -1,0 +1,32 @@
+package io.orgledger.internal.state;
+
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.state.KeyState.PageFailure;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Waits for a number of concurrent operations, then reports the last failure, or null. */
+final class Countdown {
+  private final Consumer<@Nullable PageFailure> callback;
+  private int remainingCount;
+  private @Nullable PageFailure failure;
+
+  Countdown(Scheduler scheduler, int count, Consumer<@Nullable PageFailure> callback) {
+    this.callback = callback;
+    this.remainingCount = count;
+    if (count == 0) {
+      scheduler.execute(() -> callback.accept(null));
+    }
+  }
+
+  void succeed() {
+    if (--remainingCount == 0) {
+      callback.accept(failure);
+    }
+  }
+
+  void fail(PageFailure newFailure) {
+    failure = newFailure;
+    succeed();
+  }
+}

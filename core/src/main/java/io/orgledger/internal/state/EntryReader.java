@@ -1,0 +1,141 @@
+package io.orgledger.internal.state;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one key's entries from its buffer and its tree. */
+final class EntryReader {
+  private static final int MAX_READAHEAD_COUNT = 32;
+
+  private final String key;
+  private final PageStore pages;
+  private final EntryBuffer buffer;
+  private @Nullable PageAddress lastLeaf;
+
+  EntryReader(String key, PageStore pages, EntryBuffer buffer) {
+    this.key = key;
+    this.pages = pages;
+    this.buffer = buffer;
+  }
+
+  /** Returns the leaf of the latest point read that reached the tree. */
+  @Nullable PageAddress getLastLeaf() {
+    return lastLeaf;
+  }
+
+  /** Returns the value or reference of entry {@code name}, or null if there is no such entry. */
+  @Nullable Item find(Node root, String name, PagePins pins) {
+    Item item = buffer.find(name);
+    if (item == null) {
+      return findInTree(root, name, pins);
+    }
+    return item.kind() == Item.Kind.TOMBSTONE ? null : item;
+  }
+
+  @Nullable Item findInTree(Node root, String name, PagePins pins) {
+    if (root.items().getCount() == 0) {
+      return null;
+    }
+    Node node = root;
+    while (!node.isLeaf()) {
+      PageAddress address = node.getAddress(key, node.items().get(node.findChildIndex(name)));
+      if (address.height() == 0) {
+        lastLeaf = address;
+      }
+      node = (Node) pages.get(address, pins, true);
+    }
+    return node.items().find(name);
+  }
+
+  /** Returns the value of {@code item}, or null after recording a miss of its value page. */
+  @Nullable ByteString findValue(Item item, PagePins pins) {
+    if (item.kind() == Item.Kind.VALUE) {
+      return item.payload();
+    }
+    Page page = pages.find(PageAddress.ofValue(key, item.getReference()), pins, false);
+    return page instanceof Page.Value value ? value.bytes() : null;
+  }
+
+  List<Item> scan(Node root, ScanRange range, int limit, PagePins pins) {
+    List<Item> items = new ArrayList<>();
+    if (range.isEmpty()) {
+      return items;
+    }
+    ItemCursor cursor =
+        ItemCursor.merge(
+            buffer.openCursor(range),
+            new Scan(range, limit, pins).openCursor(root),
+            range.direction());
+    while (items.size() < limit) {
+      Item item = cursor.readNext();
+      if (item == null) {
+        break;
+      }
+      if (item.kind() != Item.Kind.TOMBSTONE) {
+        items.add(item);
+      }
+    }
+    return items;
+  }
+
+  /** One traversal of the tree. */
+  private final class Scan {
+    private final ScanRange range;
+    private final int limit;
+    private final PagePins pins;
+
+    Scan(ScanRange range, int limit, PagePins pins) {
+      this.range = range;
+      this.limit = limit;
+      this.pins = pins;
+    }
+
+    ItemCursor openCursor(Node node) {
+      if (node.isLeaf()) {
+        return node.items().openCursor(range);
+      }
+      ItemCursor children =
+          node.items()
+              .openCursor(
+                  node.findChildIndex(range.from()),
+                  node.items().countBefore(range.to()),
+                  range.direction());
+      return new ItemCursor() {
+        private ItemCursor current = () -> null;
+
+        @Override
+        public @Nullable Item readNext() {
+          Item item = current.readNext();
+          while (item == null) {
+            Item child = children.readNext();
+            if (child == null) {
+              return null;
+            }
+            current = openCursor(getChild(node, child, children));
+            item = current.readNext();
+          }
+          return item;
+        }
+      };
+    }
+
+    /** On a miss, also requests the siblings that the scan probably needs, to load in parallel. */
+    private Node getChild(Node parent, Item child, ItemCursor siblings) {
+      if (pages.find(parent.getAddress(key, child), pins, false) instanceof Node node) {
+        return node;
+      }
+      long entryCount = child.getReference().getEntryCount();
+      for (int count = 0; count < MAX_READAHEAD_COUNT && entryCount < limit; count++) {
+        Item sibling = siblings.readNext();
+        if (sibling == null) {
+          break;
+        }
+        pages.find(parent.getAddress(key, sibling), pins, false);
+        entryCount += sibling.getReference().getEntryCount();
+      }
+      throw new PageMissException();
+    }
+  }
+}

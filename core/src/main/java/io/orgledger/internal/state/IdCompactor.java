@@ -1,0 +1,158 @@
+package io.orgledger.internal.state;
+
+import static io.orgledger.internal.base.Invariants.checkInvariant;
+
+import io.orgledger.internal.proto.IdRun;
+import io.orgledger.internal.state.KeyState.PageFailure;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Merges one key's adjacent runs of similar size in the background. No checkpoint waits for a
+ * merge: the first checkpoint after its end publishes the output and drops the inputs.
+ */
+final class IdCompactor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(IdCompactor.class);
+  private static final int MIN_INPUT_COUNT = 4;
+  private static final int MAX_INPUT_COUNT = 8;
+
+  /** Bounds the work that a handoff discards. */
+  private static final int MAX_OUTPUT_PAGE_COUNT = 512;
+
+  private final String key;
+  private final StateContext context;
+  private final List<Merge> merges = new ArrayList<>(0);
+  private @Nullable Runnable onIdle;
+  private boolean stopped;
+
+  /** Running until it has an output. */
+  private final class Merge {
+    final List<IdRun> inputs;
+    final IdRunWriter writer;
+    @Nullable IdRun output;
+
+    Merge(long round, List<IdRun> inputs) {
+      this.inputs = inputs;
+      this.writer = new IdRunWriter(key, round, context, this::complete, this::fail);
+    }
+
+    private void complete(IdRun run) {
+      output = run;
+      finishMerge();
+    }
+
+    private void fail(PageFailure failure) {
+      // A newer holder may have dropped an input. A retry would fail on the same page either way.
+      LOGGER.warn("key {}: stopped merging request ids: {}", key, failure.reason());
+      stopped = true;
+      merges.remove(this);
+      finishMerge();
+    }
+  }
+
+  IdCompactor(String key, StateContext context) {
+    this.key = key;
+    this.context = context;
+  }
+
+  /** Starts the merges that the saved {@code runs} need, smallest first, while permits last. */
+  void startMerges(long round, List<IdRun> runs) {
+    for (int end = runs.size(); end >= MIN_INPUT_COUNT && !stopped; end--) {
+      List<IdRun> inputs = selectInputs(runs, end);
+      if (!inputs.isEmpty() && context.tryAcquireMergePermit()) {
+        Merge merge = new Merge(round, inputs);
+        merges.add(merge);
+        inputs.forEach(merge.writer::addRun);
+        merge.writer.start();
+      }
+    }
+  }
+
+  /** Selects runs before {@code end} whose merge makes each at least 2.5 times as large. */
+  private List<IdRun> selectInputs(List<IdRun> runs, int end) {
+    long totalBytes = 0;
+    long largestBytes = 0;
+    int pageCount = 0;
+    for (int start = end - 1; start >= Math.max(0, end - MAX_INPUT_COUNT); start--) {
+      IdRun run = runs.get(start);
+      totalBytes += run.getSizeBytes();
+      largestBytes = Math.max(largestBytes, run.getSizeBytes());
+      pageCount += run.getPagesCount();
+      if (isInput(run)
+          || pageCount > MAX_OUTPUT_PAGE_COUNT
+          || !IdWindows.canShareRun(
+              run.getFirstAgeSeconds(), runs.get(end - 1).getLastAgeSeconds())) {
+        break;
+      }
+      if (end - start >= MIN_INPUT_COUNT && largestBytes * 5 <= totalBytes * 2) {
+        return List.copyOf(runs.subList(start, end));
+      }
+    }
+    return List.of();
+  }
+
+  /** Returns whether a merge that no checkpoint has published reads {@code run}. */
+  boolean isInput(IdRun run) {
+    for (Merge merge : merges) {
+      if (merge.inputs.contains(run)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Replaces the inputs of finished merges in {@code runs}, and returns those inputs. */
+  List<IdRun> publishOutputs(List<IdRun> runs) {
+    List<IdRun> replaced = new ArrayList<>();
+    for (Merge merge : merges) {
+      if (merge.output != null) {
+        int start = Collections.indexOfSubList(runs, merge.inputs);
+        checkInvariant(start >= 0, "key %s: the inputs of a merge are not in the index", key);
+        runs.subList(start, start + merge.inputs.size()).clear();
+        runs.add(start, merge.output);
+        replaced.addAll(merge.inputs);
+      }
+    }
+    merges.removeIf(merge -> merge.output != null);
+    return replaced;
+  }
+
+  boolean hasMerges() {
+    return !merges.isEmpty();
+  }
+
+  /** Runs {@code task} once no merge is running. */
+  void runWhenIdle(Runnable task) {
+    if (merges.stream().allMatch(merge -> merge.output != null)) {
+      onIdle = null;
+      context.scheduler.execute(task);
+    } else {
+      onIdle = task;
+    }
+  }
+
+  private void finishMerge() {
+    context.releaseMergePermit();
+    if (onIdle != null) {
+      runWhenIdle(onIdle);
+    }
+  }
+
+  /** Cancels all merges, and deletes the outputs that no checkpoint has published. */
+  void stop() {
+    stopped = true;
+    for (Merge merge : merges) {
+      if (merge.output != null) {
+        context.pages.delete(PageAddress.listFilters(key, merge.output));
+      } else {
+        merge.writer.cancel();
+        context.releaseMergePermit();
+      }
+    }
+    merges.clear();
+  }
+}

@@ -1,0 +1,130 @@
+package io.orgledger.internal.state;
+
+import io.orgledger.internal.proto.IdRun;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.state.KeyState.RequestBatch;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one key's request ids from its buffer and its runs. */
+final class IdReader {
+  private static final RequestLookup NEW = new RequestLookup.New();
+
+  private final String key;
+  private final PageStore pages;
+  private final IdBuffer buffer;
+
+  IdReader(String key, PageStore pages, IdBuffer buffer) {
+    this.key = key;
+    this.pages = pages;
+    this.buffer = buffer;
+  }
+
+  RequestLookup findRequest(
+      Layout layout, long ageSeconds, Request request, long nowMillis, PagePins pins) {
+    // The sentinel must not stand for a supplied timestamp, which would then escape its window.
+    long timestampMillis =
+        request.hasIdTimestampMillis()
+            ? Math.max(StoredRequest.NO_TIMESTAMP + 1, request.getIdTimestampMillis())
+            : StoredRequest.NO_TIMESTAMP;
+    IdRecords.Match match = null;
+    if (!IdWindows.isPastGracePeriod(timestampMillis, nowMillis)) {
+      match = buffer.find(request.getIdHigh(), request.getIdLow());
+      if (match == null) {
+        match = findInRuns(layout.idRuns(), ageSeconds, request, timestampMillis, pins);
+      }
+    }
+    if (match != null && (match.late() || !IdWindows.isTooOld(timestampMillis, nowMillis))) {
+      StoredRequest stored = match.request();
+      return stored.requestHash() == request.getRequestHash()
+          ? new RequestLookup.Duplicate(stored.version(), stored.result())
+          : new RequestLookup.Conflict(stored.version());
+    }
+    String refusal = IdWindows.findRefusal(timestampMillis, nowMillis, layout.idFloorMillis());
+    return refusal == null ? NEW : new RequestLookup.OutsideWindow(refusal);
+  }
+
+  private IdRecords.@Nullable Match findInRuns(
+      List<IdRun> runs, long ageSeconds, Request request, long timestampMillis, PagePins pins) {
+    long sortKey = IdRecords.computeSortKey(request.getIdHigh(), request.getIdLow());
+    IdRecords.Match match = null;
+    // A miss does not end the search, so that the filters of all runs load in parallel.
+    boolean missed = false;
+    for (int index = runs.size() - 1; index >= 0 && match == null; index--) {
+      IdRun run = runs.get(index);
+      if (!IdWindows.mustSearch(run, timestampMillis, ageSeconds)) {
+        continue;
+      }
+      PageAddress address = PageAddress.ofFilter(key, run.getRound(), findPage(run, sortKey));
+      try {
+        match = findInPage(address, sortKey, request, pins);
+      } catch (PageMissException e) {
+        missed = true;
+      }
+    }
+    if (missed) {
+      throw new PageMissException();
+    }
+    return match;
+  }
+
+  /** Returns the last page whose first key is at most {@code sortKey}, or else the first. */
+  private static IdRun.Page findPage(IdRun run, long sortKey) {
+    int low = 0;
+    int high = run.getPagesCount() - 1;
+    while (low < high) {
+      int middle = (low + high + 1) >>> 1;
+      if (run.getPages(middle).getFirstKey() <= sortKey) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return run.getPages(low);
+  }
+
+  /** Returns the latest match, since an id that is reused after its window occurs twice. */
+  private IdRecords.@Nullable Match findInPage(
+      PageAddress address, long sortKey, Request request, PagePins pins) {
+    IdPageFilter filter = (IdPageFilter) pages.get(address, pins, true);
+    IdRecords.Match match = null;
+    for (int candidate = filter.findCandidate(sortKey, 0);
+        candidate >= 0;
+        candidate = filter.findCandidate(sortKey, candidate + 1)) {
+      int block = filter.findBlock(candidate);
+      int offset = filter.getBlockOffset(block);
+      PageAddress blockAddress = address.toBlock(offset, filter.getBlockOffset(block + 1) - offset);
+      IdRecords records = (IdRecords) pages.get(blockAddress, pins, false);
+      int index = candidate - filter.getBlockStart(block);
+      if (index < records.getCount()
+          && records.hasId(index, request.getIdHigh(), request.getIdLow())
+          && (match == null || records.getVersion(index) > match.request().version())) {
+        match = records.get(index);
+      }
+    }
+    return match;
+  }
+
+  /** Returns the page with index {@code cursor}, counted over all runs, or else the buffer. */
+  RequestBatch scan(Layout layout, long cursor, PagePins pins) {
+    long pageIndex = cursor;
+    for (IdRun run : layout.idRuns()) {
+      if (pageIndex < run.getPagesCount()) {
+        PageAddress address =
+            PageAddress.ofFilter(key, run.getRound(), run.getPages((int) pageIndex)).toIdPage();
+        return new RequestBatch(
+            listRequests((IdRecords) pages.get(address, pins, false)), OptionalLong.of(cursor + 1));
+      }
+      pageIndex -= run.getPagesCount();
+    }
+    return new RequestBatch(listRequests(buffer.getRecords()), OptionalLong.empty());
+  }
+
+  private static List<StoredRequest> listRequests(IdRecords records) {
+    return IntStream.range(0, records.getCount())
+        .mapToObj(index -> records.get(index).request())
+        .toList();
+  }
+}

@@ -1,0 +1,220 @@
+package io.orgledger.internal.state;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.proto.IdFilter;
+import io.orgledger.internal.proto.IdRun;
+import io.orgledger.internal.proto.PageFrame;
+import io.orgledger.internal.state.KeyState.PageFailure;
+import io.orgledger.internal.store.CorruptObjectException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Merges runs and sorted records into a new run. It holds one page of each input and of the output,
+ * and returns to the event loop after each page. A failed or cancelled writer deletes its pages.
+ */
+final class IdRunWriter {
+  private static final long EXHAUSTED = -1;
+
+  private final String key;
+  private final StateContext context;
+  private final Consumer<IdRun> onWritten;
+  private final Consumer<PageFailure> onFailure;
+  private final IdRun.Builder run;
+  private final List<Input> inputs = new ArrayList<>();
+  private final List<PageAddress> writtenPages = new ArrayList<>();
+  private IdRecords output = new IdRecords(0);
+  private long remainingBytes;
+  private long targetBytes;
+  private boolean cancelled;
+
+  /** A position in a sorted input. */
+  private static final class Input {
+    final Iterator<PageAddress> unreadPages;
+    IdRecords records;
+    int index;
+    long sortKey;
+
+    Input(IdRecords records, List<PageAddress> pages) {
+      this.records = records;
+      this.unreadPages = pages.iterator();
+      seek(0);
+    }
+
+    void seek(int newIndex) {
+      index = newIndex;
+      sortKey = index < records.getCount() ? records.getSortKey(index) : EXHAUSTED;
+    }
+  }
+
+  IdRunWriter(
+      String key,
+      long round,
+      StateContext context,
+      Consumer<IdRun> onWritten,
+      Consumer<PageFailure> onFailure) {
+    this.key = key;
+    this.context = context;
+    this.onWritten = onWritten;
+    this.onFailure = onFailure;
+    this.run = IdRun.newBuilder().setRound(round);
+  }
+
+  /** Adds an input. Inputs are added oldest first. */
+  void addRun(IdRun input) {
+    addInput(
+        new Input(new IdRecords(0), PageAddress.listFilters(key, input)),
+        input.getSizeBytes(),
+        input.getFirstAgeSeconds(),
+        input.getLastAgeSeconds());
+    if (input.hasMinTimestampMillis()) {
+      includeTimestamp(input.getMinTimestampMillis());
+      includeTimestamp(input.getMaxTimestampMillis());
+    }
+  }
+
+  void addRecords(IdRecords sorted, long ageSeconds) {
+    addInput(new Input(sorted, List.of()), sorted.getSizeBytes(), ageSeconds, ageSeconds);
+    for (int index = 0; index < sorted.getCount(); index++) {
+      if (sorted.getTimestampMillis(index) != StoredRequest.NO_TIMESTAMP) {
+        includeTimestamp(sorted.getTimestampMillis(index));
+      }
+    }
+  }
+
+  private void addInput(Input input, long sizeBytes, long firstAgeSeconds, long lastAgeSeconds) {
+    if (inputs.isEmpty()) {
+      run.setFirstAgeSeconds(firstAgeSeconds);
+    }
+    run.setLastAgeSeconds(lastAgeSeconds);
+    inputs.add(input);
+    remainingBytes += sizeBytes;
+  }
+
+  private void includeTimestamp(long millis) {
+    if (!run.hasMinTimestampMillis() || millis < run.getMinTimestampMillis()) {
+      run.setMinTimestampMillis(millis);
+    }
+    if (!run.hasMaxTimestampMillis() || millis > run.getMaxTimestampMillis()) {
+      run.setMaxTimestampMillis(millis);
+    }
+  }
+
+  void start() {
+    startPage();
+    context.scheduler.execute(this::advance);
+  }
+
+  /** Stops without a callback, once the request in flight has ended. */
+  void cancel() {
+    cancelled = true;
+  }
+
+  private void startPage() {
+    long maxBytes = (long) context.settings.idPageCount() * IdRecords.RECORD_BYTES;
+    long pageCount = Math.max(1, (remainingBytes + maxBytes - 1) / maxBytes);
+    targetBytes = Math.max(0, remainingBytes + pageCount - 1) / pageCount;
+    output = new IdRecords((int) (targetBytes / IdRecords.RECORD_BYTES) + 1);
+  }
+
+  private void advance() {
+    if (cancelled) {
+      context.pages.delete(writtenPages);
+      return;
+    }
+    Input[] sources = inputs.toArray(new Input[0]);
+    while (true) {
+      Input next = null;
+      for (Input input : sources) {
+        if (input.sortKey != EXHAUSTED) {
+          next = next == null || input.sortKey < next.sortKey ? input : next;
+        } else if (input.unreadPages.hasNext()) {
+          readPage(input);
+          return;
+        }
+      }
+      if (next == null && output.getCount() == 0) {
+        onWritten.accept(run.build());
+        return;
+      }
+      if (next == null || isPageComplete(next.sortKey)) {
+        context.scheduler.execute(this::writePage);
+        return;
+      }
+      output.append(next.records, next.index);
+      next.seek(next.index + 1);
+    }
+  }
+
+  /** Equal keys stay in one page, because a lookup searches only one. */
+  private boolean isPageComplete(long nextKey) {
+    return output.getCount() > 0
+        && output.getSizeBytes() >= targetBytes
+        && output.getSortKey(output.getCount() - 1) != nextKey;
+  }
+
+  private void readPage(Input input) {
+    context.pages.read(
+        input.unreadPages.next().toIdPage(),
+        page -> {
+          input.records = (IdRecords) page;
+          input.seek(0);
+          context.scheduler.execute(this::advance);
+        },
+        failure -> {
+          context.pages.delete(writtenPages);
+          if (!cancelled) {
+            onFailure.accept(failure);
+          }
+        });
+  }
+
+  private void writePage() {
+    long pageId = context.pages.createPageId();
+    IdFilter.Builder filter = IdPageFilter.encode(output);
+    ByteString blocks = encodeBlocks(pageId, filter);
+    ByteString filterFrame =
+        PageCodec.encodeFrame(pageId, PageFrame.newBuilder().setFilter(filter));
+    IdRun.Page page =
+        IdRun.Page.newBuilder()
+            .setPageId(pageId)
+            .setFirstKey(filter.getFirstKey())
+            .setFilterLength(filterFrame.size())
+            .build();
+    PageAddress address = PageAddress.ofFilter(key, run.getRound(), page);
+    Page contents;
+    try {
+      contents = PageCodec.decode(address, filterFrame);
+    } catch (CorruptObjectException e) {
+      throw new IllegalStateException("key " + key + ": encoded an invalid filter", e);
+    }
+    run.addPages(page).setSizeBytes(run.getSizeBytes() + output.getSizeBytes());
+    remainingBytes -= output.getSizeBytes();
+    writtenPages.add(address);
+    startPage();
+    context.pages.write(
+        new PageStore.NewPage(address, contents, filterFrame.concat(blocks)), this::advance);
+  }
+
+  /** Returns the block frames of the output, and adds their sizes to {@code filter}. */
+  private ByteString encodeBlocks(long pageId, IdFilter.Builder filter) {
+    long blockBytes = (long) context.settings.idBlockCount() * IdRecords.RECORD_BYTES;
+    List<ByteString> frames = new ArrayList<>();
+    int start = 0;
+    while (start < output.getCount()) {
+      int end = start;
+      long sizeBytes = 0;
+      while (end < output.getCount() && sizeBytes < blockBytes) {
+        sizeBytes += output.getSizeBytes(end++);
+      }
+      ByteString frame =
+          PageCodec.encodeFrame(pageId, PageFrame.newBuilder().setBlock(output.encode(start, end)));
+      filter.addBlockIdCounts(end - start).addBlockLengths(frame.size());
+      frames.add(frame);
+      start = end;
+    }
+    return ByteString.copyFrom(frames);
+  }
+}

@@ -1,0 +1,142 @@
+package io.orgledger.internal.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
+import io.orgledger.internal.proto.PageReference;
+import io.orgledger.internal.store.CorruptObjectException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An element of a tree node, buffer or delta. Packed, it is the varint length of its name, the name
+ * in UTF-8, the varint {@code payloadLength << 2 | kind}, and the payload.
+ */
+record Item(String name, int nameBytes, Kind kind, ByteString payload) {
+  private static final int KIND_BITS = 2;
+
+  /** The meaning of the payload. */
+  enum Kind {
+    TOMBSTONE(0),
+    VALUE(1),
+    /** An encoded {@link PageReference}. */
+    REFERENCE(2);
+
+    private final int code;
+
+    Kind(int code) {
+      this.code = code;
+    }
+
+    private static Kind parseCode(int code) throws InvalidProtocolBufferException {
+      return switch (code) {
+        case 0 -> TOMBSTONE;
+        case 1 -> VALUE;
+        case 2 -> REFERENCE;
+        default -> throw new InvalidProtocolBufferException("unknown item kind " + code);
+      };
+    }
+  }
+
+  Item {
+    if (nameBytes < 0) {
+      throw new IllegalArgumentException("entry name has an unpaired surrogate: " + name);
+    }
+  }
+
+  /** Returns a tombstone if {@code value} is null. */
+  static Item ofValue(String name, @Nullable ByteString value) {
+    int nameBytes = EntryNames.getUtf8Length(name);
+    return value == null
+        ? new Item(name, nameBytes, Kind.TOMBSTONE, ByteString.EMPTY)
+        : new Item(name, nameBytes, Kind.VALUE, value);
+  }
+
+  Item withReference(PageReference reference) {
+    return new Item(name, nameBytes, Kind.REFERENCE, reference.toByteString());
+  }
+
+  PageReference getReference() {
+    try {
+      return PageReference.parseFrom(payload);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("reference " + name + " was not validated", e);
+    }
+  }
+
+  long getStateBytes() {
+    return switch (kind) {
+      case TOMBSTONE -> 0;
+      case VALUE -> (long) nameBytes + payload.size();
+      case REFERENCE -> getReference().getStateBytes();
+    };
+  }
+
+  int getPackedBytes() {
+    return CodedOutputStream.computeUInt32SizeNoTag(nameBytes)
+        + nameBytes
+        + CodedOutputStream.computeUInt32SizeNoTag(getDescriptor())
+        + payload.size();
+  }
+
+  private int getDescriptor() {
+    return payload.size() << KIND_BITS | kind.code;
+  }
+
+  static long sumPackedBytes(List<Item> items) {
+    long sum = 0;
+    for (Item item : items) {
+      sum += item.getPackedBytes();
+    }
+    return sum;
+  }
+
+  static byte[] pack(List<Item> items) {
+    byte[] bytes = new byte[Math.toIntExact(sumPackedBytes(items))];
+    CodedOutputStream output = CodedOutputStream.newInstance(bytes);
+    try {
+      for (Item item : items) {
+        output.writeStringNoTag(item.name);
+        output.writeUInt32NoTag(item.getDescriptor());
+        output.writeRawBytes(item.payload);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes;
+  }
+
+  /** Reads one packed item. The payload is copied, so that it does not retain its page. */
+  static Item read(CodedInputStream input) throws IOException {
+    String name = input.readStringRequireUtf8();
+    int descriptor = input.readRawVarint32();
+    Kind kind = Kind.parseCode(descriptor & ((1 << KIND_BITS) - 1));
+    ByteString payload =
+        UnsafeByteOperations.unsafeWrap(input.readRawBytes(descriptor >>> KIND_BITS));
+    return new Item(name, EntryNames.getUtf8Length(name), kind, payload);
+  }
+
+  /** Reads the values and tombstones of a delta. */
+  static List<Item> unpackChanges(String objectName, ByteString packed)
+      throws CorruptObjectException {
+    List<Item> items = new ArrayList<>();
+    CodedInputStream input = packed.newCodedInput();
+    try {
+      while (!input.isAtEnd()) {
+        Item item = read(input);
+        if (item.kind == Kind.REFERENCE) {
+          throw new CorruptObjectException(objectName, "delta has a reference: " + item.name);
+        }
+        items.add(item);
+      }
+    } catch (IOException e) {
+      throw new CorruptObjectException(objectName, "malformed item: " + e.getMessage());
+    }
+    return items;
+  }
+}

@@ -1,0 +1,57 @@
+package io.orgledger.internal.state;
+
+import io.orgledger.internal.proto.Delta;
+import io.orgledger.internal.proto.IdRun;
+import io.orgledger.internal.proto.Snapshot;
+import io.orgledger.internal.store.CorruptObjectException;
+import java.util.List;
+
+/** The part of a snapshot that references pages. A checkpoint replaces it as a whole. */
+record Layout(Node root, List<IdRun> idRuns, long idFloorMillis) {
+  private static final int RUN_HEAP_BYTES = 150;
+  private static final int ID_PAGE_HEAP_BYTES = 60;
+
+  static Layout decode(String objectName, Snapshot snapshot) throws CorruptObjectException {
+    Node root = snapshot.hasRoot() ? Node.decode(objectName, snapshot.getRoot()) : Node.EMPTY_ROOT;
+    if (root.isLeaf() || (snapshot.hasRoot() && root.items().getCount() == 0)) {
+      throw new CorruptObjectException(objectName, "the tree's root is a leaf or is empty");
+    }
+    for (IdRun run : snapshot.getIdRunsList()) {
+      if (!isValid(run)) {
+        throw new CorruptObjectException(objectName, "id run has no pages or invalid ones");
+      }
+    }
+    return new Layout(root, List.copyOf(snapshot.getIdRunsList()), snapshot.getIdFloorMillis());
+  }
+
+  private static boolean isValid(IdRun run) {
+    long previousKey = -1;
+    for (IdRun.Page page : run.getPagesList()) {
+      if (page.getFirstKey() <= previousKey || page.getFilterLength() <= 0) {
+        return false;
+      }
+      previousKey = page.getFirstKey();
+    }
+    return run.getPagesCount() > 0;
+  }
+
+  Snapshot encode(Delta buffer) {
+    Snapshot.Builder snapshot =
+        Snapshot.newBuilder()
+            .setBuffer(buffer)
+            .addAllIdRuns(idRuns)
+            .setIdFloorMillis(idFloorMillis);
+    if (root.items().getCount() > 0) {
+      snapshot.setRoot(root.encode());
+    }
+    return snapshot.build();
+  }
+
+  long computeHeapBytes() {
+    long sum = root.getHeapBytes();
+    for (IdRun run : idRuns) {
+      sum += RUN_HEAP_BYTES + (long) ID_PAGE_HEAP_BYTES * run.getPagesCount();
+    }
+    return sum;
+  }
+}

@@ -1,0 +1,85 @@
+package io.orgledger.internal.state;
+
+import io.orgledger.internal.proto.IdRun;
+import io.orgledger.internal.proto.PageReference;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A page object or a byte range of one, with the contents that its referrer expects.
+ *
+ * @param height of a tree node, and 0 for other kinds
+ * @param length 0 for a whole node or value; for a whole id page, the length of its filter
+ */
+record PageAddress(
+    String key, long round, long pageId, Kind kind, int height, int offset, int length) {
+
+  /** The type of {@link Page} that an address decodes to. */
+  enum Kind {
+    NODE,
+    VALUE,
+    ID_FILTER,
+    ID_BLOCK,
+    /** All records of an id page. */
+    ID_PAGE
+  }
+
+  static PageAddress ofNode(String key, PageReference reference, int height) {
+    return new PageAddress(
+        key, reference.getRound(), reference.getPageId(), Kind.NODE, height, 0, 0);
+  }
+
+  static PageAddress ofValue(String key, PageReference reference) {
+    return new PageAddress(key, reference.getRound(), reference.getPageId(), Kind.VALUE, 0, 0, 0);
+  }
+
+  static PageAddress ofFilter(String key, long round, IdRun.Page page) {
+    return new PageAddress(
+        key, round, page.getPageId(), Kind.ID_FILTER, 0, 0, page.getFilterLength());
+  }
+
+  /** Returns the filter address of each page of {@code run}. */
+  static List<PageAddress> listFilters(String key, IdRun run) {
+    return run.getPagesList().stream().map(page -> ofFilter(key, run.getRound(), page)).toList();
+  }
+
+  /** Returns a block of the id page whose filter this is; offset 0 follows the filter. */
+  PageAddress toBlock(int blockOffset, int blockLength) {
+    return new PageAddress(key, round, pageId, Kind.ID_BLOCK, 0, length + blockOffset, blockLength);
+  }
+
+  /** Returns the whole id page whose filter this is. */
+  PageAddress toIdPage() {
+    return new PageAddress(key, round, pageId, Kind.ID_PAGE, 0, 0, length);
+  }
+
+  String getObjectName() {
+    return ObjectNames.getPageName(key, round, pageId);
+  }
+
+  GetRequest toGetRequest() {
+    return kind == Kind.ID_PAGE
+        ? GetRequest.of(getObjectName())
+        : GetRequest.ofRange(getObjectName(), offset, length);
+  }
+
+  @Override
+  public int hashCode() {
+    // Page ids are random, and an enum's hash code would differ between runs.
+    return Long.hashCode(pageId) + offset;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof PageAddress address
+        && pageId == address.pageId
+        && round == address.round
+        && kind == address.kind
+        && height == address.height
+        && offset == address.offset
+        && length == address.length
+        && key.equals(address.key);
+  }
+}

@@ -1,0 +1,194 @@
+package io.orgledger.internal.state;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.state.KeyState.PageFailure;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.StoreClient;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One replica's page I/O and cache. */
+final class PageStore {
+  private final Scheduler scheduler;
+  private final PageCache cache;
+  private final Loader foreground;
+  private final Loader background;
+  private final Metrics.Counter readCount;
+  private final Metrics.Counter writeCount;
+  private final Metrics.Counter writtenBytes;
+  private final Metrics.Counter deleteCount;
+
+  /** The loads in flight at one priority, each with the callbacks that wait for it. */
+  private record Loader(StoreClient client, Map<PageAddress, List<Waiter>> loads) {}
+
+  private record Waiter(Consumer<Page> onLoaded, Consumer<PageFailure> onFailure) {}
+
+  /** The store client that a load uses. */
+  enum Priority {
+    FOREGROUND,
+    BACKGROUND
+  }
+
+  PageStore(
+      Scheduler scheduler,
+      StoreClient foreground,
+      StoreClient background,
+      Metrics metrics,
+      long cacheBytes) {
+    this.scheduler = scheduler;
+    this.cache = new PageCache(cacheBytes);
+    this.foreground = new Loader(foreground, new HashMap<>());
+    this.background = new Loader(background, new HashMap<>());
+    this.readCount = metrics.getCounter("page_reads_total");
+    this.writeCount = metrics.getCounter("page_writes_total");
+    this.writtenBytes = metrics.getCounter("page_written_bytes_total");
+    this.deleteCount = metrics.getCounter("page_deletes_total");
+    metrics.setGauge("page_cache_bytes", cache::getSizeBytes);
+  }
+
+  PageCache getCache() {
+    return cache;
+  }
+
+  /**
+   * Returns a pinned or cached page, or records a miss and returns null.
+   *
+   * @param protect whether this is a point read, which protects a cached page from eviction
+   */
+  @Nullable Page find(PageAddress address, PagePins pins, boolean protect) {
+    Page page = pins.find(address);
+    if (page == null) {
+      page = cache.get(address, protect);
+      if (page == null) {
+        pins.addMiss(address);
+      }
+    }
+    return page;
+  }
+
+  /** Like {@link #find}, but aborts the read on a miss. */
+  Page get(PageAddress address, PagePins pins, boolean protect) {
+    Page page = find(address, pins, protect);
+    if (page == null) {
+      throw new PageMissException();
+    }
+    return page;
+  }
+
+  /** Loads, caches and pins all misses of {@code pins}, then reports the last failure or null. */
+  void loadMisses(PagePins pins, Priority priority, Consumer<@Nullable PageFailure> callback) {
+    List<PageAddress> misses = pins.takeMisses();
+    Countdown countdown = new Countdown(scheduler, misses.size(), callback);
+    for (PageAddress address : misses) {
+      Consumer<Page> onLoaded =
+          page -> {
+            pins.pin(address, page);
+            countdown.succeed();
+          };
+      load(address, priority, new Waiter(onLoaded, countdown::fail));
+    }
+  }
+
+  private void load(PageAddress address, Priority priority, Waiter waiter) {
+    Page cached = cache.get(address, false);
+    if (cached != null) {
+      scheduler.execute(() -> waiter.onLoaded().accept(cached));
+      return;
+    }
+    // A request never joins a background load, which may be queued behind other background work.
+    Loader loader =
+        priority == Priority.FOREGROUND || foreground.loads().containsKey(address)
+            ? foreground
+            : background;
+    List<Waiter> waiters = loader.loads().computeIfAbsent(address, unused -> new ArrayList<>());
+    waiters.add(waiter);
+    if (waiters.size() > 1) {
+      return;
+    }
+    read(
+        loader.client(),
+        address,
+        page -> {
+          loader.loads().remove(address);
+          cache.put(address, page);
+          waiters.forEach(each -> each.onLoaded().accept(page));
+        },
+        failure -> {
+          loader.loads().remove(address);
+          waiters.forEach(each -> each.onFailure().accept(failure));
+        });
+  }
+
+  /** Reads a page in the background, bypassing the cache. */
+  void read(PageAddress address, Consumer<Page> onLoaded, Consumer<PageFailure> onFailure) {
+    read(background.client(), address, onLoaded, onFailure);
+  }
+
+  private void read(
+      StoreClient client,
+      PageAddress address,
+      Consumer<Page> onLoaded,
+      Consumer<PageFailure> onFailure) {
+    readCount.increment();
+    client.get(
+        address.toGetRequest(),
+        result -> {
+          if (!(result instanceof Found found)) {
+            onFailure.accept(
+                new PageFailure("object " + address.getObjectName() + " is missing", true));
+            return;
+          }
+          Page page;
+          try {
+            page = PageCodec.decode(address, found.body());
+          } catch (CorruptObjectException e) {
+            onFailure.accept(new PageFailure(requireNonNull(e.getMessage()), false));
+            return;
+          }
+          onLoaded.accept(page);
+        });
+  }
+
+  long createPageId() {
+    return scheduler.getRandom().nextLong();
+  }
+
+  /** Stores a new page object, and caches it unless it is a large value. */
+  void write(NewPage page, Runnable onStored) {
+    writeCount.increment();
+    writtenBytes.add(page.body().size());
+    if (!(page.contents() instanceof Page.Value)) {
+      cache.put(page.address(), page.contents());
+    }
+    background.client().put(page.address().getObjectName(), page.body(), onStored);
+  }
+
+  /** The {@code body} of a page object, in which {@code address} decodes to {@code contents}. */
+  record NewPage(PageAddress address, Page contents, ByteString body) {}
+
+  /** Deletes pages that no head references or ever will. */
+  void delete(List<PageAddress> addresses) {
+    addresses.forEach(cache::remove);
+    deleteObjects(addresses.stream().map(PageAddress::getObjectName).toList());
+  }
+
+  void deleteObjects(List<String> names) {
+    if (!names.isEmpty()) {
+      background.client().deleteAll(names, () -> deleteCount.add(names.size()));
+    }
+  }
+
+  void listObjects(String key, Consumer<List<String>> callback) {
+    background.client().listAll(ObjectNames.getPagePrefix(key), callback);
+  }
+}

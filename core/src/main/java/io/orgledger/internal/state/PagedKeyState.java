@@ -1,0 +1,370 @@
+package io.orgledger.internal.state;
+
+import static io.orgledger.internal.base.Invariants.checkInvariant;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.orgledger.internal.proto.Delta;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Snapshot;
+import io.orgledger.internal.proto.WarmHint;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectNames;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A key's state as a layout of immutable pages, plus buffers of entries and request ids. */
+final class PagedKeyState implements KeyState {
+  private static final long NANOS_PER_SECOND = 1_000_000_000;
+  private static final int DELTA_OVERHEAD_BYTES = 16;
+  private static final int OBJECT_OVERHEAD_BYTES = 600;
+  private static final int MAX_WARM_PAGE_COUNT = 1024;
+
+  private final String key;
+  private final StateContext context;
+  private final EntryBuffer entries;
+  private final IdBuffer ids;
+  private final EntryReader entryReader;
+  private final IdReader idReader;
+  private final SizeLimits limits;
+  private final IdCompactor compactor;
+  private Layout layout;
+  private long layoutHeapBytes;
+  private long baseVersion;
+  private long version;
+  private long nextDueMillis;
+
+  /** The key's age at its latest write. Time between holders does not count. */
+  private long ageSeconds;
+
+  /** The reading of this process's monotonic clock that corresponds to age 0. */
+  private long ageOriginNanos;
+
+  private boolean checkpointing;
+  private boolean mayCollect = true;
+
+  PagedKeyState(String key, Snapshot snapshot, StateContext context) throws CorruptObjectException {
+    String headName = ObjectNames.getHeadName(key);
+    Delta buffer = snapshot.getBuffer();
+    this.key = key;
+    this.context = context;
+    this.layout = Layout.decode(headName, snapshot);
+    this.layoutHeapBytes = layout.computeHeapBytes();
+    this.entries =
+        new EntryBuffer(
+            SortedItems.decode(headName, buffer.getItems(), kind -> kind != Item.Kind.REFERENCE));
+    this.ids = new IdBuffer(IdRecords.decode(headName, buffer.getIds()));
+    this.entryReader = new EntryReader(key, context.pages, entries);
+    this.idReader = new IdReader(key, context.pages, ids);
+    this.limits = new SizeLimits(entries, entryReader, context.settings.maxStateBytes());
+    this.compactor = new IdCompactor(key, context);
+    this.baseVersion = buffer.getLastVersion();
+    if (baseVersion < 0 || ids.findFirstAfter(baseVersion) != ids.getRecords().getCount()) {
+      throw new CorruptObjectException(headName, "an id is newer than version " + baseVersion);
+    }
+    advanceTo(buffer);
+  }
+
+  private void advanceTo(Delta delta) {
+    version = delta.getLastVersion();
+    nextDueMillis = delta.getNextDueMillis();
+    ageSeconds = delta.getAgeSeconds();
+    ageOriginNanos = context.scheduler.getNanos() - ageSeconds * NANOS_PER_SECOND;
+  }
+
+  @Override
+  public long getVersion() {
+    return version;
+  }
+
+  @Override
+  public long getNextDueMillis() {
+    return nextDueMillis;
+  }
+
+  @Override
+  public Delta encodeDelta(long afterVersion) {
+    if (afterVersion < baseVersion || afterVersion > version) {
+      checkInvariant(
+          false,
+          "key %s: afterVersion %d is outside [%d, %d]",
+          key,
+          afterVersion,
+          baseVersion,
+          version);
+    }
+    return encodeBuffers(entries.getItemsAfter(afterVersion), ids.findFirstAfter(afterVersion))
+        .setAfterVersion(afterVersion)
+        .build();
+  }
+
+  private Delta.Builder encodeBuffers(List<Item> items, int firstId) {
+    Delta.Builder delta =
+        encodeHeader().setItems(UnsafeByteOperations.unsafeWrap(Item.pack(items)));
+    IdRecords records = ids.getRecords();
+    return firstId == records.getCount()
+        ? delta
+        : delta.setIds(records.encode(firstId, records.getCount()));
+  }
+
+  private Delta.Builder encodeHeader() {
+    return Delta.newBuilder()
+        .setLastVersion(version)
+        .setNextDueMillis(nextDueMillis)
+        .setAgeSeconds(ageSeconds);
+  }
+
+  @Override
+  public void applyDelta(Delta delta) throws CorruptObjectException {
+    String source = "log record of key " + key;
+    long lastVersion = delta.getLastVersion();
+    if (delta.getAfterVersion() > version || lastVersion <= version) {
+      throw new CorruptObjectException(
+          source,
+          "versions ("
+              + delta.getAfterVersion()
+              + ", "
+              + lastVersion
+              + "] do not follow "
+              + version);
+    }
+    List<Item> items = Item.unpackChanges(source, delta.getItems());
+    IdRecords records = IdRecords.decode(source, delta.getIds());
+    long nextVersion = lastVersion;
+    for (int index = records.getCount() - 1; index >= 0; index--) {
+      if (records.getVersion(index) > nextVersion) {
+        throw new CorruptObjectException(source, "id " + index + " is out of version order");
+      }
+      nextVersion = records.getVersion(index);
+    }
+    for (int index = items.size() - 1; index >= 0; index--) {
+      entries.put(items.get(index), lastVersion);
+    }
+    for (int index = 0; index < records.getCount(); index++) {
+      if (records.getVersion(index) > version) {
+        ids.add(records, index);
+      }
+    }
+    advanceTo(delta);
+  }
+
+  @Override
+  public Snapshot encodeSnapshot() {
+    return layout.encode(encodeBuffers(entries.openCursor(ScanRange.ALL).readAll(), 0).build());
+  }
+
+  @Override
+  public long getLogBytes() {
+    return version == baseVersion
+        ? 0
+        : DELTA_OVERHEAD_BYTES + entries.getLogBytes() + ids.getLogBytes();
+  }
+
+  @Override
+  public long getMemoryBytes() {
+    return OBJECT_OVERHEAD_BYTES + layoutHeapBytes + entries.getHeapBytes() + ids.getHeapBytes();
+  }
+
+  @Override
+  public long getStateBytes() {
+    return limits.estimateStateBytes(layout.root());
+  }
+
+  @Override
+  public WarmHint getWarmHint() {
+    Stream<PageAddress> filters =
+        layout.idRuns().stream()
+            .filter(run -> IdWindows.isRecent(run, ageSeconds))
+            .flatMap(run -> PageAddress.listFilters(key, run).stream());
+    Stream<PageAddress> hotLeaf =
+        Stream.ofNullable(entryReader.getLastLeaf()).filter(context.pages.getCache()::isProtected);
+    WarmHint.Builder hint = WarmHint.newBuilder();
+    Stream.concat(hotLeaf, filters)
+        .limit(MAX_WARM_PAGE_COUNT)
+        .forEach(
+            address ->
+                hint.addPagesBuilder()
+                    .setRound(address.round())
+                    .setPageId(address.pageId())
+                    .setFilterLength(address.length()));
+    return hint.build();
+  }
+
+  /** Returns the layout for a read, and records it for {@link #loadPages}. */
+  private Layout beginRead(PagePins pins) {
+    if (!pins.hasMisses()) {
+      pins.layout = layout;
+    }
+    return layout;
+  }
+
+  @Override
+  public @Nullable ByteString get(String name, PagePins pins) {
+    Item item = entryReader.find(beginRead(pins).root(), name, pins);
+    if (item == null) {
+      return null;
+    }
+    ByteString value = entryReader.findValue(item, pins);
+    if (value == null) {
+      throw new PageMissException();
+    }
+    return value;
+  }
+
+  @Override
+  public List<StateEntry> scan(
+      String from, @Nullable String to, Direction direction, int limit, PagePins pins) {
+    List<Item> items = scanItems(new ScanRange(from, to, direction), limit, pins);
+    List<StateEntry> found = new ArrayList<>(items.size());
+    for (Item item : items) {
+      ByteString value = entryReader.findValue(item, pins);
+      if (value != null) {
+        found.add(new StateEntry(item.name(), value));
+      }
+    }
+    if (found.size() < items.size()) {
+      throw new PageMissException();
+    }
+    return found;
+  }
+
+  @Override
+  public List<String> scanNames(
+      String from, @Nullable String to, Direction direction, int limit, PagePins pins) {
+    return scanItems(new ScanRange(from, to, direction), limit, pins).stream()
+        .map(Item::name)
+        .toList();
+  }
+
+  private List<Item> scanItems(ScanRange range, int limit, PagePins pins) {
+    return entryReader.scan(beginRead(pins).root(), range, limit, pins);
+  }
+
+  @Override
+  public RequestLookup findRequest(Request request, long nowMillis, PagePins pins) {
+    return idReader.findRequest(beginRead(pins), ageSeconds, request, nowMillis, pins);
+  }
+
+  @Override
+  public @Nullable String findLimitViolation(
+      List<Mutation> mutations, ByteString result, PagePins pins) {
+    return limits.findViolation(beginRead(pins).root(), mutations, result, pins);
+  }
+
+  @Override
+  public void applyWrite(
+      List<Mutation> mutations, List<StoredRequest> requests, long nowMillis, long nextDueMillis) {
+    version++;
+    this.nextDueMillis = nextDueMillis;
+    ageSeconds = (context.scheduler.getNanos() - ageOriginNanos) / NANOS_PER_SECOND;
+    for (Mutation mutation : mutations) {
+      entries.put(Item.ofValue(mutation.name(), mutation.value()), version);
+    }
+    for (StoredRequest request : requests) {
+      ids.add(request, version, IdWindows.isLate(request.timestampMillis(), nowMillis));
+    }
+  }
+
+  /** Adds an entry at the current version, for a state that no head references yet. */
+  void importEntry(StateEntry entry) {
+    entries.put(Item.ofValue(entry.name(), entry.value()), version);
+  }
+
+  /** Adds an id with its own version, for a state that no head references yet. */
+  void importRequest(StoredRequest request) {
+    ids.add(request, Math.min(request.version(), version), false);
+  }
+
+  /** Required for a state whose checkpoints are not saved in the key's head. */
+  void disableCollection() {
+    mayCollect = false;
+  }
+
+  IdCompactor getCompactor() {
+    return compactor;
+  }
+
+  @Override
+  public RequestBatch scanRequests(long cursor, PagePins pins) {
+    return idReader.scan(beginRead(pins), cursor, pins);
+  }
+
+  @Override
+  public long getRequestFloorMillis() {
+    return layout.idFloorMillis();
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // Each checkpoint creates a layout.
+  public void loadPages(PagePins pins, Consumer<LoadResult> callback) {
+    Layout missedLayout = pins.layout;
+    context.pages.loadMisses(
+        pins,
+        PageStore.Priority.FOREGROUND,
+        // A checkpoint since the miss may have deleted the page; the rerun reads its replacement.
+        failure ->
+            callback.accept(failure == null || missedLayout != layout ? new Loaded() : failure));
+  }
+
+  @Override
+  public void prepareCheckpoint(long round, Consumer<CheckpointResult> callback) {
+    checkInvariant(!checkpointing, "key %s: the previous checkpoint is not saved", key);
+    checkpointing = true;
+    Delta.Builder buffer = encodeHeader();
+    IdRecords records = ids.getRecords();
+    CheckpointWriter.Capture capture =
+        new CheckpointWriter.Capture(
+            layout,
+            ageSeconds,
+            entries.openCursor(ScanRange.ALL).readAll(),
+            entries.getItemsAfter(baseVersion),
+            records,
+            records.getCount(),
+            records.getSizeBytes());
+    Consumer<CheckpointWriter.Result> onWritten =
+        result -> {
+          buffer.setItems(result.items().encode());
+          if (result.flushedIdCount() < capture.idCount()) {
+            buffer.setIds(records.encode(0, capture.idCount()));
+          }
+          long idBytes = buffer.hasIds() ? capture.idBytes() : 0;
+          callback.accept(
+              new Checkpoint(
+                  result.layout().encode(buffer.build()),
+                  () -> completeCheckpoint(round, buffer.getLastVersion(), idBytes, result)));
+        };
+    Consumer<PageFailure> onFailure =
+        failure -> {
+          checkpointing = false;
+          callback.accept(failure);
+        };
+    new CheckpointWriter(key, round, context, compactor, capture, onWritten, onFailure).start();
+  }
+
+  private void completeCheckpoint(
+      long round, long savedVersion, long bufferedIdBytes, CheckpointWriter.Result result) {
+    checkInvariant(checkpointing, "key %s: checkpoint %d was saved twice", key, savedVersion);
+    checkpointing = false;
+    baseVersion = savedVersion;
+    layout = result.layout();
+    layoutHeapBytes = layout.computeHeapBytes();
+    entries.rebase(savedVersion, result.items());
+    ids.rebase(result.flushedIdCount(), bufferedIdBytes);
+    context.pages.delete(result.droppedPages());
+    compactor.startMerges(round, layout.idRuns());
+    if (mayCollect
+        && round > 1
+        && context.scheduler.getRandom().nextInt(context.settings.collectionPeriod()) == 0) {
+      PageAuditor.collectPages(context.pages, key, round, layout);
+    }
+    mayCollect = false;
+  }
+
+  @Override
+  public void discard() {
+    compactor.stop();
+  }
+}

@@ -1,0 +1,99 @@
+package io.orgledger.internal.state;
+
+import com.google.protobuf.ByteString;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a write against the size limits. */
+final class SizeLimits {
+  private final EntryBuffer buffer;
+  private final EntryReader reader;
+  private final long maxStateBytes;
+
+  SizeLimits(EntryBuffer buffer, EntryReader reader, long maxStateBytes) {
+    this.buffer = buffer;
+    this.reader = reader;
+    this.maxStateBytes = maxStateBytes;
+  }
+
+  /** Returns an upper bound, which also counts the entries that the buffer replaces. */
+  long estimateStateBytes(Node root) {
+    return root.items().getStateBytes() + buffer.getStateBytes();
+  }
+
+  @Nullable String findViolation(
+      Node root, List<Mutation> mutations, ByteString result, PagePins pins) {
+    if (result.size() > StateSettings.MAX_RESULT_BYTES) {
+      return describe("the result", result.size(), StateSettings.MAX_RESULT_BYTES);
+    }
+    long addedBytes = 0;
+    for (Mutation mutation : mutations) {
+      int nameBytes = EntryNames.getUtf8Length(mutation.name());
+      if (nameBytes < 0) {
+        return "an entry name has an unpaired surrogate";
+      }
+      if (nameBytes > StateSettings.MAX_NAME_BYTES) {
+        return describe("an entry name", nameBytes, StateSettings.MAX_NAME_BYTES);
+      }
+      ByteString value = mutation.value();
+      if (value != null) {
+        if (value.size() > StateSettings.MAX_VALUE_BYTES) {
+          return describe(
+              "the value of " + mutation.name(), value.size(), StateSettings.MAX_VALUE_BYTES);
+        }
+        addedBytes += nameBytes + value.size();
+      }
+    }
+    if (addedBytes == 0 || estimateStateBytes(root) + addedBytes <= maxStateBytes) {
+      return null;
+    }
+    return findStateViolation(root, mutations, pins);
+  }
+
+  /** Computes exact sizes, which reads the tree, so only a key near its limit pays for it. */
+  private @Nullable String findStateViolation(Node root, List<Mutation> mutations, PagePins pins) {
+    Map<String, Item> written = new LinkedHashMap<>();
+    for (Mutation mutation : mutations) {
+      written.put(mutation.name(), Item.ofValue(mutation.name(), mutation.value()));
+    }
+    long growthBytes = sumGrowth(written.values(), name -> reader.find(root, name, pins));
+    if (growthBytes <= 0) {
+      return null;
+    }
+    long stateBytes =
+        root.items().getStateBytes()
+            + sumGrowth(
+                buffer.openCursor(ScanRange.ALL).readAll(),
+                name -> reader.findInTree(root, name, pins))
+            + growthBytes;
+    return stateBytes <= maxStateBytes
+        ? null
+        : describe("the key's state after this write", stateBytes, maxStateBytes);
+  }
+
+  private static long sumGrowth(
+      Iterable<Item> items, Function<String, @Nullable Item> findReplaced) {
+    long sum = 0;
+    boolean missed = false;
+    for (Item item : items) {
+      try {
+        Item replaced = findReplaced.apply(item.name());
+        sum += item.getStateBytes() - (replaced == null ? 0 : replaced.getStateBytes());
+      } catch (PageMissException e) {
+        // The remaining lookups record their misses too, so that all pages load in parallel.
+        missed = true;
+      }
+    }
+    if (missed) {
+      throw new PageMissException();
+    }
+    return sum;
+  }
+
+  private static String describe(String subject, long actualBytes, long limitBytes) {
+    return subject + " has " + actualBytes + " bytes, above the limit of " + limitBytes;
+  }
+}

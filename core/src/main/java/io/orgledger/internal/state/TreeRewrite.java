@@ -1,0 +1,201 @@
+package io.orgledger.internal.state;
+
+import io.orgledger.internal.proto.PageFrame;
+import io.orgledger.internal.proto.PageReference;
+import io.orgledger.internal.state.KeyState.Direction;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies one batch of sorted changes to a tree by copying the nodes on their paths. It has no side
+ * effects, so after a {@link PageMissException} a new instance can run again.
+ */
+final class TreeRewrite {
+  /** Bounds a batch in leaves, and in page sizes of changes, and so its heap and CPU time. */
+  private static final int MAX_BATCH_PAGE_COUNT = 16;
+
+  final List<PageStore.NewPage> newPages = new ArrayList<>();
+  final List<PageAddress> droppedPages = new ArrayList<>();
+
+  private final String key;
+  private final long round;
+  private final PageStore pages;
+  private final int pageBytes;
+  private final PagePins pins;
+
+  TreeRewrite(String key, long round, StateContext context, PagePins pins) {
+    this.key = key;
+    this.round = round;
+    this.pages = context.pages;
+    this.pageBytes = context.settings.pageBytes();
+    this.pins = pins;
+  }
+
+  /** Returns how many of the first {@code changes} form a batch, once its leaves are in memory. */
+  int selectBatch(Node root, List<Item> changes) {
+    int count = 0;
+    int leafCount = 0;
+    long sizeBytes = 0;
+    String leafEnd = "";
+    while (count < changes.size() && sizeBytes < (long) MAX_BATCH_PAGE_COUNT * pageBytes) {
+      Item change = changes.get(count);
+      if (leafEnd != null && EntryNames.compare(change.name(), leafEnd) >= 0) {
+        if (leafCount++ == MAX_BATCH_PAGE_COUNT) {
+          break;
+        }
+        leafEnd = requestLeaf(root, change.name());
+      }
+      sizeBytes += change.getPackedBytes();
+      count++;
+    }
+    if (pins.hasMisses()) {
+      throw new PageMissException();
+    }
+    return count;
+  }
+
+  /** Records the first miss on the path to {@code name}, and returns where that subtree ends. */
+  private @Nullable String requestLeaf(Node root, String name) {
+    String end = null;
+    Page page = root;
+    while (page instanceof Node node && !node.isLeaf() && node.items().getCount() > 0) {
+      int index = node.findChildIndex(name);
+      if (index + 1 < node.items().getCount()) {
+        end = node.items().getName(index + 1);
+      }
+      page = pages.find(node.getAddress(key, node.items().get(index)), pins, false);
+    }
+    return end;
+  }
+
+  /** Returns the new root. */
+  Node apply(Node oldRoot, List<Item> changes) {
+    Node root = oldRoot;
+    while (root.height() > 1 && root.items().getCount() == 1) {
+      root = takeChild(root, root.items().get(0));
+    }
+    List<Item> items =
+        root.items().getCount() == 0
+            ? writeNodes(0, rewriteLeaf(new Node(0, SortedItems.EMPTY), changes))
+            : rewriteNode(root, changes);
+    int height = root.height();
+    while (items.size() > 2 && Item.sumPackedBytes(items) > pageBytes) {
+      items = writeNodes(height++, items);
+    }
+    return items.isEmpty() ? Node.EMPTY_ROOT : new Node(height, SortedItems.of(items));
+  }
+
+  private Node takeChild(Node parent, Item child) {
+    PageAddress address = parent.getAddress(key, child);
+    droppedPages.add(address);
+    return (Node) pages.get(address, pins, false);
+  }
+
+  /** Returns the items that replace those of {@code node}. */
+  private List<Item> rewriteNode(Node node, List<Item> changes) {
+    if (node.isLeaf()) {
+      return rewriteLeaf(node, changes);
+    }
+    List<Item> children = node.items().toList();
+    List<Item> result = new ArrayList<>();
+    // The items of adjacent rewritten children, which are split into nodes together.
+    List<Item> pending = new ArrayList<>();
+    int start = 0;
+    for (int index = 0; index < children.size(); index++) {
+      int end = start;
+      while (end < changes.size()
+          && (index + 1 == children.size()
+              || EntryNames.compare(changes.get(end).name(), children.get(index + 1).name()) < 0)) {
+        end++;
+      }
+      if (end > start || isUnderfull(pending)) {
+        pending.addAll(
+            rewriteNode(takeChild(node, children.get(index)), changes.subList(start, end)));
+      } else {
+        result.addAll(writeNodes(node.height() - 1, pending));
+        pending.clear();
+        result.add(children.get(index));
+      }
+      start = end;
+    }
+    result.addAll(writeNodes(node.height() - 1, pending));
+    return result;
+  }
+
+  private boolean isUnderfull(List<Item> items) {
+    return !items.isEmpty() && Item.sumPackedBytes(items) < pageBytes / 4;
+  }
+
+  private List<Item> rewriteLeaf(Node leaf, List<Item> changes) {
+    for (Item change : changes) {
+      Item replaced = leaf.items().find(change.name());
+      if (replaced != null && replaced.kind() == Item.Kind.REFERENCE) {
+        droppedPages.add(leaf.getAddress(key, replaced));
+      }
+    }
+    ItemCursor merged =
+        ItemCursor.merge(
+            ItemCursor.of(changes.iterator()),
+            leaf.items().openCursor(ScanRange.ALL),
+            Direction.ASCENDING);
+    List<Item> items = new ArrayList<>();
+    for (Item item : merged.readAll()) {
+      if (item.kind() == Item.Kind.VALUE && item.payload().size() > pageBytes / 2) {
+        items.add(writeValue(item));
+      } else if (item.kind() != Item.Kind.TOMBSTONE) {
+        items.add(item);
+      }
+    }
+    return items;
+  }
+
+  private Item writeValue(Item item) {
+    PageReference reference = assignPage(Node.sumItems(List.of(item)).setValuePageCount(1));
+    addPage(
+        PageAddress.ofValue(key, reference),
+        new Page.Value(item.payload()),
+        PageFrame.newBuilder().setValue(item.payload()));
+    return item.withReference(reference);
+  }
+
+  /** Splits {@code items} into nodes of equal size, and returns the references to them. */
+  private List<Item> writeNodes(int height, List<Item> items) {
+    List<Item> references = new ArrayList<>();
+    // Two children for each inner node make every level smaller than the one below it.
+    int minItemCount = height == 0 ? 1 : 2;
+    long remainingBytes = Item.sumPackedBytes(items);
+    int start = 0;
+    while (start < items.size()) {
+      long targetBytes = remainingBytes / ((remainingBytes + pageBytes - 1) / pageBytes);
+      long sizeBytes = 0;
+      int end = start;
+      while (end < items.size() && (sizeBytes < targetBytes || end - start < minItemCount)) {
+        sizeBytes += items.get(end++).getPackedBytes();
+      }
+      references.add(writeNode(height, items.subList(start, end)));
+      remainingBytes -= sizeBytes;
+      start = end;
+    }
+    return references;
+  }
+
+  private Item writeNode(int height, List<Item> items) {
+    Node node = new Node(height, SortedItems.of(items));
+    PageReference reference = assignPage(Node.sumItems(items));
+    addPage(
+        PageAddress.ofNode(key, reference, height),
+        node,
+        PageFrame.newBuilder().setNode(node.encode()));
+    return items.get(0).withReference(reference);
+  }
+
+  private PageReference assignPage(PageReference.Builder totals) {
+    return totals.setRound(round).setPageId(pages.createPageId()).build();
+  }
+
+  private void addPage(PageAddress address, Page contents, PageFrame.Builder frame) {
+    newPages.add(
+        new PageStore.NewPage(address, contents, PageCodec.encodeFrame(address.pageId(), frame)));
+  }
+}

@@ -1,0 +1,236 @@
+package io.orgledger.internal.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Snapshot;
+import io.orgledger.internal.state.KeyState.Checkpoint;
+import io.orgledger.internal.state.KeyState.CheckpointResult;
+import io.orgledger.internal.state.KeyState.LoadResult;
+import io.orgledger.internal.state.KeyState.Loaded;
+import io.orgledger.internal.state.KeyState.RequestBatch;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.InMemoryObjectStore;
+import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.ObjectStore.GetResult;
+import io.orgledger.internal.store.StoreClient;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/** A bucket and a scheduler, with store requests that complete in a seeded random order. */
+final class StateFixture implements Scheduler {
+  static final String KEY = "acme";
+
+  final NavigableMap<String, Found> objects = new TreeMap<>();
+  final Metrics metrics = new Metrics();
+  final StateSettings settings;
+  final PagedStateStore store;
+  long nanos;
+  long wallMillis = Instant.parse("2027-01-07T10:00:00Z").toEpochMilli();
+
+  private final SplittableRandom random;
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final List<Runnable> requests = new ArrayList<>();
+  private final ObjectStore bucket = new InMemoryObjectStore(objects, tasks::add, 7);
+  private long nextId;
+
+  StateFixture(long seed, StateSettings settings) {
+    this.random = new SplittableRandom(seed);
+    this.settings = settings;
+    this.store = createStore();
+  }
+
+  /** Returns a store with an empty cache, as on another replica. */
+  PagedStateStore createStore() {
+    StoreClient client = new StoreClient(new DelayedStore(), this, () -> true);
+    return new PagedStateStore(this, client, client, metrics, settings);
+  }
+
+  KeyState open(Snapshot snapshot) {
+    return open(store, snapshot);
+  }
+
+  KeyState openCold(Snapshot snapshot) {
+    return open(createStore(), snapshot);
+  }
+
+  private static KeyState open(StateStore store, Snapshot snapshot) {
+    try {
+      return store.openState(KEY, snapshot);
+    } catch (CorruptObjectException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  /** Runs one task or store request, and returns whether there was one. */
+  boolean runStep() {
+    if (!tasks.isEmpty()) {
+      tasks.remove().run();
+    } else if (!requests.isEmpty()) {
+      requests.remove(random.nextInt(requests.size())).run();
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  void runUntilIdle() {
+    while (runStep()) {}
+  }
+
+  <T> T await(Consumer<Consumer<T>> operation) {
+    List<T> results = new ArrayList<>();
+    operation.accept(results::add);
+    while (results.isEmpty()) {
+      assertThat(runStep()).as("an operation is pending").isTrue();
+    }
+    return results.get(0);
+  }
+
+  /** Reruns {@code read} until it misses no page. */
+  <T> T read(KeyState state, Function<PagePins, T> read) {
+    PagePins pins = new PagePins();
+    while (true) {
+      try {
+        return read.apply(pins);
+      } catch (PageMissException e) {
+        assertThat(pins.hasMisses()).isTrue();
+        assertThat(this.<LoadResult>await(callback -> state.loadPages(pins, callback)))
+            .isEqualTo(new Loaded());
+      }
+    }
+  }
+
+  RequestLookup findRequest(KeyState state, Request request) {
+    return read(state, pins -> state.findRequest(request, wallMillis, pins));
+  }
+
+  /** Returns a request with an unused id and no timestamp. */
+  Request.Builder createRequest() {
+    return Request.newBuilder().setIdHigh(++nextId).setIdLow(7).setRequestHash(random.nextLong());
+  }
+
+  void write(KeyState state, Request request, Mutation... mutations) {
+    state.applyWrite(
+        List.of(mutations), List.of(StoredRequest.of(request, ByteString.EMPTY)), wallMillis, 0);
+  }
+
+  void writeIds(KeyState state, int count) {
+    for (int index = 0; index < count; index++) {
+      write(state, createRequest().build());
+    }
+  }
+
+  Snapshot saveCheckpoint(KeyState state, long round) {
+    Checkpoint checkpoint =
+        (Checkpoint)
+            this.<CheckpointResult>await(callback -> state.prepareCheckpoint(round, callback));
+    checkpoint.onSaved().run();
+    runUntilIdle();
+    return checkpoint.snapshot();
+  }
+
+  Snapshot build(long round, StateImage image) {
+    StateStore.BuildResult result =
+        await(callback -> store.buildSnapshot(KEY, round, image, callback));
+    runUntilIdle();
+    return ((StateStore.Built) result).snapshot();
+  }
+
+  PageAuditor.Audit audit(Snapshot snapshot) {
+    return await(
+        callback -> {
+          try {
+            store.verifyPages(KEY, snapshot, callback);
+          } catch (CorruptObjectException e) {
+            throw new AssertionError(e);
+          }
+        });
+  }
+
+  List<StoredRequest> listRequests(KeyState state) {
+    List<StoredRequest> stored = new ArrayList<>();
+    OptionalLong cursor = OptionalLong.of(0);
+    while (cursor.isPresent()) {
+      long position = cursor.getAsLong();
+      RequestBatch batch = read(state, pins -> state.scanRequests(position, pins));
+      stored.addAll(batch.requests());
+      cursor = batch.nextCursor();
+    }
+    return stored;
+  }
+
+  long getCounter(String series) {
+    return metrics.getValues().get(series);
+  }
+
+  void advanceClocks(Duration duration) {
+    nanos += duration.toNanos();
+    wallMillis += duration.toMillis();
+  }
+
+  @Override
+  public long getNanos() {
+    return nanos;
+  }
+
+  @Override
+  public long getWallMillis() {
+    return wallMillis;
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+  }
+
+  @Override
+  public Cancellable schedule(long delayNanos, Runnable task) {
+    throw new AssertionError("no store request fails, so none is retried");
+  }
+
+  /** Applies each request only when the fixture selects it. */
+  private final class DelayedStore implements ObjectStore {
+    @Override
+    public void get(GetRequest request, Consumer<GetResult> callback) {
+      requests.add(() -> bucket.get(request, callback));
+    }
+
+    @Override
+    public void put(
+        String name, ByteString body, PutCondition condition, Consumer<PutResult> callback) {
+      requests.add(() -> bucket.put(name, body, condition, callback));
+    }
+
+    @Override
+    public void list(String prefix, String token, Consumer<ListResult> callback) {
+      requests.add(() -> bucket.list(prefix, token, callback));
+    }
+
+    @Override
+    public void delete(List<String> names, Consumer<Boolean> callback) {
+      requests.add(() -> bucket.delete(names, callback));
+    }
+  }
+}
