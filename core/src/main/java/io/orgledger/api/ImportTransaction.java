@@ -14,7 +14,10 @@ public interface ImportTransaction extends Transaction {
   /** Marks {@code requestId} as used: any request with it is a duplicate without a result. */
   void addRequestId(RequestId requestId);
 
-  /** Restores an exported request id. */
+  /** Restores the floor of {@link KeyVisitor#onStart}: older timestamps are outside the window. */
+  void setRequestFloorMillis(long requestFloorMillis);
+
+  /** Restores an exported request id. Its 24 hours start again. */
   void restoreRequest(SavedRequest request);
 
   /** Restores an exported timer. */

@@ -8,8 +8,10 @@ public interface KeyVisitor {
   /**
    * Starts a version. If a checkpoint deletes its pages during the scan, this is called again with
    * a newer version, and everything received so far must be discarded.
+   *
+   * @param requestFloorMillis the timestamp below which request ids may have been dropped, or 0
    */
-  void onStart(long round, long version, boolean paused);
+  void onStart(long round, long version, boolean paused, long requestFloorMillis);
 
   /** Receives the entries, by name. */
   void onEntry(Entry entry);

@@ -27,7 +27,7 @@ public final class Limits {
   public static final int MAX_QUERY_RESULT_BYTES = 12 << 20;
 
   /** Estimated size of all entries of one key. Writes that do not grow the state stay possible. */
-  public static final long MAX_STATE_BYTES = 512L << 20;
+  public static final long MAX_STATE_BYTES = 256L << 20;
 
   private Limits() {}
 }

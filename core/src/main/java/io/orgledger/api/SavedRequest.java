@@ -1,18 +1,14 @@
 package io.orgledger.api;
 
-import java.time.Instant;
-
 /**
  * A request id that a key has used, as an export reads it and an import restores it.
  *
  * @param requestId the fingerprint and timestamp
  * @param requestHash the hash of the request, or {@link #ANY_HASH}
  * @param version the version of its write
- * @param receiveTime a time at or after its write, from which its 24 hours count
  * @param result the encoded result; empty if there is none
  */
-public record SavedRequest(
-    RequestId requestId, long requestHash, long version, Instant receiveTime, byte[] result) {
+public record SavedRequest(RequestId requestId, long requestHash, long version, byte[] result) {
   /** The hash of an id whose content is unknown: any request with that id is a duplicate. */
   public static final long ANY_HASH = 0;
 }

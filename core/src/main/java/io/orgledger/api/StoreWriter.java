@@ -23,9 +23,9 @@ public interface StoreWriter extends AutoCloseable {
 
   /**
    * Creates {@code key} with what {@code content} writes. If that includes timers or outbox
-   * entries, the key is {@linkplain Transaction#setPaused paused}. The function runs once, on a
-   * thread of the writer, and must not block; if it throws, the future fails with its exception and
-   * nothing is written.
+   * entries, the key is {@linkplain Transaction#setPaused paused}, unless {@code content} sets that
+   * itself. The function runs once, on a thread of the writer, and must not block; if it throws,
+   * the future fails with its exception and nothing is written.
    *
    * @throws IllegalArgumentException if {@code key} is empty, too long, or not well-formed Unicode
    */

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Exceeding one of the {@link Limits} causes a {@link RejectedException}.
  */
 public interface Transaction extends StateView {
-  /** Sets the value of {@code name}. The array must not be modified afterwards. */
+  /** Sets the value of {@code name} to a copy of {@code value}. */
   void put(String name, byte[] value);
 
   /** Sets the value of {@code name} to the encoding of {@code value}. */
@@ -38,8 +38,8 @@ public interface Transaction extends StateView {
   }
 
   /**
-   * Removes all entries, timers and outbox entries, and ends a pause, in constant time. The key
-   * keeps its round, version and request ids.
+   * Removes all entries, timers and outbox entries, and ends a pause, in time proportional to their
+   * number. The key keeps its round, version and request ids.
    */
   void clear();
 

@@ -13,8 +13,7 @@ public final class Text {
   public static String checkIdentifier(String parameter, String text, int maxBytes) {
     int byteCount = countBytes(parameter, text);
     if (byteCount == 0 || byteCount > maxBytes) {
-      throw new IllegalArgumentException(
-          parameter + " must have 1 to " + maxBytes + " bytes in UTF-8, got " + byteCount);
+      throw new IllegalArgumentException(describeLengthViolation(parameter, byteCount, maxBytes));
     }
     return text;
   }
@@ -25,7 +24,12 @@ public final class Text {
     return text.getBytes(UTF_8);
   }
 
-  private static int countBytes(String parameter, String text) {
+  public static String describeLengthViolation(String parameter, int byteCount, int maxBytes) {
+    return parameter + " must have 1 to " + maxBytes + " bytes in UTF-8, got " + byteCount;
+  }
+
+  /** Returns the UTF-8 length of well-formed {@code text}. */
+  public static int countBytes(String parameter, String text) {
     int byteCount = text.length();
     for (int index = 0; index < text.length(); index++) {
       char unit = text.charAt(index);

@@ -1,0 +1,81 @@
+package io.orgledger.internal.execution;
+
+import io.orgledger.api.OutboxEntry;
+import io.orgledger.api.Timer;
+import io.orgledger.internal.proto.StoredOutboxEntry;
+import io.orgledger.internal.proto.StoredTimer;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/** Converts timers and outbox entries between their public and stored forms. */
+final class DueRecords {
+  private DueRecords() {}
+
+  /** Returns the queue position of {@code millis}; 0 is reserved for "not queued". */
+  static long toQueueMillis(long millis) {
+    return Math.max(1, millis);
+  }
+
+  /** Returns the delay after failure number {@code failureCount}, which doubles up to a limit. */
+  static long computeBackoffMillis(int failureCount, long initialMillis, long maxMillis) {
+    return (long)
+        Math.min((double) maxMillis, Math.scalb((double) initialMillis, failureCount - 1));
+  }
+
+  static Timer decodeTimer(String id, StoredTimer timer) {
+    return new Timer(
+        id,
+        Instant.ofEpochMilli(timer.getDueMillis()),
+        timer.getCommand(),
+        timer.getCommandVersion(),
+        timer.getInput().toByteArray(),
+        timer.getFailureCount(),
+        timer.getLastError(),
+        Instant.ofEpochMilli(timer.getNextAttemptMillis()));
+  }
+
+  static StoredTimer encodeTimer(Timer timer) {
+    return StoredTimer.newBuilder()
+        .setDueMillis(timer.dueTime().toEpochMilli())
+        .setCommand(timer.commandName())
+        .setCommandVersion(timer.commandVersion())
+        .setInput(Messages.wrapBytes(timer.input()))
+        .setFailureCount(timer.failureCount())
+        .setLastError(timer.lastError())
+        .setNextAttemptMillis(encodeOptionalTime(timer.nextAttemptTime()))
+        .build();
+  }
+
+  static OutboxEntry decodeOutboxEntry(String id, StoredOutboxEntry entry) {
+    return new OutboxEntry(
+        id,
+        entry.getOutbox(),
+        entry.getMessage().toByteArray(),
+        Instant.ofEpochMilli(entry.getEnqueueMillis()),
+        entry.getAttemptCount(),
+        decodeOptionalTime(entry.getFirstAttemptMillis()),
+        decodeOptionalTime(entry.getNextAttemptMillis()),
+        entry.getLastError());
+  }
+
+  static StoredOutboxEntry encodeOutboxEntry(OutboxEntry entry, long enqueueVersion) {
+    return StoredOutboxEntry.newBuilder()
+        .setOutbox(entry.outboxName())
+        .setMessage(Messages.wrapBytes(entry.message()))
+        .setEnqueueVersion(enqueueVersion)
+        .setEnqueueMillis(entry.enqueueTime().toEpochMilli())
+        .setAttemptCount(entry.attemptCount())
+        .setFirstAttemptMillis(encodeOptionalTime(entry.firstAttemptTime()))
+        .setNextAttemptMillis(encodeOptionalTime(entry.nextAttemptTime()))
+        .setLastError(entry.lastError())
+        .build();
+  }
+
+  private static long encodeOptionalTime(@Nullable Instant time) {
+    return time == null ? 0 : toQueueMillis(time.toEpochMilli());
+  }
+
+  private static @Nullable Instant decodeOptionalTime(long millis) {
+    return millis == 0 ? null : Instant.ofEpochMilli(millis);
+  }
+}

@@ -1,0 +1,112 @@
+package io.orgledger.internal.execution;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.state.EntryNames;
+import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.state.KeyState.Direction;
+import io.orgledger.internal.state.Mutation;
+import io.orgledger.internal.state.PagePins;
+import io.orgledger.internal.state.StateEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The changes of one run on top of a key's state, which they leave untouched. */
+final class EntryOverlay {
+  private final KeyState state;
+  private final PagePins pins;
+  private final TreeMap<String, Mutation> mutations = new TreeMap<>(EntryNames.ORDER);
+  private boolean closed;
+
+  EntryOverlay(KeyState state, PagePins pins) {
+    this.state = state;
+    this.pins = pins;
+  }
+
+  @Nullable ByteString get(String name) {
+    checkOpen();
+    Mutation mutation = mutations.get(name);
+    return mutation != null ? mutation.value() : state.get(name, pins);
+  }
+
+  /** Sets an entry, or deletes it if {@code value} is null. */
+  void set(String name, @Nullable ByteString value) {
+    checkOpen();
+    mutations.put(name, new Mutation(name, value));
+  }
+
+  /** Deletes every entry whose name is at least {@code from}. */
+  void deleteFrom(String from) {
+    checkOpen();
+    List<String> names = state.scanNames(from, null, Direction.ASCENDING, Integer.MAX_VALUE, pins);
+    mutations.tailMap(from, true).clear();
+    names.forEach(name -> set(name, null));
+  }
+
+  List<StateEntry> scan(String from, @Nullable String to, Direction direction, int limit) {
+    checkOpen();
+    if (limit == 0 || (to != null && EntryNames.ORDER.compare(from, to) >= 0)) {
+      return List.of();
+    }
+    NavigableMap<String, Mutation> changes =
+        to == null ? mutations.tailMap(from, true) : mutations.subMap(from, true, to, false);
+    if (changes.isEmpty()) {
+      return state.scan(from, to, direction, limit, pins);
+    }
+    // Each deletion can hide one stored entry, so read that many more.
+    long storedLimit = limit;
+    for (Mutation change : changes.values()) {
+      storedLimit += change.value() == null ? 1 : 0;
+    }
+    List<StateEntry> stored =
+        state.scan(from, to, direction, (int) Math.min(storedLimit, Integer.MAX_VALUE), pins);
+    boolean ascending = direction == Direction.ASCENDING;
+    return mergeChanges(stored, ascending ? changes : changes.descendingMap(), ascending, limit);
+  }
+
+  private static List<StateEntry> mergeChanges(
+      List<StateEntry> stored,
+      NavigableMap<String, Mutation> changes,
+      boolean ascending,
+      int limit) {
+    List<StateEntry> merged = new ArrayList<>();
+    int index = 0;
+    for (Mutation change : changes.values()) {
+      for (; index < stored.size(); index++) {
+        int order = EntryNames.ORDER.compare(stored.get(index).name(), change.name());
+        if (ascending ? order > 0 : order < 0) {
+          break;
+        }
+        if (order != 0) {
+          merged.add(stored.get(index));
+        }
+      }
+      if (merged.size() >= limit) {
+        break;
+      }
+      if (change.value() != null) {
+        merged.add(new StateEntry(change.name(), change.value()));
+      }
+    }
+    merged.addAll(stored.subList(index, stored.size()));
+    return merged.subList(0, Math.min(limit, merged.size()));
+  }
+
+  /** Returns the changes in ascending order of name. */
+  List<Mutation> getMutations() {
+    return new ArrayList<>(mutations.values());
+  }
+
+  /** Makes later use fail, since another thread would race with the protocol thread. */
+  void close() {
+    closed = true;
+  }
+
+  private void checkOpen() {
+    if (closed) {
+      throw new IllegalStateException("the transaction was used after its function returned");
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package io.orgledger.internal.execution;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.protobuf.ByteString;
+import io.orgledger.api.Codec;
+import io.orgledger.api.ImportTransaction;
+import io.orgledger.api.Limits;
+import io.orgledger.api.NameRange;
+import io.orgledger.api.OutboxEntry;
+import io.orgledger.api.RequestId;
+import io.orgledger.api.SavedRequest;
+import io.orgledger.api.Timer;
+import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.state.Mutation;
+import io.orgledger.internal.state.PagePins;
+import io.orgledger.internal.state.StateEntry;
+import io.orgledger.internal.state.StateImage;
+import io.orgledger.internal.state.StoredRequest;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the content of an imported key on top of an empty state. */
+public final class ImportedState extends StateTransaction implements ImportTransaction {
+  /** Keyed by fingerprint, so that an id listed twice is stored once. */
+  private final Map<RequestId, StoredRequest> requests = new LinkedHashMap<>();
+
+  private long version = 1;
+  private long requestFloorMillis;
+  private @Nullable Long contentHash;
+  private boolean pauseChosen;
+
+  /** The image to store, which includes {@code contentHash} as an entry. */
+  public record Content(StateImage image, long contentHash) {}
+
+  public ImportedState(String key, KeyState emptyState, long nowMillis) {
+    super(key, emptyState, new PagePins(), nowMillis);
+  }
+
+  @Override
+  public long getVersion() {
+    return version;
+  }
+
+  @Override
+  public void setVersion(long version) {
+    if (version < 1) {
+      throw new IllegalArgumentException("version must be positive, got " + version);
+    }
+    this.version = version;
+  }
+
+  @Override
+  public void setPaused(boolean paused) {
+    super.setPaused(paused);
+    pauseChosen = true;
+  }
+
+  @Override
+  public void setContentHash(long contentHash) {
+    this.contentHash = contentHash;
+  }
+
+  @Override
+  public void setRequestFloorMillis(long requestFloorMillis) {
+    this.requestFloorMillis = requestFloorMillis;
+  }
+
+  @Override
+  public void addRequestId(RequestId requestId) {
+    restoreRequest(new SavedRequest(requestId, SavedRequest.ANY_HASH, 1, new byte[0]));
+  }
+
+  @Override
+  public void restoreRequest(SavedRequest request) {
+    checkSize("result", request.result().length, Limits.MAX_COMMAND_RESULT_BYTES);
+    if (request.version() < 1) {
+      throw new IllegalArgumentException(
+          "version of a request must be positive, got " + request.version());
+    }
+    RequestId id = request.requestId();
+    // An id can be saved again after its window. The later write is the one a retry must match.
+    requests.merge(
+        new RequestId(id.fingerprintHigh(), id.fingerprintLow(), null),
+        new StoredRequest(
+            id.fingerprintHigh(),
+            id.fingerprintLow(),
+            request.requestHash(),
+            id.timestampMillis() == null ? StoredRequest.NO_TIMESTAMP : id.timestampMillis(),
+            request.version(),
+            Messages.wrapBytes(request.result())),
+        (first, second) -> second.version() > first.version() ? second : first);
+  }
+
+  @Override
+  public void restoreTimer(Timer timer) {
+    putTimer(timer);
+  }
+
+  @Override
+  public void restoreOutboxEntry(OutboxEntry entry) {
+    putOutboxEntry(entry);
+  }
+
+  /** Validates the content and ends the transaction. */
+  public Content finish() {
+    if (!pauseChosen
+        && !(listTimers(NameRange.ALL, 1).isEmpty()
+            && listOutboxEntries(NameRange.ALL, 1).isEmpty())) {
+      setPaused(true);
+    }
+    long nextDueMillis = computeNextDueMillis();
+    close();
+    List<StateEntry> entries = new ArrayList<>();
+    long stateBytes = 0;
+    for (Mutation mutation : overlay.getMutations()) {
+      if (mutation.value() != null) {
+        entries.add(new StateEntry(mutation.name(), mutation.value()));
+        stateBytes += mutation.name().length() + (long) mutation.value().size();
+      }
+    }
+    checkSize("the imported state", stateBytes, Limits.MAX_STATE_BYTES);
+    for (StoredRequest request : requests.values()) {
+      if (request.version() > version) {
+        throw new IllegalArgumentException(
+            "a request has version " + request.version() + ", above the key's version " + version);
+      }
+    }
+    long hash = contentHash != null ? contentHash : hashContent(entries);
+    entries.add(
+        0, new StateEntry(StoredNames.IMPORT_HASH, ByteString.copyFrom(Codec.LONG.encode(hash))));
+    return new Content(
+        new StateImage(
+            version,
+            nextDueMillis,
+            entries.iterator(),
+            requests.values().iterator(),
+            requestFloorMillis),
+        hash);
+  }
+
+  private long hashContent(List<StateEntry> entries) {
+    HashStream64 stream = Hashing.komihash5_0().hashStream().putLong(version);
+    for (StateEntry entry : entries) {
+      stream.putString(entry.name()).putByteArray(entry.value().toByteArray());
+    }
+    // A sum, because the order of the ids has no meaning.
+    long requestSum = 0;
+    for (StoredRequest request : requests.values()) {
+      requestSum +=
+          Hashing.komihash5_0()
+              .hashLongLongLongToLong(
+                  request.idHigh(), request.requestHash(), request.timestampMillis());
+    }
+    return stream.putLong(requestSum).getAsLong();
+  }
+}

@@ -1,0 +1,127 @@
+package io.orgledger.internal.execution;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.TextFormat;
+import io.orgledger.api.ErrorCodes;
+import io.orgledger.api.Operation;
+import io.orgledger.api.RejectedException;
+import io.orgledger.internal.base.Invariants.InvariantViolationException;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.state.PagePins;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One registered command or query. It contains whatever the application's code throws, and reports
+ * slow and failed runs by name.
+ *
+ * @param <V> what the function runs on
+ */
+final class MonitoredOperation<V extends StateReader> {
+  private static final Logger LOG = LoggerFactory.getLogger(MonitoredOperation.class);
+  private static final long LOG_INTERVAL_NANOS = SECONDS.toNanos(10);
+
+  private final Operation<?, ?> operation;
+  private final BiFunction<V, ByteString, byte[]> function;
+  private final Scheduler scheduler;
+  private final long slowNanos;
+  private final Metrics.Counter slowCount;
+  private final Metrics.Counter failureCount;
+  private long nextSlowLogNanos;
+  private long nextFailureLogNanos;
+
+  <I, R> MonitoredOperation(
+      Operation<I, R> operation,
+      BiFunction<V, I, R> body,
+      Scheduler scheduler,
+      Metrics metrics,
+      long slowNanos) {
+    this.operation = operation;
+    this.scheduler = scheduler;
+    this.slowNanos = slowNanos;
+    function =
+        (view, input) ->
+            operation.getResultCodec().encode(body.apply(view, decodeInput(operation, input)));
+    String label = "{command=\"" + operation.getName() + "\"}";
+    slowCount = metrics.getCounter("slow_commands_total" + label);
+    failureCount = metrics.getCounter("failed_commands_total" + label);
+    nextSlowLogNanos = scheduler.getNanos();
+    nextFailureLogNanos = nextSlowLogNanos;
+  }
+
+  int getVersion() {
+    return operation.getVersion();
+  }
+
+  /**
+   * Returns the encoded result, or null if the run missed a page, whatever it did after the miss.
+   *
+   * @throws RejectedException if the function threw anything
+   */
+  @Nullable ByteString run(V view, ByteString input, PagePins pins) {
+    long startNanos = scheduler.getNanos();
+    try {
+      ByteString result = ByteString.copyFrom(function.apply(view, input));
+      return pins.hasMisses() ? null : result;
+    } catch (InvariantViolationException e) {
+      throw e;
+    } catch (Throwable error) {
+      // Errors too: a StackOverflowError or a LinkageError that stopped this replica would stop
+      // each next holder when the request or the timer is tried there.
+      if (pins.hasMisses()) {
+        return null;
+      }
+      if (error instanceof RejectedException rejection) {
+        throw rejection;
+      }
+      reportFailure(view.getKey(), error);
+      throw new RejectedException(ErrorCodes.COMMAND_FAILED, operation + " threw " + error);
+    } finally {
+      long endNanos = scheduler.getNanos();
+      if (endNanos - startNanos >= slowNanos) {
+        reportSlowRun(view.getKey(), endNanos - startNanos);
+      }
+    }
+  }
+
+  private static <I> I decodeInput(Operation<I, ?> operation, ByteString input) {
+    try {
+      return operation.getInputCodec().decode(input.toByteArray());
+    } catch (RejectedException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      throw new RejectedException(
+          ErrorCodes.INVALID, "cannot decode the input of " + operation + ": " + e);
+    }
+  }
+
+  private void reportFailure(String key, Throwable error) {
+    failureCount.increment();
+    if (scheduler.getNanos() - nextFailureLogNanos >= 0) {
+      nextFailureLogNanos = scheduler.getNanos() + LOG_INTERVAL_NANOS;
+      LOG.warn("{} threw on key \"{}\"; nothing was changed", operation, escapeKey(key), error);
+    }
+  }
+
+  private void reportSlowRun(String key, long elapsedNanos) {
+    slowCount.increment();
+    if (scheduler.getNanos() - nextSlowLogNanos >= 0) {
+      nextSlowLogNanos = scheduler.getNanos() + LOG_INTERVAL_NANOS;
+      LOG.warn(
+          "slow command: {} blocked the protocol thread for {} ms on key \"{}\"",
+          operation,
+          NANOSECONDS.toMillis(elapsedNanos),
+          escapeKey(key));
+    }
+  }
+
+  private static String escapeKey(String key) {
+    return TextFormat.escapeBytes(ByteString.copyFromUtf8(key));
+  }
+}

@@ -1,0 +1,198 @@
+package io.orgledger.internal.execution;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.api.Application.OutboxBinding;
+import io.orgledger.api.Command;
+import io.orgledger.api.Empty;
+import io.orgledger.api.Outbox.Delivery;
+import io.orgledger.api.RequestId;
+import io.orgledger.api.Write;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.execution.ApplicationRunner.Submitter;
+import io.orgledger.internal.execution.OutboxTransitions.Attempt;
+import io.orgledger.internal.proto.AttemptReport;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Response;
+import java.time.Duration;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls outbox handlers, a bounded number at a time, and submits their outcomes as writes. Nothing
+ * here needs to survive: an entry whose report is lost becomes due again.
+ */
+final class OutboxDispatcher {
+  private static final long REPORT_TIMEOUT_NANOS = SECONDS.toNanos(30);
+
+  private final Command<AttemptReport, Empty> reportCommand;
+  private final Scheduler scheduler;
+  private final Executor handlerExecutor;
+  private final int maxInFlightCount;
+  private final Metrics.Counter attemptCount;
+  private final Metrics.Counter failureCount;
+  private final Metrics.Counter completionCount;
+  private @Nullable Submitter submitter;
+  private int inFlightCount;
+
+  OutboxDispatcher(
+      Command<AttemptReport, Empty> reportCommand,
+      Scheduler scheduler,
+      Metrics metrics,
+      Executor handlerExecutor,
+      int maxInFlightCount) {
+    this.reportCommand = reportCommand;
+    this.scheduler = scheduler;
+    this.handlerExecutor = handlerExecutor;
+    this.maxInFlightCount = maxInFlightCount;
+    attemptCount = metrics.getCounter("outbox_attempts_total");
+    failureCount = metrics.getCounter("outbox_failures_total");
+    completionCount = metrics.getCounter("outbox_completions_total");
+    metrics.setGauge("outbox_attempts_in_flight", () -> inFlightCount);
+  }
+
+  void setSubmitter(Submitter submitter) {
+    this.submitter = submitter;
+  }
+
+  boolean hasCapacity() {
+    return inFlightCount < maxInFlightCount;
+  }
+
+  /**
+   * Takes one unit of capacity, and returns the action that starts {@code attempt}. The timeout
+   * runs from now, so the capacity returns even if the write is never saved.
+   */
+  Runnable reserve(Attempt attempt) {
+    inFlightCount++;
+    return new AttemptInFlight(attempt)::start;
+  }
+
+  private final class AttemptInFlight {
+    private final Attempt attempt;
+    private final Duration timeout;
+    private final Scheduler.Cancellable timeoutTimer;
+    private boolean started;
+
+    /** Volatile, so that a handler task that waited past the timeout is skipped. */
+    private volatile boolean released;
+
+    AttemptInFlight(Attempt attempt) {
+      this.attempt = attempt;
+      timeout = attempt.binding().outbox().retryPolicy().attemptTimeout();
+      timeoutTimer = scheduler.schedule(timeout.toNanos(), this::expire);
+    }
+
+    void start() {
+      if (!released) {
+        started = true;
+        attemptCount.increment();
+        handlerExecutor.execute(this::callHandler);
+      }
+    }
+
+    private void expire() {
+      release();
+      if (started) {
+        reportError("no answer within " + timeout.toMillis() + " ms");
+      }
+    }
+
+    private void callHandler() {
+      if (released) {
+        return;
+      }
+      try {
+        deliver(attempt.binding())
+            .whenComplete((answer, error) -> scheduler.execute(() -> finish(answer, error)));
+      } catch (Throwable error) {
+        scheduler.execute(() -> finish(null, error));
+      }
+    }
+
+    private <M, A> CompletionStage<ByteString> deliver(OutboxBinding<M, A> binding) {
+      M message =
+          binding.outbox().messageCodec().decode(attempt.entry().getMessage().toByteArray());
+      var delivery =
+          new Delivery<>(
+              attempt.key(),
+              attempt.id(),
+              attempt.round(),
+              attempt.entry().getAttemptCount(),
+              message);
+      return binding
+          .handler()
+          .deliver(delivery)
+          .thenApply(answer -> ByteString.copyFrom(binding.outbox().answerCodec().encode(answer)));
+    }
+
+    private void finish(@Nullable ByteString answer, @Nullable Throwable error) {
+      boolean expired = released;
+      release();
+      if (answer != null) {
+        // An answer after the timeout is as good as any other.
+        submitReport(newReport().setAnswer(answer).build());
+      } else if (!expired) {
+        Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+        reportError(String.valueOf(cause));
+      }
+    }
+
+    private void release() {
+      if (!released) {
+        released = true;
+        inFlightCount--;
+        timeoutTimer.cancel();
+      }
+    }
+
+    private void reportError(String error) {
+      failureCount.increment();
+      submitReport(newReport().setError(Writes.truncateError(error)).build());
+    }
+
+    private AttemptReport.Builder newReport() {
+      return AttemptReport.newBuilder()
+          .setId(attempt.id())
+          .setEnqueueVersion(attempt.entry().getEnqueueVersion())
+          .setAttempt(attempt.entry().getAttemptCount());
+    }
+
+    private void submitReport(AttemptReport report) {
+      RandomGenerator random = scheduler.getRandom();
+      var requestId = new RequestId(random.nextLong(), random.nextInt(), null);
+      Request request =
+          Messages.encodeWrite(Write.of(attempt.key(), requestId, reportCommand, report));
+      Response violation = Messages.findSizeViolation(request);
+      if (violation != null) {
+        handleResponse(report, violation);
+        return;
+      }
+      requireNonNull(submitter, "setSubmitter was not called")
+          .submit(request, REPORT_TIMEOUT_NANOS, response -> handleResponse(report, response));
+    }
+
+    private void handleResponse(AttemptReport report, Response response) {
+      if (report.hasError()) {
+        return;
+      }
+      switch (response.getStatus()) {
+        case STATUS_SAVED, STATUS_DUPLICATE -> completionCount.increment();
+        case STATUS_REJECTED -> {
+          if (!response.getErrorCode().equals(OutboxTransitions.STALE_REPORT)) {
+            String error = response.getErrorCode() + ": " + response.getErrorMessage();
+            // A separate event, because the engine is in the middle of answering.
+            scheduler.execute(() -> reportError(error));
+          }
+        }
+        default -> {}
+      }
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package io.orgledger.internal.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.orgledger.api.ErrorCodes;
+import io.orgledger.api.RejectedException;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.proto.StoredTimer;
+import io.orgledger.internal.state.PagePins;
+
+/**
+ * Fires timers. Each firing is one write: the command's changes with the removal of the timer, or
+ * else the timer's move to a later position in the due queue, where it blocks no other timer.
+ */
+final class TimerRunner {
+  private static final long INITIAL_BACKOFF_MILLIS = 1_000;
+  private static final long MAX_FAILURE_BACKOFF_MILLIS = 3_600_000;
+
+  /** Short, because a deploy may register the command at any moment. */
+  private static final long MAX_UNSUPPORTED_BACKOFF_MILLIS = 30_000;
+
+  private static final long[] LATENESS_BOUNDS_MILLIS = {100, 1_000, 5_000, 60_000};
+
+  private final OperationTable<StateTransaction> commands;
+  private final Metrics.Counter firedCount;
+  private final Metrics.Counter failureCount;
+  private final Metrics.Counter latenessSumMillis;
+  private final Metrics.Counter[] lateCounts = new Metrics.Counter[LATENESS_BOUNDS_MILLIS.length];
+
+  TimerRunner(OperationTable<StateTransaction> commands, Metrics metrics) {
+    this.commands = commands;
+    firedCount = metrics.getCounter("timers_fired_total");
+    failureCount = metrics.getCounter("timer_failures_total");
+    latenessSumMillis = metrics.getCounter("timer_lateness_millis_total");
+    for (int index = 0; index < lateCounts.length; index++) {
+      lateCounts[index] =
+          metrics.getCounter(
+              "timers_late_total{over_millis=\"" + LATENESS_BOUNDS_MILLIS[index] + "\"}");
+    }
+  }
+
+  /** Applies one write for the due timer {@code id}, or returns false after a page miss. */
+  boolean fire(StateTransaction transaction, String id, PagePins pins) {
+    StoredTimer timer = requireNonNull(DueTable.TIMERS.find(transaction.overlay, id));
+    var command = commands.find(timer.getCommand(), timer.getCommandVersion());
+    String error;
+    if (command == null) {
+      error =
+          ErrorCodes.UNSUPPORTED_COMMAND
+              + ": "
+              + OperationTable.describeUnsupported(timer.getCommand(), timer.getCommandVersion());
+    } else {
+      transaction.startFiring(DueRecords.decodeTimer(id, timer));
+      try {
+        if (Writes.applyCommand(command, transaction, timer.getInput(), null, pins) == null) {
+          return false;
+        }
+        recordLateness(transaction.nowMillis - DueRecords.toQueueMillis(timer.getDueMillis()));
+        return true;
+      } catch (RejectedException e) {
+        error = e.getCode() + ": " + e.getMessage();
+      }
+    }
+    long backoffMillis =
+        DueRecords.computeBackoffMillis(
+            timer.getFailureCount() + 1,
+            INITIAL_BACKOFF_MILLIS,
+            command == null ? MAX_UNSUPPORTED_BACKOFF_MILLIS : MAX_FAILURE_BACKOFF_MILLIS);
+    // A new transaction, so that the changes of the failed command are dropped.
+    var postponement =
+        new StateTransaction(transaction.getKey(), transaction.state, pins, transaction.nowMillis);
+    postponement.setStoredTimer(
+        id,
+        timer.toBuilder()
+            .setFailureCount(timer.getFailureCount() + 1)
+            .setLastError(Writes.truncateError(error))
+            .setNextAttemptMillis(transaction.nowMillis + backoffMillis)
+            .build());
+    Writes.applyBookkeeping(postponement);
+    failureCount.increment();
+    return true;
+  }
+
+  private void recordLateness(long latenessMillis) {
+    firedCount.increment();
+    latenessSumMillis.add(Math.max(0, latenessMillis));
+    for (int index = 0; index < lateCounts.length; index++) {
+      if (latenessMillis > LATENESS_BOUNDS_MILLIS[index]) {
+        lateCounts[index].increment();
+      }
+    }
+  }
+}
