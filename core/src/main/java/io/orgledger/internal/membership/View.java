@@ -12,12 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable set of members, and the placement of keys on them by rendezvous hashing. */
 public final class View {
-  public static final View EMPTY = new View(List.of());
 
   private static final Comparator<Member> MEMBER_ORDER =
       Comparator.comparing(Member::name)
           .thenComparing(Comparator.comparingLong(Member::generation).reversed())
           .thenComparingLong(Member::logId);
+
+  public static final View EMPTY = new View(List.of());
 
   private final List<Member> members;
   private final Map<Long, Member> membersByLogId = new HashMap<>();
