@@ -1,0 +1,138 @@
+package io.orgledger.internal.log;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.orgledger.internal.membership.View;
+import io.orgledger.internal.proto.Delta;
+import io.orgledger.internal.proto.Listing;
+import io.orgledger.internal.proto.LogRecord;
+import io.orgledger.internal.proto.LogState;
+import io.orgledger.internal.proto.RecordBatch;
+import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectNames;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** One version of a stored log: its root, and the indexes of that root's runs. */
+public final class LogImage {
+  /** Records overlap and repeat, so the most advanced one tells a key's listing. */
+  private static final Comparator<Fragment> PROGRESS_ORDER =
+      Comparator.comparingLong(Fragment::round)
+          .thenComparingLong(Fragment::lastVersion)
+          .thenComparing(Fragment::listing);
+
+  private final Root root;
+  private final String etag;
+  private final List<RunDirectory> runs;
+  private final Map<String, List<Fragment>> rootFragments = new HashMap<>();
+
+  /** One record of a key: either {@code delta} from the root, or a byte range of a run. */
+  record Fragment(
+      String key,
+      long round,
+      Listing listing,
+      long lastVersion,
+      long nextDueMillis,
+      @Nullable Delta delta,
+      long runId,
+      long offset,
+      int length) {}
+
+  /** The highest round of a key that the log has a record of. */
+  public record KeyListing(
+      String key, long round, Listing listing, long lastVersion, long nextDueMillis) {}
+
+  LogImage(Root root, String etag, List<RunDirectory> runs) throws CorruptObjectException {
+    this.root = root;
+    this.etag = etag;
+    this.runs = runs;
+    for (ByteString batch : root.getBatchesList()) {
+      for (LogRecord record : parseBatch(batch).getRecordsList()) {
+        Delta delta = record.getDelta();
+        rootFragments
+            .computeIfAbsent(record.getKey(), unused -> new ArrayList<>(1))
+            .add(
+                new Fragment(
+                    record.getKey(),
+                    record.getRound(),
+                    record.getListing(),
+                    delta.getLastVersion(),
+                    delta.getNextDueMillis(),
+                    delta,
+                    0,
+                    0,
+                    0));
+      }
+    }
+  }
+
+  private RecordBatch parseBatch(ByteString batch) throws CorruptObjectException {
+    try {
+      return RecordBatch.parseFrom(batch);
+    } catch (InvalidProtocolBufferException e) {
+      throw new CorruptObjectException(
+          ObjectNames.getRootName(root.getLogId()), "malformed batch: " + e.getMessage());
+    }
+  }
+
+  public Root getRoot() {
+    return root;
+  }
+
+  public String getEtag() {
+    return etag;
+  }
+
+  public boolean isOpen() {
+    return root.getState() == LogState.LOG_STATE_OPEN;
+  }
+
+  public @Nullable KeyListing findListing(String key) {
+    return getFragments(key).stream()
+        .max(PROGRESS_ORDER)
+        .map(
+            last ->
+                new KeyListing(
+                    key, last.round(), last.listing(), last.lastVersion(), last.nextDueMillis()))
+        .orElse(null);
+  }
+
+  /** Returns the keys that the log still has custody of. */
+  public List<KeyListing> getListings() {
+    Set<String> keys = new LinkedHashSet<>();
+    runs.forEach(run -> keys.addAll(run.getKeys()));
+    keys.addAll(new TreeSet<>(rootFragments.keySet()));
+    List<KeyListing> listings = new ArrayList<>();
+    for (String key : keys) {
+      KeyListing listing = findListing(key);
+      if (listing != null && listing.listing() != Listing.LISTING_DROPPED) {
+        listings.add(listing);
+      }
+    }
+    return listings;
+  }
+
+  /** Returns whether this image proves that {@code round} of {@code key} has ended (rule 2). */
+  public boolean hasRoundEnded(String key, long round) {
+    KeyListing listing = findListing(key);
+    return !isOpen()
+        || (listing != null
+            && listing.round() == round
+            && listing.listing() == Listing.LISTING_RELEASED);
+  }
+
+  List<Fragment> getFragments(String key) {
+    List<Fragment> fragments = new ArrayList<>(rootFragments.getOrDefault(key, List.of()));
+    long keyHash = View.hashText(key);
+    runs.forEach(run -> run.collectFragments(key, keyHash, fragments));
+    return fragments;
+  }
+}

@@ -1,0 +1,25 @@
+package io.orgledger.internal.log;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * Intervals and sizes of the commit path; journal/commit-path.md has their measurements.
+ *
+ * @param commitIntervalNanos least time between the starts of two root puts at moderate load
+ * @param hedgeFraction share of root puts that are slow enough to be sent twice; 0 for none
+ * @param spillBytes size of the root's records at which they move to a run
+ * @param maxAbsorbedBytes size up to which a spill also replaces the newest runs
+ * @param maxRootRecordBytes size above which a key's new writes are saved in a run, not the root
+ * @param mergeIntervalNanos least time between two merges of runs
+ */
+public record LogSettings(
+    long commitIntervalNanos,
+    double hedgeFraction,
+    int spillBytes,
+    int maxAbsorbedBytes,
+    int maxRootRecordBytes,
+    long mergeIntervalNanos) {
+  public static final LogSettings DEFAULT =
+      new LogSettings(
+          MILLISECONDS.toNanos(50), 0.1, 32 << 10, 256 << 10, 64 << 10, MILLISECONDS.toNanos(500));
+}

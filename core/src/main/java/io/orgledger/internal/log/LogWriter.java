@@ -1,0 +1,328 @@
+package io.orgledger.internal.log;
+
+import static io.orgledger.internal.base.Invariants.checkInvariant;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.log.RunBuilder.DeferredWrites;
+import io.orgledger.internal.proto.Listing;
+import io.orgledger.internal.proto.LogRecord;
+import io.orgledger.internal.proto.LogState;
+import io.orgledger.internal.proto.Reachability;
+import io.orgledger.internal.proto.RecordBatch;
+import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.ObjectStore.NotModified;
+import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.store.StoreScheduler;
+import io.orgledger.internal.store.StoreScheduler.Priority;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Saves the writes of all of a replica's keys with one conditional put of the root at a time
+ * (safety rule 1). After {@link #close}, or once the log is found sealed, no callback runs.
+ */
+public final class LogWriter {
+  /** Beyond this size of the root's batches, all new writes wait for a spill. */
+  private static final int MAX_ROOT_BYTES = 8 << 20;
+
+  private final long logId;
+  private final String rootName;
+  private final Scheduler scheduler;
+  private final LogSettings settings;
+  private final StoreClient store;
+  private final Listener listener;
+  private final CommitPacer pacer;
+  private final RunSet runSet;
+  private final Metrics.Counter commitCount;
+  private final Metrics.Counter savedWriteCount;
+  private final List<DeferredWrites> storedDeferredWrites = new ArrayList<>();
+  private List<ListedKey> dirtyKeys = new ArrayList<>();
+  private List<Runnable> commitCallbacks = new ArrayList<>();
+  private List<Runnable> confirmCallbacks = new ArrayList<>();
+  private Reachability reachability = Reachability.getDefaultInstance();
+  private Scheduler.@Nullable Cancellable timer;
+  private @Nullable String rootEtag;
+  private long sequence;
+  private int pendingWriteCount;
+  private boolean committing;
+  private boolean confirming;
+  private boolean closed;
+
+  /** Receives the end of the log. */
+  public interface Listener {
+    /** Another replica has sealed the log. The put in flight, if any, may have been accepted. */
+    void onFenced();
+
+    /** The root was deleted, damaged or written by something other than the protocol. */
+    void onRootCorrupt(String reason);
+  }
+
+  public LogWriter(
+      long logId,
+      Scheduler scheduler,
+      StoreScheduler stores,
+      LogSettings settings,
+      Metrics metrics,
+      Listener listener) {
+    this.logId = logId;
+    this.scheduler = scheduler;
+    this.settings = settings;
+    this.listener = listener;
+    rootName = ObjectNames.getRootName(logId);
+    store = new StoreClient(stores.getStore(Priority.COMMIT), scheduler, () -> !closed);
+    pacer = new CommitPacer(settings, scheduler.getNanos());
+    runSet =
+        new RunSet(
+            logId,
+            scheduler,
+            settings,
+            store,
+            new StoreClient(stores.getStore(Priority.BACKGROUND), scheduler, () -> !closed),
+            metrics,
+            writes -> {
+              storedDeferredWrites.addAll(writes);
+              scheduleCommit();
+            });
+    commitCount = metrics.getCounter("log_commits_total");
+    savedWriteCount = metrics.getCounter("saved_writes_total");
+  }
+
+  /** Lists a round whose head names this log; {@code onSaved} runs once the acquire is saved. */
+  public ListedKey acquireKey(String key, long round, KeyState state, Runnable onSaved) {
+    ListedKey listed = new ListedKey(key, round, state, onSaved);
+    markDirty(listed);
+    return listed;
+  }
+
+  /** Notes that a write was applied to the key's state. */
+  public void appendWrite(ListedKey key) {
+    if (!key.isServing()) {
+      checkInvariant(false, "key=%s: write at released round %d", key.getKey(), key.getRound());
+    }
+    if (CommitPacer.isBatchFull(++pendingWriteCount)
+        && !CommitPacer.isBatchFull(pendingWriteCount - 1)) {
+      cancelTimer();
+    }
+    markDirty(key);
+  }
+
+  /** Ends the round with the next commit, after its last write. */
+  public void releaseKey(ListedKey key, Runnable onSaved) {
+    key.requestRelease(onSaved);
+    markDirty(key);
+  }
+
+  /** Unlists a released round, once an acquire of a higher round is saved (rule 9). */
+  public void dropKey(ListedKey key) {
+    key.drop();
+    markDirty(key);
+  }
+
+  /** Runs {@code onSaved} when a root put that begins after this call is accepted. */
+  public void commitRoot(Runnable onSaved) {
+    commitCallbacks.add(onSaved);
+    scheduleCommit();
+  }
+
+  /** Runs {@code onOpen} when a request that begins after this call shows the log open (rule 7). */
+  public void confirmOpen(Runnable onOpen) {
+    confirmCallbacks.add(onOpen);
+    scheduleCommit();
+  }
+
+  public void setReachability(Reachability reachability) {
+    this.reachability = reachability;
+  }
+
+  public long getCommitStallNanos() {
+    return committing ? scheduler.getNanos() - pacer.getLastStartNanos() : 0;
+  }
+
+  /** Returns the delay after which a put counts as slow; 0 if hedging is off. */
+  public long getHedgeDelayNanos() {
+    return pacer.getHedgeDelayNanos();
+  }
+
+  public void close() {
+    closed = true;
+    cancelTimer();
+  }
+
+  private void markDirty(ListedKey key) {
+    if (!key.dirty) {
+      key.dirty = true;
+      dirtyKeys.add(key);
+    }
+    scheduleCommit();
+  }
+
+  private boolean needsCommit() {
+    return !dirtyKeys.isEmpty() || !commitCallbacks.isEmpty() || !storedDeferredWrites.isEmpty();
+  }
+
+  private void scheduleCommit() {
+    if (committing || closed || timer != null) {
+      return;
+    }
+    if (needsCommit() || (!confirmCallbacks.isEmpty() && !confirming)) {
+      long delayNanos = pacer.getDelayNanos(pendingWriteCount, scheduler.getNanos());
+      timer = scheduler.schedule(Math.max(0, delayNanos), this::startRequest);
+    }
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+  }
+
+  private void startRequest() {
+    timer = null;
+    if (needsCommit() || rootEtag == null) {
+      startCommit();
+    } else {
+      startConfirmation(rootEtag);
+    }
+  }
+
+  private void startCommit() {
+    committing = true;
+    int writeCount = pendingWriteCount;
+    pendingWriteCount = 0;
+    pacer.recordStart(writeCount, scheduler.getNanos());
+    List<ListedKey> keys = appendBatch();
+    List<Runnable> callbacks = commitCallbacks;
+    callbacks.addAll(confirmCallbacks);
+    commitCallbacks = new ArrayList<>();
+    confirmCallbacks = new ArrayList<>();
+    Root.Builder root =
+        Root.newBuilder().setLogId(logId).setSequence(++sequence).setReachability(reachability);
+    List<String> droppedRuns = runSet.fillRoot(root);
+    ByteString body = ObjectFormat.ROOT.encode(root.build());
+    store.compareAndSwap(
+        rootName,
+        body,
+        rootEtag,
+        pacer.getHedgeDelayNanos(),
+        result -> {
+          if (result instanceof StoreClient.Superseded superseded) {
+            handleForeignRoot(superseded.current());
+            return;
+          }
+          rootEtag = ((StoreClient.Swapped) result).etag();
+          pacer.recordCompletion(scheduler.getNanos());
+          commitCount.increment();
+          savedWriteCount.add(writeCount);
+          runSet.deleteRuns(droppedRuns);
+          for (int i = 0; i < keys.size() && !closed; i++) {
+            keys.get(i).markSaved();
+          }
+          committing = false;
+          runCallbacks(callbacks);
+        });
+    runSet.startMaintenance();
+  }
+
+  /** Adds the dirty keys' records to the root's batches, and returns the keys that it advances. */
+  private List<ListedKey> appendBatch() {
+    List<ListedKey> advancedKeys = new ArrayList<>(dirtyKeys.size());
+    for (DeferredWrites writes : storedDeferredWrites) {
+      ListedKey key = writes.key();
+      if (key.deferred && writes.lastVersion() > key.getLoggedVersion()) {
+        key.deferred = false;
+        key.markLogged(Listing.LISTING_ACQUIRED, writes.lastVersion());
+        advancedKeys.add(key);
+        markDirty(key);
+      }
+    }
+    storedDeferredWrites.clear();
+    List<ListedKey> keys = dirtyKeys;
+    dirtyKeys = new ArrayList<>();
+    RecordBatch.Builder batch = RecordBatch.newBuilder();
+    Segment segment = new Segment(keys.size());
+    long rootBytes = runSet.getBatchBytes();
+    for (ListedKey key : keys) {
+      key.dirty = false;
+      boolean wasDeferred = key.deferred;
+      LogRecord record =
+          key.takeRootRecord(rootBytes > MAX_ROOT_BYTES ? 0 : settings.maxRootRecordBytes());
+      if (record != null) {
+        batch.addRecords(record);
+        rootBytes += record.getSerializedSize();
+        segment.addKey(key, record.getDelta().getAfterVersion());
+        advancedKeys.add(key);
+      }
+      if (key.deferred && !wasDeferred) {
+        runSet.deferKey(key);
+      }
+    }
+    if (segment.getKeyCount() > 0) {
+      runSet.addBatch(batch.build().toByteString(), segment);
+    }
+    return advancedKeys;
+  }
+
+  private void startConfirmation(String etag) {
+    confirming = true;
+    List<Runnable> callbacks = confirmCallbacks;
+    confirmCallbacks = new ArrayList<>();
+    store.get(
+        GetRequest.ifChanged(rootName, etag),
+        result -> {
+          confirming = false;
+          Found found = result instanceof Found current ? current : null;
+          // A changed root that is still open is a later commit of this writer.
+          if (result instanceof NotModified || (found != null && isOpenRoot(found))) {
+            runCallbacks(callbacks);
+          } else {
+            handleForeignRoot(found);
+          }
+        });
+  }
+
+  private void runCallbacks(List<Runnable> callbacks) {
+    for (int i = 0; i < callbacks.size() && !closed; i++) {
+      callbacks.get(i).run();
+    }
+    scheduleCommit();
+  }
+
+  private boolean isOpenRoot(Found found) {
+    try {
+      return decodeRoot(found).getState() == LogState.LOG_STATE_OPEN;
+    } catch (CorruptObjectException e) {
+      return false;
+    }
+  }
+
+  private Root decodeRoot(Found found) throws CorruptObjectException {
+    return ObjectFormat.ROOT.decode(rootName, found.body(), Root.parser());
+  }
+
+  private void handleForeignRoot(@Nullable Found found) {
+    close();
+    try {
+      if (found == null) {
+        throw new CorruptObjectException(rootName, "deleted while its log was open");
+      }
+      Root root = decodeRoot(found);
+      if (root.getState() == LogState.LOG_STATE_OPEN) {
+        throw new CorruptObjectException(
+            rootName, "open at sequence " + root.getSequence() + ", expected " + sequence);
+      }
+      listener.onFenced();
+    } catch (CorruptObjectException e) {
+      listener.onRootCorrupt(String.valueOf(e.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package io.orgledger.internal.log;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.proto.Delta;
+import io.orgledger.internal.proto.Listing;
+import io.orgledger.internal.proto.LogRecord;
+import io.orgledger.internal.proto.RunIndex;
+import io.orgledger.internal.store.ObjectFormat;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Encodes one run from the keys' states in memory, in slices that keep the protocol thread
+ * responsive. Each record ends at its key's current version, which may be unsaved: only a later
+ * root makes the run visible, and that root thereby saves those writes.
+ */
+final class RunBuilder {
+  private static final int SLICE_BYTES = 256 << 10;
+  private static final int SLICE_KEYS = 1024;
+
+  /** The hash order lets a recoverer read the records of many keys with one ranged get. */
+  private static final Comparator<Input> INPUT_ORDER =
+      (left, right) -> {
+        int order = Long.compare(left.keyHash(), right.keyHash());
+        if (order == 0 && left.key() != right.key()) {
+          order = left.key().getKey().compareTo(right.key().getKey());
+          return order != 0 ? order : Long.compare(left.key().getRound(), right.key().getRound());
+        }
+        return order != 0 ? order : Long.compare(left.afterVersion(), right.afterVersion());
+      };
+
+  private final List<Input> inputs = new ArrayList<>();
+  private final boolean oldest;
+  private final Segment segment;
+  private final RunIndex.Builder index = RunIndex.newBuilder();
+  private final List<ByteString> keys = new ArrayList<>();
+  private final List<ByteString> records = new ArrayList<>();
+  private final List<DeferredWrites> deferredWrites = new ArrayList<>();
+  private int position;
+
+  private record Input(long keyHash, ListedKey key, long afterVersion) {}
+
+  /** The run has every write of a deferred key up to {@code lastVersion}. */
+  record DeferredWrites(ListedKey key, long lastVersion) {}
+
+  /** An encoded run. */
+  record Output(
+      ByteString body, int indexLength, Segment segment, List<DeferredWrites> deferredWrites) {}
+
+  /**
+   * Starts a run that replaces {@code sources}.
+   *
+   * @param oldest whether no older segment exists, so that dropped keys need no marker
+   */
+  RunBuilder(List<Segment> sources, boolean oldest) {
+    this.oldest = oldest;
+    int largestKeyCount = 0;
+    for (Segment source : sources) {
+      largestKeyCount = Math.max(largestKeyCount, source.getKeyCount());
+      for (int i = 0; i < source.getKeyCount(); i++) {
+        ListedKey key = source.getKey(i);
+        inputs.add(new Input(key.getKeyHash(), key, source.getAfterVersion(i)));
+      }
+    }
+    inputs.sort(INPUT_ORDER);
+    segment = new Segment(largestKeyCount);
+  }
+
+  /** Encodes the next slice, and returns whether any key remains. */
+  boolean encodeSlice() {
+    long sliceBytes = 0;
+    for (int count = 0;
+        count < SLICE_KEYS && sliceBytes < SLICE_BYTES && position < inputs.size();
+        count++) {
+      Input input = inputs.get(position);
+      while (position < inputs.size() && inputs.get(position).key() == input.key()) {
+        position++;
+      }
+      sliceBytes += encodeKey(input.key(), input.afterVersion());
+    }
+    return position < inputs.size();
+  }
+
+  private int encodeKey(ListedKey key, long afterVersion) {
+    LogRecord record = key.createRecord(afterVersion);
+    if (oldest && record.getListing() == Listing.LISTING_DROPPED) {
+      return 0;
+    }
+    Delta delta = record.getDelta();
+    int length = 0;
+    if (delta.getLastVersion() > delta.getAfterVersion()) {
+      ByteString frame = ObjectFormat.RUN_RECORD.encode(record);
+      records.add(frame);
+      length = frame.size();
+    }
+    keys.add(record.getKeyBytes());
+    index
+        .addKeyHashes(key.getKeyHash())
+        .addKeyLengths(keys.get(keys.size() - 1).size())
+        .addRounds(record.getRound())
+        .addListings(record.getListingValue())
+        .addLastVersions(delta.getLastVersion())
+        .addNextDueMillis(delta.getNextDueMillis())
+        .addRecordLengths(length);
+    segment.addKey(key, delta.getAfterVersion());
+    if (key.deferred) {
+      deferredWrites.add(new DeferredWrites(key, delta.getLastVersion()));
+    }
+    return length;
+  }
+
+  Output build() {
+    ByteString indexFrame =
+        ObjectFormat.RUN_INDEX.encode(index.setKeys(ByteString.copyFrom(keys)).build());
+    return new Output(
+        indexFrame.concat(ByteString.copyFrom(records)),
+        indexFrame.size(),
+        segment,
+        deferredWrites);
+  }
+}

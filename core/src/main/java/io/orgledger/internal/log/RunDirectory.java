@@ -1,0 +1,84 @@
+package io.orgledger.internal.log;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.log.LogImage.Fragment;
+import io.orgledger.internal.proto.Listing;
+import io.orgledger.internal.proto.RunIndex;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectFormat;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The validated index of one run, which locates a key's records by binary search. */
+final class RunDirectory {
+  private final long runId;
+  private final RunIndex index;
+  private final int[] keyOffsets;
+  private final long[] recordOffsets;
+
+  RunDirectory(String runName, long runId, ByteString frame) throws CorruptObjectException {
+    this.runId = runId;
+    index = ObjectFormat.RUN_INDEX.decode(runName, frame, RunIndex.parser());
+    int count = index.getKeyHashesCount();
+    if (IntStream.of(
+            index.getKeyLengthsCount(),
+            index.getRoundsCount(),
+            index.getListingsCount(),
+            index.getLastVersionsCount(),
+            index.getNextDueMillisCount(),
+            index.getRecordLengthsCount())
+        .anyMatch(columnLength -> columnLength != count)) {
+      throw new CorruptObjectException(runName, "the index columns differ in length");
+    }
+    keyOffsets = new int[count + 1];
+    recordOffsets = new long[count + 1];
+    recordOffsets[0] = frame.size();
+    for (int i = 0; i < count; i++) {
+      int keyLength = index.getKeyLengths(i);
+      if (keyLength < 0
+          || keyLength > index.getKeys().size() - keyOffsets[i]
+          || index.getRecordLengths(i) < 0
+          || Listing.forNumber(index.getListings(i)) == null
+          || (i > 0 && index.getKeyHashes(i) < index.getKeyHashes(i - 1))) {
+        throw new CorruptObjectException(runName, "index entry " + i + " is invalid");
+      }
+      keyOffsets[i + 1] = keyOffsets[i] + keyLength;
+      recordOffsets[i + 1] = recordOffsets[i] + index.getRecordLengths(i);
+    }
+  }
+
+  List<String> getKeys() {
+    return IntStream.range(0, index.getKeyHashesCount()).mapToObj(this::getKey).toList();
+  }
+
+  private String getKey(int entry) {
+    return index.getKeys().substring(keyOffsets[entry], keyOffsets[entry + 1]).toStringUtf8();
+  }
+
+  void collectFragments(String key, long keyHash, List<Fragment> fragments) {
+    int entry = Collections.binarySearch(index.getKeyHashesList(), keyHash);
+    while (entry > 0 && index.getKeyHashes(entry - 1) == keyHash) {
+      entry--;
+    }
+    for (;
+        entry >= 0 && entry < index.getKeyHashesCount() && index.getKeyHashes(entry) == keyHash;
+        entry++) {
+      if (getKey(entry).equals(key)) {
+        fragments.add(
+            new Fragment(
+                key,
+                index.getRounds(entry),
+                requireNonNull(Listing.forNumber(index.getListings(entry))),
+                index.getLastVersions(entry),
+                index.getNextDueMillis(entry),
+                null,
+                runId,
+                recordOffsets[entry],
+                index.getRecordLengths(entry)));
+      }
+    }
+  }
+}

@@ -1,0 +1,251 @@
+package io.orgledger.internal.log;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.log.RunBuilder.DeferredWrites;
+import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.proto.RunReference;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.StoreClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The contents of the next root: its runs and its batches. Off the commit path, one spill at a time
+ * moves the batches to a run, and one merge at a time keeps the number of runs logarithmic.
+ */
+final class RunSet {
+  /** A run is rewritten once the newer ones reach this fraction of its size. */
+  private static final int SIZE_RATIO = 4;
+
+  /** A merge is followed by a pause this many times its encoding time, which bounds its CPU use. */
+  private static final int MERGE_PAUSE_FACTOR = 15;
+
+  /** Batches the deletions, and spares readers of the previous root a restart. */
+  private static final long DELETION_DELAY_NANOS = SECONDS.toNanos(2);
+
+  private final long logId;
+  private final Scheduler scheduler;
+  private final LogSettings settings;
+  private final StoreClient spillStore;
+  private final StoreClient backgroundStore;
+  private final Consumer<List<DeferredWrites>> onDeferredWritesStored;
+  private final Metrics.Counter spillCount;
+  private final Metrics.Counter mergeCount;
+  private final List<Run> runs = new ArrayList<>();
+  private final List<Batch> batches = new ArrayList<>();
+  private final List<String> pendingDeletions = new ArrayList<>();
+  private List<String> replacedRunNames = new ArrayList<>();
+  private Segment deferredKeys = new Segment(0);
+  private long batchBytes;
+  private long nextRunId = 1;
+  private long nextMergeNanos;
+  private boolean spilling;
+  private boolean merging;
+
+  private record Batch(ByteString encoded, Segment segment) {}
+
+  private static final class Run {
+    final RunReference reference;
+    final Segment segment;
+    final long sizeBytes;
+    boolean beingReplaced;
+
+    Run(RunReference reference, Segment segment, long sizeBytes) {
+      this.reference = reference;
+      this.segment = segment;
+      this.sizeBytes = sizeBytes;
+    }
+  }
+
+  RunSet(
+      long logId,
+      Scheduler scheduler,
+      LogSettings settings,
+      StoreClient spillStore,
+      StoreClient backgroundStore,
+      Metrics metrics,
+      Consumer<List<DeferredWrites>> onDeferredWritesStored) {
+    this.logId = logId;
+    this.scheduler = scheduler;
+    this.settings = settings;
+    this.spillStore = spillStore;
+    this.backgroundStore = backgroundStore;
+    this.onDeferredWritesStored = onDeferredWritesStored;
+    nextMergeNanos = scheduler.getNanos();
+    spillCount = metrics.getCounter("log_spills_total");
+    mergeCount = metrics.getCounter("log_merges_total");
+    metrics.setGauge("log_runs", runs::size);
+    metrics.setGauge("log_stored_bytes", () -> batchBytes + sumSizes(runs));
+  }
+
+  void addBatch(ByteString encoded, Segment segment) {
+    batches.add(new Batch(encoded, segment));
+    batchBytes += encoded.size();
+  }
+
+  /** Has the next spill include the key's writes after its logged version. */
+  void deferKey(ListedKey key) {
+    deferredKeys.addKey(key, key.getLoggedVersion());
+  }
+
+  long getBatchBytes() {
+    return batchBytes;
+  }
+
+  /** Fills {@code root}, and returns the runs that are garbage once that root is saved. */
+  List<String> fillRoot(Root.Builder root) {
+    runs.forEach(run -> root.addRuns(run.reference));
+    batches.forEach(batch -> root.addBatches(batch.encoded()));
+    List<String> dropped = replacedRunNames;
+    replacedRunNames = new ArrayList<>();
+    return dropped;
+  }
+
+  void deleteRuns(List<String> names) {
+    if (pendingDeletions.isEmpty() && !names.isEmpty()) {
+      scheduler.schedule(
+          DELETION_DELAY_NANOS,
+          () -> {
+            backgroundStore.deleteAll(List.copyOf(pendingDeletions), () -> {});
+            pendingDeletions.clear();
+          });
+    }
+    pendingDeletions.addAll(names);
+  }
+
+  /** Starts the spill and the merge that are due. */
+  void startMaintenance() {
+    if (!spilling && (batchBytes >= settings.spillBytes() || deferredKeys.getKeyCount() > 0)) {
+      startSpill();
+    }
+    if (!merging && scheduler.getNanos() - nextMergeNanos >= 0) {
+      startMerge();
+    }
+  }
+
+  private void startSpill() {
+    spilling = true;
+    spillCount.increment();
+    int batchCount = batches.size();
+    long spilledBytes = batchBytes;
+    List<Segment> sources = new ArrayList<>();
+    batches.forEach(batch -> sources.add(batch.segment()));
+    Segment spilledDeferredKeys = deferredKeys;
+    sources.add(spilledDeferredKeys);
+    deferredKeys = new Segment(0);
+    int first = findFirstInput(runs.size(), spilledBytes, settings.maxAbsorbedBytes());
+    writeRun(
+        first,
+        runs.size(),
+        sources,
+        spillStore,
+        output -> {
+          spilling = false;
+          batches.subList(0, batchCount).clear();
+          batchBytes -= spilledBytes;
+          if (!output.deferredWrites().isEmpty()) {
+            onDeferredWritesStored.accept(output.deferredWrites());
+          }
+        });
+  }
+
+  private void startMerge() {
+    int end = runs.size();
+    while (end > 0 && runs.get(end - 1).beingReplaced) {
+      end--;
+    }
+    // A small newest run is left to the next spill, which absorbs it without a further put.
+    for (; end >= 2; end--) {
+      int first = findFirstInput(end - 1, runs.get(end - 1).sizeBytes, Long.MAX_VALUE);
+      if (first < end - 1 && sumSizes(runs.subList(first, end)) > settings.maxAbsorbedBytes()) {
+        merging = true;
+        mergeCount.increment();
+        nextMergeNanos = scheduler.getNanos() + settings.mergeIntervalNanos();
+        writeRun(first, end, new ArrayList<>(), backgroundStore, output -> merging = false);
+        return;
+      }
+    }
+  }
+
+  /** Returns the index of the oldest run before {@code end} to rewrite with newer records. */
+  private int findFirstInput(int end, long newerBytes, long maxTotalBytes) {
+    int first = end;
+    long totalBytes = newerBytes;
+    while (first > 0) {
+      Run older = runs.get(first - 1);
+      if (older.beingReplaced
+          || older.sizeBytes > SIZE_RATIO * totalBytes
+          || older.sizeBytes + totalBytes > maxTotalBytes) {
+        break;
+      }
+      totalBytes += older.sizeBytes;
+      first--;
+    }
+    return first;
+  }
+
+  /** Replaces the runs in {@code [first, end)} by one that also covers {@code sources}. */
+  private void writeRun(
+      int first,
+      int end,
+      List<Segment> sources,
+      StoreClient store,
+      Consumer<RunBuilder.Output> onInstalled) {
+    List<Run> inputs = List.copyOf(runs.subList(first, end));
+    for (Run input : inputs) {
+      input.beingReplaced = true;
+      sources.add(input.segment);
+    }
+    long runId = nextRunId++;
+    Consumer<RunBuilder.Output> upload =
+        output ->
+            store.put(
+                ObjectNames.getRunName(logId, runId),
+                output.body(),
+                () -> {
+                  installRun(runId, output, inputs);
+                  onInstalled.accept(output);
+                  startMaintenance();
+                });
+    // A separate event lets the root put that triggered this work leave first.
+    scheduler.execute(
+        () -> encodeSlices(new RunBuilder(sources, first == 0), store != spillStore, upload));
+  }
+
+  private void encodeSlices(
+      RunBuilder builder, boolean isMerge, Consumer<RunBuilder.Output> onEncoded) {
+    long startNanos = scheduler.getNanos();
+    boolean hasMore = builder.encodeSlice();
+    if (isMerge) {
+      nextMergeNanos += MERGE_PAUSE_FACTOR * (scheduler.getNanos() - startNanos);
+    }
+    if (hasMore) {
+      scheduler.execute(() -> encodeSlices(builder, isMerge, onEncoded));
+    } else {
+      onEncoded.accept(builder.build());
+    }
+  }
+
+  private void installRun(long runId, RunBuilder.Output output, List<Run> inputs) {
+    int index = inputs.isEmpty() ? runs.size() : runs.indexOf(inputs.get(0));
+    runs.subList(index, index + inputs.size()).clear();
+    RunReference reference =
+        RunReference.newBuilder().setRunId(runId).setIndexLength(output.indexLength()).build();
+    runs.add(index, new Run(reference, output.segment(), output.body().size()));
+    inputs.forEach(
+        input -> replacedRunNames.add(ObjectNames.getRunName(logId, input.reference.getRunId())));
+  }
+
+  private static long sumSizes(List<Run> runs) {
+    long totalBytes = 0;
+    for (Run run : runs) {
+      totalBytes += run.sizeBytes;
+    }
+    return totalBytes;
+  }
+}
