@@ -2,6 +2,7 @@ package io.orgledger.internal.base;
 
 import com.google.errorprone.annotations.FormatMethod;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Checks that stay enabled in production. */
 public final class Invariants {
@@ -15,7 +16,8 @@ public final class Invariants {
   }
 
   @FormatMethod
-  public static void checkInvariant(boolean condition, String format, Object... arguments) {
+  public static void checkInvariant(
+      boolean condition, String format, @Nullable Object... arguments) {
     if (!condition) {
       throw new InvariantViolationException(String.format(Locale.ROOT, format, arguments));
     }

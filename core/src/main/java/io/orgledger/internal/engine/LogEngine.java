@@ -1,0 +1,323 @@
+package io.orgledger.internal.engine;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.execution.OperationRunner;
+import io.orgledger.internal.log.LogWriter;
+import io.orgledger.internal.membership.Member;
+import io.orgledger.internal.membership.Membership;
+import io.orgledger.internal.membership.View;
+import io.orgledger.internal.ownership.Owner;
+import io.orgledger.internal.ownership.ReplicaContext;
+import io.orgledger.internal.ownership.RoundHistory;
+import io.orgledger.internal.ownership.Router;
+import io.orgledger.internal.proto.HandoffEvent;
+import io.orgledger.internal.proto.OwnershipMessage;
+import io.orgledger.internal.proto.Reachability;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.state.PagedStateStore;
+import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.store.StoreScheduler;
+import io.orgledger.internal.store.StoreScheduler.Priority;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The life cycle of a replica: it opens a log when membership asks for one, discards it when it is
+ * fenced, and drains.
+ *
+ * <ul>
+ *   <li>RUNNING to DRAINING: {@link #drain}.
+ *   <li>DRAINING to STOPPED: the keys are handed off or the timeout has passed, and the log is
+ *       sealed.
+ *   <li>Any to STOPPED: a fatal error.
+ * </ul>
+ */
+public final class LogEngine implements Engine {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogEngine.class);
+  private static final long POLL_NANOS = MILLISECONDS.toNanos(10);
+
+  /** Bounds each step that follows the handoffs of a drain. */
+  private static final long DRAIN_STEP_NANOS = MILLISECONDS.toNanos(1000);
+
+  private enum State {
+    RUNNING,
+    DRAINING,
+    STOPPED
+  }
+
+  private final Scheduler scheduler;
+  private final Membership membership;
+  private final EngineSettings settings;
+  private final Router router;
+  private final ReplicaContext context;
+  private final List<Runnable> stopCallbacks = new ArrayList<>();
+  private @Nullable Listener listener;
+  private @Nullable OpenLog current;
+  private Reachability reachability = Reachability.getDefaultInstance();
+  private State state = State.RUNNING;
+  private boolean serving;
+  private boolean hasServed;
+  private boolean leaving;
+
+  private record OpenLog(LogWriter writer, Owner owner) {}
+
+  /** Creates the engine; {@code membership} uses the store directly, so a seal never waits. */
+  public LogEngine(
+      Scheduler scheduler,
+      ObjectStore store,
+      Membership membership,
+      OperationRunner runner,
+      Metrics metrics,
+      EngineSettings settings) {
+    this.scheduler = scheduler;
+    this.membership = membership;
+    this.settings = settings;
+    StoreScheduler stores = new StoreScheduler(store, scheduler, metrics);
+    BooleanSupplier isRunning = () -> state != State.STOPPED;
+    router = new Router(scheduler, membership, settings.ownership(), metrics);
+    context =
+        new ReplicaContext(
+            scheduler,
+            stores,
+            membership,
+            router,
+            new PagedStateStore(
+                scheduler,
+                new StoreClient(stores.getStore(Priority.PAGE_READ), scheduler, isRunning),
+                new StoreClient(stores.getStore(Priority.BACKGROUND), scheduler, isRunning),
+                metrics,
+                settings.state()),
+            runner,
+            new RoundHistory(
+                metrics,
+                (key, round) -> requireNonNull(listener).onKeyAcquired(key, round),
+                (key, round) -> requireNonNull(listener).onKeyLost(key, round)),
+            settings.ownership(),
+            metrics);
+  }
+
+  @Override
+  public void start(Listener newListener) {
+    listener = newListener;
+    membership.start(new MembershipHost());
+  }
+
+  @Override
+  public void submit(Request request, long timeoutNanos, Consumer<Response> callback) {
+    router.submit(request, timeoutNanos, callback);
+  }
+
+  @Override
+  public void drain(long timeoutNanos, Runnable onDrained) {
+    if (state == State.STOPPED) {
+      scheduler.execute(onDrained);
+      return;
+    }
+    stopCallbacks.add(onDrained);
+    if (state == State.DRAINING) {
+      return;
+    }
+    state = State.DRAINING;
+    membership.startDrain();
+    if (current != null) {
+      current.owner().startDrain();
+    }
+    waitUntil(
+        () -> current == null || current.owner().isDrained(), timeoutNanos, this::closeRouter);
+  }
+
+  private void closeRouter() {
+    router.stopAccepting();
+    // The last commit records the dropped keys, so that the recoverer has nothing to offer.
+    boolean[] committed = {current == null};
+    if (current != null) {
+      current.writer().commitRoot(() -> committed[0] = true);
+    }
+    waitUntil(() -> committed[0] && router.getPendingCount() == 0, DRAIN_STEP_NANOS, this::leave);
+  }
+
+  private void leave() {
+    leaving = true;
+    closeLog();
+    router.close();
+    boolean[] left = {false};
+    membership.leave(() -> left[0] = true);
+    // Without the store the log stays open, and the other replicas treat the exit as a crash.
+    waitUntil(() -> left[0], 2 * DRAIN_STEP_NANOS, this::stop);
+  }
+
+  private void waitUntil(BooleanSupplier condition, long timeoutNanos, Runnable next) {
+    if (state == State.STOPPED) {
+      return;
+    }
+    if (timeoutNanos <= 0 || condition.getAsBoolean()) {
+      next.run();
+      return;
+    }
+    long startNanos = scheduler.getNanos();
+    scheduler.schedule(
+        POLL_NANOS,
+        () -> waitUntil(condition, timeoutNanos - (scheduler.getNanos() - startNanos), next));
+  }
+
+  private void stop() {
+    state = State.STOPPED;
+    closeLog();
+    router.close();
+    stopCallbacks.forEach(Runnable::run);
+    stopCallbacks.clear();
+  }
+
+  private void fail(String reason) {
+    if (state != State.STOPPED) {
+      stop();
+      requireNonNull(listener).onFatalError(reason);
+    }
+  }
+
+  private void closeLog() {
+    OpenLog closed = current;
+    current = null;
+    serving = false;
+    if (closed != null) {
+      closed.owner().close();
+    }
+  }
+
+  private void handleFence() {
+    if (current != null) {
+      LOGGER.warn("This replica's log was sealed; it discards its keys and unsaved writes");
+      context.metrics().getCounter("fences_total").increment();
+      closeLog();
+      membership.reportFenced();
+      router.setOwner(null);
+    }
+  }
+
+  @Override
+  public boolean isReady() {
+    return serving && state == State.RUNNING;
+  }
+
+  @Override
+  public View getView() {
+    return membership.getView();
+  }
+
+  @Override
+  public List<HandoffEvent> getRecentHandoffs() {
+    return context.history().getEvents();
+  }
+
+  @Override
+  public Map<String, Long> getBusiestKeys() {
+    return current == null ? Map.of() : current.owner().getBusiestKeys();
+  }
+
+  private final class MembershipHost implements Membership.Host, LogWriter.Listener {
+    @Override
+    public void openLog(Member self, Runnable onOpen) {
+      if (leaving || state == State.STOPPED) {
+        return;
+      }
+      closeLog();
+      router.setOwner(null);
+      LogWriter writer =
+          new LogWriter(
+              self.logId(), scheduler, context.stores(), settings.log(), context.metrics(), this);
+      writer.setReachability(reachability);
+      Owner owner = new Owner(context, self, writer);
+      current = new OpenLog(writer, owner);
+      writer.commitRoot(
+          () -> {
+            onOpen.run();
+            if (current != null && current.owner() == owner) {
+              startServing(owner);
+            }
+          });
+    }
+
+    private void startServing(Owner owner) {
+      serving = true;
+      if (state == State.DRAINING) {
+        owner.startDrain();
+      }
+      owner.start();
+      router.setOwner(owner);
+      if (!hasServed) {
+        hasServed = true;
+        requireNonNull(listener).onReady();
+      }
+    }
+
+    @Override
+    public void commitRoot(Runnable onSaved) {
+      if (current != null) {
+        current.writer().commitRoot(onSaved);
+      }
+    }
+
+    @Override
+    public long getCommitStallNanos() {
+      return current == null ? 0 : current.writer().getCommitStallNanos();
+    }
+
+    @Override
+    public void setReachability(Reachability newReachability) {
+      reachability = newReachability;
+      if (current != null) {
+        current.writer().setReachability(newReachability);
+      }
+    }
+
+    @Override
+    public void onViewChanged(View view) {
+      if (current != null) {
+        Member self = membership.getView().findMember(current.owner().getLogId());
+        if (self != null && !self.isLive()) {
+          handleFence();
+        } else if (serving) {
+          current.owner().onViewChanged();
+        }
+      }
+      router.onViewChanged();
+    }
+
+    @Override
+    public void onMessage(long senderLogId, OwnershipMessage message) {
+      router.onMessage(senderLogId, message);
+    }
+
+    @Override
+    public void onMessagesLost(long logId) {
+      router.onMessagesLost(logId);
+    }
+
+    @Override
+    public void onFatalError(String reason) {
+      fail(reason);
+    }
+
+    @Override
+    public void onFenced() {
+      handleFence();
+    }
+
+    @Override
+    public void onRootCorrupt(String reason) {
+      fail(reason);
+    }
+  }
+}

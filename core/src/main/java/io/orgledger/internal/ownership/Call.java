@@ -1,0 +1,74 @@
+package io.orgledger.internal.ownership;
+
+import io.orgledger.internal.membership.View;
+import io.orgledger.internal.proto.Forward;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.state.PagePins;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One unanswered request at this replica, from a local caller or from a peer. */
+final class Call {
+  /** Where the call waits. It has one location, although earlier attempts may still be answered. */
+  enum Location {
+    /** In the current {@link Owner}: for a takeover, a page or a commit. */
+    LOCAL,
+    FORWARDED,
+    /** In the router, until its next attempt. */
+    DELAYED,
+    ANSWERED
+  }
+
+  final Request request;
+  final long keyHash;
+  final long deadlineNanos;
+
+  /** The local caller, or null if the answer goes to {@link #senderLogId}. */
+  final @Nullable Consumer<Response> callback;
+
+  final long senderLogId;
+
+  /** The message that brought the call; the default instance for a local one. */
+  final Forward origin;
+
+  Location location = Location.LOCAL;
+
+  /** Attempts that may have applied the write, or still may (safety rule 5). */
+  int unresolvedCount;
+
+  long forwardId;
+  int attempt;
+  long targetLogId;
+  long sentNanos;
+  int absentPageCount;
+  @Nullable PagePins pins;
+  @Nullable Call previous;
+  @Nullable Call next;
+
+  Call(
+      Request request,
+      long deadlineNanos,
+      @Nullable Consumer<Response> callback,
+      long senderLogId,
+      Forward origin) {
+    this.request = request;
+    this.deadlineNanos = deadlineNanos;
+    this.callback = callback;
+    this.senderLogId = senderLogId;
+    this.origin = origin;
+    keyHash = View.hashText(request.getKey());
+  }
+
+  String getKey() {
+    return request.getKey();
+  }
+
+  boolean isWrite() {
+    return request.getKind() == Request.Kind.KIND_WRITE;
+  }
+
+  boolean isAnswered() {
+    return location == Location.ANSWERED;
+  }
+}

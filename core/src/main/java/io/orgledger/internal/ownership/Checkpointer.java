@@ -1,0 +1,218 @@
+package io.orgledger.internal.ownership;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.proto.Head;
+import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.StoreClient;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+
+/**
+ * Bounds the log and the heap: folds saved writes into heads by age and by size (safety rule 6),
+ * and unloads the states that have been idle for longest.
+ */
+final class Checkpointer {
+  private static final int MAX_CONCURRENCY = 48;
+
+  /** The pause between two scans for each held key, which keeps scanning near 1% of a core. */
+  private static final long SCAN_PAUSE_NANOS_PER_KEY = MICROSECONDS.toNanos(10);
+
+  private static final long FAILURE_PAUSE_NANOS = SECONDS.toNanos(5);
+
+  /** A scan that finds a limit exceeded frees this fraction more than the excess. */
+  private static final double HEADROOM_FRACTION = 0.03;
+
+  /** Writes are refused while one key's logged writes exceed this, so that handoffs stay small. */
+  private static final long MAX_KEY_LOG_BYTES = 24 << 20;
+
+  private final Owner owner;
+  private final OwnershipSettings settings;
+  private final Set<HeldKey> queue = new LinkedHashSet<>();
+  private int runningCount;
+  private long logBytes;
+  private long memoryBytes;
+  private long nextScanNanos;
+
+  Checkpointer(Owner owner) {
+    this.owner = owner;
+    settings = owner.context.settings();
+    nextScanNanos = owner.getNanos();
+    owner.context.metrics().setGauge("log_bytes", () -> logBytes);
+    owner.context.metrics().setGauge("state_memory_bytes", () -> memoryBytes);
+  }
+
+  /** Returns whether a write must be refused because checkpoints have fallen behind. */
+  boolean isLogFull(KeyState state) {
+    return logBytes > settings.maxLogBytes() + Math.max(settings.maxLogBytes(), MAX_KEY_LOG_BYTES)
+        || state.getLogBytes() > MAX_KEY_LOG_BYTES;
+  }
+
+  void onWrite(HeldKey held, long nowNanos) {
+    if (held.checkpointDueNanos == null) {
+      // Keys that were taken over together must not all checkpoint together.
+      long period = settings.checkpointPeriodNanos();
+      held.checkpointDueNanos =
+          nowNanos + period / 2 + owner.context.scheduler().getRandom().nextLong(period);
+    }
+    // A large key does not queue behind the many small ones.
+    if (!held.checkpointing && getLogBytes(held) >= settings.checkpointBytes()) {
+      if (runningCount < 2 * MAX_CONCURRENCY) {
+        startCheckpoint(held);
+      } else {
+        queue.add(held);
+      }
+    }
+  }
+
+  void runTick() {
+    long nowNanos = owner.getNanos();
+    if (nowNanos - nextScanNanos < 0) {
+      return;
+    }
+    nextScanNanos = nowNanos + SCAN_PAUSE_NANOS_PER_KEY * owner.getHeldKeys().size();
+    logBytes = 0;
+    memoryBytes = 0;
+    for (HeldKey held : owner.getHeldKeys()) {
+      logBytes += getLogBytes(held);
+      memoryBytes += getMemoryBytes(held);
+      if (held.checkpointDueNanos != null && nowNanos - held.checkpointDueNanos >= 0) {
+        queue.add(held);
+      }
+    }
+    queue.addAll(
+        selectExcess(
+            logBytes, settings.maxLogBytes(), Checkpointer::getLogBytes, key -> -getLogBytes(key)));
+    for (HeldKey held :
+        selectExcess(
+            memoryBytes,
+            settings.maxMemoryBytes(),
+            Checkpointer::getMemoryBytes,
+            key -> key.getLastUseNanos() - nowNanos)) {
+      if (!held.tryUnloadState()) {
+        queue.add(held);
+      }
+    }
+    startQueuedCheckpoints();
+  }
+
+  /** Returns the keys of lowest {@code rank} whose sizes bring {@code total} below the limit. */
+  private List<HeldKey> selectExcess(
+      long total, long limit, ToLongFunction<HeldKey> size, ToLongFunction<HeldKey> rank) {
+    if (total <= limit) {
+      return List.of();
+    }
+    record Candidate(HeldKey key, long rank) {}
+    List<Candidate> candidates = new ArrayList<>();
+    for (HeldKey held : owner.getHeldKeys()) {
+      if (size.applyAsLong(held) > 0) {
+        candidates.add(new Candidate(held, rank.applyAsLong(held)));
+      }
+    }
+    candidates.sort(Comparator.comparingLong(Candidate::rank));
+    List<HeldKey> selected = new ArrayList<>();
+    long excess = total - (long) (limit * (1 - HEADROOM_FRACTION));
+    for (int i = 0; i < candidates.size() && excess > 0; i++) {
+      selected.add(candidates.get(i).key());
+      excess -= size.applyAsLong(candidates.get(i).key());
+    }
+    return selected;
+  }
+
+  private static long getLogBytes(HeldKey held) {
+    KeyState state = held.getListing().getState();
+    return state == null ? 0 : state.getLogBytes();
+  }
+
+  private static long getMemoryBytes(HeldKey held) {
+    KeyState state = held.getListing().getState();
+    return state == null ? 0 : state.getMemoryBytes();
+  }
+
+  private void startQueuedCheckpoints() {
+    while (runningCount < MAX_CONCURRENCY && !queue.isEmpty()) {
+      startCheckpoint(queue.iterator().next());
+    }
+  }
+
+  private void startCheckpoint(HeldKey held) {
+    queue.remove(held);
+    KeyState state = held.getListing().getState();
+    if (state == null
+        || held.checkpointing
+        || held.successorLogId != 0
+        || held.getListing().isCheckpointed()) {
+      return;
+    }
+    held.checkpointing = true;
+    held.checkpointDueNanos = null;
+    runningCount++;
+    state.prepareCheckpoint(
+        held.getRound(),
+        result -> {
+          if (!owner.isActive()) {
+            return;
+          }
+          if (result instanceof KeyState.Checkpoint checkpoint) {
+            long version = checkpoint.snapshot().getBuffer().getLastVersion();
+            held.getListing().whenSaved(version, () -> writeHead(held, checkpoint, version));
+          } else {
+            failCheckpoint(held, ((KeyState.PageFailure) result).reason());
+          }
+        });
+  }
+
+  private void writeHead(HeldKey held, KeyState.Checkpoint checkpoint, long version) {
+    Head.Builder builder = held.createHead(checkpoint.snapshot());
+    Head head = builder.setPutCount(builder.getPutCount() + 1).build();
+    String headName = ObjectNames.getHeadName(held.getKey());
+    owner.backgroundStore.compareAndSwap(
+        headName,
+        ObjectFormat.HEAD.encode(head),
+        held.getHeadEtag(),
+        0,
+        result -> {
+          runningCount--;
+          if (result instanceof StoreClient.Swapped swapped) {
+            held.onHeadReplaced(head, swapped.etag());
+            held.getListing().advanceBaseVersion(version);
+            checkpoint.onSaved().run();
+            owner.context.metrics().getCounter("checkpoints_total").increment();
+            finishCheckpoint(held);
+          } else {
+            // Only a takeover replaces the head, so the log is sealed. The key keeps its
+            // checkpointing mark: if the log is open after all, its records must stay there.
+            owner.log.confirmOpen(
+                () -> owner.reportCorruption("object " + headName + ": changed during its round"));
+          }
+          startQueuedCheckpoints();
+        });
+  }
+
+  private void failCheckpoint(HeldKey held, String reason) {
+    runningCount--;
+    owner.log.confirmOpen(
+        () -> {
+          owner.reportCorruption(reason);
+          owner.schedule(FAILURE_PAUSE_NANOS, () -> finishCheckpoint(held));
+        });
+  }
+
+  private void finishCheckpoint(HeldKey held) {
+    held.checkpointing = false;
+    if (held.successorLogId != 0) {
+      owner.handoffs.releaseKey(held);
+    } else if (!held.getListing().isCheckpointed()) {
+      onWrite(held, owner.getNanos());
+    } else {
+      held.checkpointDueNanos = null;
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.orgledger.internal.ownership;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.log.ListedKey;
+import io.orgledger.internal.proto.Delta;
+import io.orgledger.internal.proto.Head;
+import io.orgledger.internal.proto.Offer;
+import io.orgledger.internal.state.KeyState;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * The released rounds of this log. Each stays listed with its records, and is offered again and
+ * again, until a log has saved an acquire of a higher round (safety rule 9).
+ */
+final class Custody {
+  private static final long OFFER_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  private final Owner owner;
+  private final Map<String, Entry> entries = new LinkedHashMap<>();
+
+  private static final class Entry {
+    final ListedKey listing;
+    long offeredNanos;
+
+    Entry(ListedKey listing, long offeredNanos) {
+      this.listing = listing;
+      this.offeredNanos = offeredNanos;
+    }
+  }
+
+  Custody(Owner owner) {
+    this.owner = owner;
+  }
+
+  int getKeyCount() {
+    return entries.size();
+  }
+
+  /** Returns the key's released round, or 0 if it is not in custody. */
+  long getRound(String key) {
+    Entry entry = entries.get(key);
+    return entry == null ? 0 : entry.listing.getRound();
+  }
+
+  /** Adds a round whose release is saved. */
+  void addKey(ListedKey listing) {
+    onAcquired(listing.getKey(), listing.getRound());
+    entries.put(listing.getKey(), new Entry(listing, owner.getNanos()));
+  }
+
+  /** Lists and releases the round of {@code head}, which has never served. */
+  void releaseRound(Head head, KeyState state, Runnable onSaved) {
+    ListedKey listing = owner.log.acquireKey(head.getKey(), head.getRound(), state, () -> {});
+    owner.log.releaseKey(
+        listing,
+        () -> {
+          addKey(listing);
+          onSaved.run();
+        });
+  }
+
+  /** Notes that some log has saved an acquire of {@code round}. */
+  void onAcquired(String key, long round) {
+    Entry entry = entries.get(key);
+    if (entry != null && round > entry.listing.getRound()) {
+      entries.remove(key);
+      owner.log.dropKey(entry.listing);
+    }
+  }
+
+  Offer.Builder createOffer(ListedKey listing) {
+    return Offer.newBuilder()
+        .setKey(listing.getKey())
+        .setRound(listing.getRound())
+        .setLogId(owner.getLogId())
+        .setCustodianLogId(owner.getLogId());
+  }
+
+  void runTick() {
+    long nowNanos = owner.getNanos();
+    for (Entry entry : entries.values()) {
+      if (nowNanos - entry.offeredNanos >= OFFER_INTERVAL_NANOS) {
+        entry.offeredNanos = nowNanos;
+        offerAgain(entry.listing);
+      }
+    }
+  }
+
+  private void offerAgain(ListedKey listing) {
+    long successorLogId = owner.getPreferredLogId(listing.getKeyHash());
+    if (successorLogId == 0) {
+      return;
+    }
+    Offer.Builder builder = createOffer(listing).setUrgent(true);
+    KeyState state = listing.getState();
+    if (state == null || state.getLogBytes() <= HandoffSender.MAX_OFFER_BYTES) {
+      Delta records = listing.createRecord(0).getDelta();
+      builder.setHasRecords(true).addDeltas(records);
+    }
+    Offer offer = builder.build();
+    owner.outbox.getMessage(successorLogId, offer.getSerializedSize()).addOffers(offer);
+  }
+}

@@ -1,0 +1,97 @@
+package io.orgledger.internal.ownership;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.membership.View;
+import io.orgledger.internal.proto.Proposal;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * The successor's side of a planned handoff. It warms its cache for a proposed key while the holder
+ * still serves, and then grants a credit. Credits bound the keys that are between two holders, so
+ * that no head put waits in a queue while writes wait for it.
+ */
+final class HandoffCredits {
+  /** A join has no deadline, and the joiner's JVM is cold. */
+  private static final int JOIN_CREDITS = 48;
+
+  private static final int DRAIN_CREDITS = 256;
+  private static final int MAX_QUEUED_PROPOSALS = 8192;
+  private static final long CREDIT_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+  private final Owner owner;
+  private final Map<String, QueuedProposal> drainProposals = new LinkedHashMap<>();
+  private final Map<String, QueuedProposal> joinProposals = new LinkedHashMap<>();
+  private final Map<String, Long> grantNanosByKey = new LinkedHashMap<>();
+
+  private record QueuedProposal(long holderLogId, Proposal proposal) {}
+
+  HandoffCredits(Owner owner) {
+    this.owner = owner;
+  }
+
+  void receiveProposal(long holderLogId, Proposal proposal) {
+    Map<String, QueuedProposal> queue = proposal.getDraining() ? drainProposals : joinProposals;
+    if (queue.size() < MAX_QUEUED_PROPOSALS && isAcceptable(proposal)) {
+      queue.put(proposal.getKey(), new QueuedProposal(holderLogId, proposal));
+      grantCredits();
+    }
+  }
+
+  /** Both views must agree, or the key would bounce; a draining holder cannot wait for that. */
+  private boolean isAcceptable(Proposal proposal) {
+    String key = proposal.getKey();
+    return !owner.isDraining()
+        && owner.findHeldKey(key) == null
+        && !grantNanosByKey.containsKey(key)
+        && (proposal.getDraining()
+            || owner.getPreferredLogId(View.hashText(key)) == owner.getLogId());
+  }
+
+  void returnCredit(String key) {
+    drainProposals.remove(key);
+    joinProposals.remove(key);
+    grantNanosByKey.remove(key);
+    grantCredits();
+  }
+
+  void runTick() {
+    long nowNanos = owner.getNanos();
+    grantNanosByKey.values().removeIf(grantNanos -> nowNanos - grantNanos > CREDIT_TIMEOUT_NANOS);
+    grantCredits();
+  }
+
+  private void grantCredits() {
+    grantCredits(drainProposals, DRAIN_CREDITS);
+    grantCredits(joinProposals, JOIN_CREDITS);
+  }
+
+  private void grantCredits(Map<String, QueuedProposal> queue, int creditLimit) {
+    while (grantNanosByKey.size() < creditLimit && !queue.isEmpty()) {
+      Iterator<QueuedProposal> iterator = queue.values().iterator();
+      QueuedProposal queued = iterator.next();
+      iterator.remove();
+      if (isAcceptable(queued.proposal())) {
+        grantCredit(queued);
+      }
+    }
+  }
+
+  private void grantCredit(QueuedProposal queued) {
+    String key = queued.proposal().getKey();
+    grantNanosByKey.put(key, owner.getNanos());
+    owner
+        .context
+        .stateStore()
+        .warmCache(
+            key,
+            queued.proposal().getWarmHint(),
+            () -> {
+              if (owner.isActive() && !owner.isDraining()) {
+                owner.outbox.getMessage(queued.holderLogId(), key.length()).addReadyKeys(key);
+              }
+            });
+  }
+}

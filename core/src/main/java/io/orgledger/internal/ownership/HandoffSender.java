@@ -1,0 +1,118 @@
+package io.orgledger.internal.ownership;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.orgledger.internal.proto.Offer;
+import io.orgledger.internal.proto.Proposal;
+import io.orgledger.internal.state.KeyState;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * The holder's side of a planned handoff. It proposes each key that its view places elsewhere, and
+ * serves the key until that successor grants a credit. Then it commits the release and sends the
+ * state, so the successor needs one head put and no read.
+ */
+final class HandoffSender {
+  private static final int MAX_PROPOSED_KEYS = 4096;
+  private static final long PROPOSAL_INTERVAL_NANOS = MILLISECONDS.toNanos(750);
+
+  /** A larger state is not sent; the successor reads it from the store. */
+  static final int MAX_OFFER_BYTES = 4 << 20;
+
+  private final Owner owner;
+  private final Map<String, Move> moves = new LinkedHashMap<>();
+
+  private static final class Move {
+    final HeldKey held;
+    final long successorLogId;
+    long nextProposalNanos;
+
+    Move(HeldKey held, long successorLogId, long nowNanos) {
+      this.held = held;
+      this.successorLogId = successorLogId;
+      nextProposalNanos = nowNanos;
+    }
+  }
+
+  HandoffSender(Owner owner) {
+    this.owner = owner;
+  }
+
+  void onViewChanged() {
+    owner.getHeldKeys().forEach(this::considerKey);
+    runTick();
+  }
+
+  void considerKey(HeldKey held) {
+    long preferredLogId = owner.getPreferredLogId(held.getListing().getKeyHash());
+    if (preferredLogId == 0 || preferredLogId == owner.getLogId() || held.successorLogId != 0) {
+      moves.remove(held.getKey());
+      return;
+    }
+    Move move = moves.get(held.getKey());
+    if (move == null || move.successorLogId != preferredLogId) {
+      moves.put(held.getKey(), new Move(held, preferredLogId, owner.getNanos()));
+    }
+  }
+
+  void runTick() {
+    if (!owner.isDraining() && !owner.stability.isSettled()) {
+      return;
+    }
+    long nowNanos = owner.getNanos();
+    moves.values().stream()
+        .limit(MAX_PROPOSED_KEYS)
+        .filter(move -> nowNanos - move.nextProposalNanos >= 0)
+        .forEach(move -> proposeMove(move, nowNanos));
+  }
+
+  private void proposeMove(Move move, long nowNanos) {
+    move.nextProposalNanos = nowNanos + PROPOSAL_INTERVAL_NANOS;
+    Proposal.Builder builder =
+        Proposal.newBuilder().setKey(move.held.getKey()).setDraining(owner.isDraining());
+    KeyState state = move.held.getListing().getState();
+    if (state != null) {
+      builder.setWarmHint(state.getWarmHint());
+    }
+    Proposal proposal = builder.build();
+    owner
+        .outbox
+        .getMessage(move.successorLogId, proposal.getSerializedSize())
+        .addProposals(proposal);
+  }
+
+  void receiveCredit(long senderLogId, String key) {
+    Move move = moves.get(key);
+    if (move != null && move.successorLogId == senderLogId) {
+      moves.remove(key);
+      move.held.successorLogId = senderLogId;
+      // The offer needs the head's ETag, so a running checkpoint releases the key when it ends.
+      if (!move.held.checkpointing) {
+        releaseKey(move.held);
+      }
+    }
+  }
+
+  void releaseKey(HeldKey held) {
+    owner.log.releaseKey(held.getListing(), () -> sendKey(held));
+  }
+
+  private void sendKey(HeldKey held) {
+    owner.removeHeldKey(held);
+    owner.context.metrics().getCounter("releases_total").increment();
+    Offer.Builder builder = owner.custody.createOffer(held.getListing()).setUrgent(true);
+    KeyState state = held.getListing().getState();
+    if (state == null) {
+      builder.setHasRecords(true);
+    } else if (state.getLogBytes() <= MAX_OFFER_BYTES) {
+      builder.setHead(held.createHead(state.encodeSnapshot())).setHeadEtag(held.getHeadEtag());
+    }
+    Offer offer = builder.setPlanned(true).build();
+    if (offer.getSerializedSize() > 2 * MAX_OFFER_BYTES) {
+      offer = builder.clearHead().clearHeadEtag().build();
+    }
+    owner.outbox.getMessage(held.successorLogId, offer.getSerializedSize()).addOffers(offer);
+    held.unblockCalls(owner.context.router()::route);
+  }
+}

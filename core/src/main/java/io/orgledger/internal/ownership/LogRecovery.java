@@ -1,0 +1,236 @@
+package io.orgledger.internal.ownership;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.log.LogImage;
+import io.orgledger.internal.log.LogImage.KeyListing;
+import io.orgledger.internal.log.LogReader;
+import io.orgledger.internal.membership.View;
+import io.orgledger.internal.proto.Delta;
+import io.orgledger.internal.proto.LogState;
+import io.orgledger.internal.proto.Offer;
+import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.StoreClient;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Offers the keys of one sealed log to their successors, those with a timer due soon first and the
+ * rest at a fixed rate. Once another log lists each of them, it retires the log (safety rule 9).
+ */
+final class LogRecovery {
+  private static final long URGENT_WITHIN_MILLIS = SECONDS.toMillis(10);
+  private static final long OFFER_TIMEOUT_NANOS = SECONDS.toNanos(3);
+  private static final long FAILURE_PAUSE_NANOS = SECONDS.toNanos(5);
+  private static final int MAX_OUTSTANDING_OFFERS = 512;
+
+  private final Owner owner;
+  private final long logId;
+  private final LogReader reader;
+
+  /** The keys to offer, in the order of the runs, so that each batch is one range of each run. */
+  private final Map<String, KeyListing> waitingKeys = new LinkedHashMap<>();
+
+  private final PriorityQueue<KeyListing> keysWithTimers =
+      new PriorityQueue<>(
+          Comparator.comparingLong(KeyListing::nextDueMillis).thenComparing(KeyListing::key));
+  private final Map<String, Outstanding> outstandingOffers = new LinkedHashMap<>();
+  private @Nullable LogImage image;
+  private long lastBatchNanos;
+  private boolean busy;
+
+  private record Outstanding(KeyListing listing, long successorLogId, long sentNanos) {}
+
+  LogRecovery(Owner owner, long logId) {
+    this.owner = owner;
+    this.logId = logId;
+    reader = owner.logReaders.getReader(logId);
+    lastBatchNanos = owner.getNanos();
+  }
+
+  void runTick() {
+    if (busy) {
+      return;
+    }
+    if (image == null) {
+      readLog(List.of(), this::listKeys);
+    } else if (waitingKeys.isEmpty() && outstandingOffers.isEmpty()) {
+      retireLog(image);
+    } else {
+      offerBatch(selectBatch());
+    }
+  }
+
+  void onAcquired(String key, long round) {
+    Outstanding outstanding = outstandingOffers.get(key);
+    if (outstanding != null && round > outstanding.listing().round()) {
+      outstandingOffers.remove(key);
+    }
+  }
+
+  private void readLog(List<KeyListing> listings, Consumer<LogReader.Records> callback) {
+    busy = true;
+    reader.readRecords(
+        listings.stream().map(key -> new LogReader.RecordQuery(key.key(), key.round(), 0)).toList(),
+        result -> {
+          if (result instanceof LogReader.Records records && !records.image().isOpen()) {
+            busy = false;
+            callback.accept(records);
+            return;
+          }
+          if (result instanceof LogReader.Unreadable unreadable) {
+            owner.reportCorruption(unreadable.reason());
+            // Each successor then reads its own records, so a damaged one fails only its key.
+            sendOffers(listings, null);
+          }
+          owner.schedule(FAILURE_PAUSE_NANOS, () -> busy = false);
+        });
+  }
+
+  private void listKeys(LogReader.Records records) {
+    image = records.image();
+    List<KeyListing> listings = new ArrayList<>(image.getListings());
+    listings.sort(Comparator.comparingLong(listing -> View.hashText(listing.key())));
+    for (KeyListing listing : listings) {
+      waitingKeys.put(listing.key(), listing);
+      if (listing.nextDueMillis() != 0) {
+        keysWithTimers.add(listing);
+      }
+    }
+    runTick();
+  }
+
+  private List<KeyListing> selectBatch() {
+    long nowNanos = owner.getNanos();
+    List<KeyListing> batch = new ArrayList<>();
+    for (Outstanding offer : outstandingOffers.values()) {
+      if (nowNanos - offer.sentNanos() >= OFFER_TIMEOUT_NANOS
+          || offer.successorLogId() != getSuccessorLogId(offer.listing())) {
+        batch.add(offer.listing());
+      }
+    }
+    // Urgent keys have a window of their own, so that stalled offers cannot hold them back.
+    int limit = batch.size() + 2 * MAX_OUTSTANDING_OFFERS - outstandingOffers.size();
+    while (batch.size() < limit
+        && !keysWithTimers.isEmpty()
+        && isUrgent(keysWithTimers.element())) {
+      KeyListing listing = waitingKeys.remove(keysWithTimers.remove().key());
+      if (listing != null) {
+        batch.add(listing);
+      }
+    }
+    long elapsedNanos = Math.min(nowNanos - lastBatchNanos, SECONDS.toNanos(1));
+    long allowance =
+        elapsedNanos * owner.context.settings().recoveryKeysPerSecond() / SECONDS.toNanos(1);
+    if (allowance > 0) {
+      lastBatchNanos = nowNanos;
+    }
+    if (owner.stability.isSettled()) {
+      limit = (int) Math.min(limit - MAX_OUTSTANDING_OFFERS, batch.size() + allowance);
+      while (batch.size() < limit && !waitingKeys.isEmpty()) {
+        KeyListing listing = waitingKeys.values().iterator().next();
+        waitingKeys.remove(listing.key());
+        batch.add(listing);
+      }
+    }
+    return batch;
+  }
+
+  private void offerBatch(List<KeyListing> batch) {
+    for (KeyListing listing : batch) {
+      outstandingOffers.put(
+          listing.key(), new Outstanding(listing, getSuccessorLogId(listing), owner.getNanos()));
+    }
+    if (owner.context.settings().recovererSendsRecords()) {
+      readLog(batch, records -> sendOffers(batch, records));
+    } else {
+      sendOffers(batch, null);
+    }
+  }
+
+  private void sendOffers(List<KeyListing> batch, LogReader.@Nullable Records records) {
+    if (records != null && records.image().getRoot().getState() == LogState.LOG_STATE_RETIRED) {
+      image = records.image();
+      waitingKeys.clear();
+      outstandingOffers.clear();
+      return;
+    }
+    for (KeyListing listing : batch) {
+      Offer.Builder builder =
+          Offer.newBuilder()
+              .setKey(listing.key())
+              .setRound(listing.round())
+              .setLogId(logId)
+              .setCustodianLogId(owner.getLogId())
+              .setUrgent(isUrgent(listing));
+      List<Delta> deltas = records == null ? List.of() : records.getDeltas(listing.key());
+      long sizeBytes = deltas.stream().mapToLong(Delta::getSerializedSize).sum();
+      if (records != null && sizeBytes <= HandoffSender.MAX_OFFER_BYTES) {
+        builder.setHasRecords(true).addAllDeltas(deltas);
+      }
+      Offer offer = builder.build();
+      long successorLogId = getSuccessorLogId(listing);
+      if (successorLogId != 0) {
+        owner.outbox.getMessage(successorLogId, offer.getSerializedSize()).addOffers(offer);
+      }
+    }
+  }
+
+  private long getSuccessorLogId(KeyListing listing) {
+    return owner.getPreferredLogId(View.hashText(listing.key()));
+  }
+
+  private boolean isUrgent(KeyListing listing) {
+    return listing.nextDueMillis() != 0
+        && listing.nextDueMillis() - owner.context.scheduler().getWallMillis()
+            <= URGENT_WITHIN_MILLIS;
+  }
+
+  private void retireLog(LogImage sealed) {
+    busy = true;
+    if (sealed.getRoot().getState() == LogState.LOG_STATE_RETIRED) {
+      deleteRuns();
+      return;
+    }
+    // Every recoverer writes the same tombstone, so each of their swaps succeeds.
+    Root tombstone =
+        Root.newBuilder()
+            .setLogId(logId)
+            .setSequence(sealed.getRoot().getSequence() + 1)
+            .setState(LogState.LOG_STATE_RETIRED)
+            .build();
+    String rootName = ObjectNames.getRootName(logId);
+    owner.backgroundStore.compareAndSwap(
+        rootName,
+        ObjectFormat.ROOT.encode(tombstone),
+        sealed.getEtag(),
+        0,
+        result -> {
+          if (result instanceof StoreClient.Swapped) {
+            deleteRuns();
+          } else {
+            owner.reportCorruption("object " + rootName + ": changed after its seal");
+          }
+        });
+  }
+
+  private void deleteRuns() {
+    owner.backgroundStore.listAll(
+        ObjectNames.getRunPrefix(logId),
+        names ->
+            owner.backgroundStore.deleteAll(
+                names,
+                () -> {
+                  owner.context.metrics().getCounter("retired_logs_total").increment();
+                  owner.context.membership().reportRetired(logId);
+                }));
+  }
+}

@@ -1,0 +1,117 @@
+package io.orgledger.internal.ownership;
+
+import io.orgledger.internal.proto.Acquired;
+import io.orgledger.internal.proto.Offer;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes over the keys that other logs offer: a planned handoff at once, then keys with a timer due
+ * soon, then the rest at low concurrency. A key that gets a request leaves the queue at once.
+ */
+final class OfferQueue {
+  private static final int URGENT_CONCURRENCY = 96;
+  private static final int BACKGROUND_CONCURRENCY = 16;
+
+  /** Beyond this, offers are dropped; their custodians repeat them. */
+  private static final int MAX_QUEUED_OFFERS = 4096;
+
+  private final Owner owner;
+  private final Map<String, Offer> urgentOffers = new LinkedHashMap<>();
+  private final Map<String, Offer> backgroundOffers = new LinkedHashMap<>();
+  private int runningCount;
+
+  OfferQueue(Owner owner) {
+    this.owner = owner;
+  }
+
+  void receiveOffer(Offer offer) {
+    String key = offer.getKey();
+    Runnable onSettled = offer.getPlanned() ? () -> owner.credits.returnCredit(key) : () -> {};
+    Takeover takeover = owner.findTakeover(key);
+    if (acknowledgeIfListed(offer) || offer.getPassed()) {
+      onSettled.run();
+    } else if (offer.getPlanned() || (takeover != null && takeover.isRunning())) {
+      owner.getOrCreateTakeover(key).addOffer(offer, onSettled);
+    } else {
+      Map<String, Offer> queue = offer.getUrgent() ? urgentOffers : backgroundOffers;
+      if (queue.size() < MAX_QUEUED_OFFERS) {
+        queue.put(key, offer);
+        startTakeovers();
+      }
+    }
+  }
+
+  /** Returns whether this log has the offered round or a later one, and so needs no takeover. */
+  private boolean acknowledgeIfListed(Offer offer) {
+    HeldKey held = owner.findHeldKey(offer.getKey());
+    if (held != null) {
+      if (held.getRound() > offer.getRound()) {
+        held.acknowledgeOffer(offer);
+      }
+      return true;
+    }
+    long releasedRound = owner.custody.getRound(offer.getKey());
+    if (releasedRound > offer.getRound()) {
+      sendAcknowledgement(offer, releasedRound);
+      return true;
+    }
+    return false;
+  }
+
+  /** Tells the custodian of {@code offer} that this log has saved an acquire of {@code round}. */
+  void sendAcknowledgement(Offer offer, long round) {
+    owner
+        .outbox
+        .getMessage(offer.getCustodianLogId(), offer.getKey().length())
+        .addAcquired(
+            Acquired.newBuilder()
+                .setKey(offer.getKey())
+                .setRound(round)
+                .setOfferedLogId(offer.getLogId()));
+  }
+
+  /** Sends {@code offer}, without its state, to the holder of a later round to acknowledge. */
+  void passOffer(Offer offer, long holderLogId) {
+    owner
+        .outbox
+        .getMessage(holderLogId, offer.getKey().length())
+        .addOffers(
+            Offer.newBuilder()
+                .setKey(offer.getKey())
+                .setRound(offer.getRound())
+                .setLogId(offer.getLogId())
+                .setCustodianLogId(offer.getCustodianLogId())
+                .setPassed(true));
+  }
+
+  @Nullable Offer removeOffer(String key) {
+    Offer urgent = urgentOffers.remove(key);
+    Offer background = backgroundOffers.remove(key);
+    return urgent != null ? urgent : background;
+  }
+
+  void startTakeovers() {
+    startTakeovers(urgentOffers, URGENT_CONCURRENCY);
+    startTakeovers(backgroundOffers, BACKGROUND_CONCURRENCY);
+  }
+
+  private void startTakeovers(Map<String, Offer> queue, int concurrency) {
+    while (runningCount < concurrency && !queue.isEmpty()) {
+      Offer offer = queue.values().iterator().next();
+      queue.remove(offer.getKey());
+      if (!acknowledgeIfListed(offer) && !owner.isDraining()) {
+        runningCount++;
+        owner
+            .getOrCreateTakeover(offer.getKey())
+            .addOffer(
+                offer,
+                () -> {
+                  runningCount--;
+                  startTakeovers();
+                });
+      }
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package io.orgledger.internal.ownership;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unanswered calls of a replica, bounded in count and bytes. No key may hold more than half of
+ * the remaining capacity, so a hot or stalled key leaves room for the others.
+ */
+final class PendingCalls {
+  /** Keys share a counter by hash, which needs no allocation for a call. */
+  private static final int COUNTER_COUNT = 1 << 14;
+
+  /** A call counts once, and once more for each of these units in its input. */
+  private static final int BYTES_PER_UNIT = 4096;
+
+  private final int capacity;
+  private final int[] unitsByKeyHash = new int[COUNTER_COUNT];
+  private int usedUnits;
+  private int callCount;
+  private @Nullable Call first;
+  private @Nullable Call last;
+
+  PendingCalls(int capacity) {
+    this.capacity = capacity;
+  }
+
+  /** Adds {@code call} unless the replica or the key is at its limit. */
+  boolean tryAdd(Call call) {
+    int counter = getCounterIndex(call);
+    if (unitsByKeyHash[counter] >= capacity - usedUnits) {
+      return false;
+    }
+    unitsByKeyHash[counter] += getUnits(call);
+    usedUnits += getUnits(call);
+    callCount++;
+    call.previous = last;
+    if (last == null) {
+      first = call;
+    } else {
+      last.next = call;
+    }
+    last = call;
+    return true;
+  }
+
+  void remove(Call call) {
+    unitsByKeyHash[getCounterIndex(call)] -= getUnits(call);
+    usedUnits -= getUnits(call);
+    callCount--;
+    if (call.previous == null) {
+      first = call.next;
+    } else {
+      call.previous.next = call.next;
+    }
+    if (call.next == null) {
+      last = call.previous;
+    } else {
+      call.next.previous = call.previous;
+    }
+    call.previous = null;
+    call.next = null;
+  }
+
+  int getCount() {
+    return callCount;
+  }
+
+  /** Returns a copy of the matching calls, oldest first. */
+  List<Call> selectCalls(Predicate<Call> filter) {
+    List<Call> calls = new ArrayList<>();
+    for (Call call = first; call != null; call = call.next) {
+      if (filter.test(call)) {
+        calls.add(call);
+      }
+    }
+    return calls;
+  }
+
+  private static int getCounterIndex(Call call) {
+    return (int) call.keyHash & (COUNTER_COUNT - 1);
+  }
+
+  private static int getUnits(Call call) {
+    return 1 + call.request.getInput().size() / BYTES_PER_UNIT;
+  }
+}

@@ -1,0 +1,73 @@
+package io.orgledger.internal.ownership;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.membership.Member;
+import io.orgledger.internal.proto.Acquired;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Chooses the sealed logs that this replica recovers: those whose id it wins by rendezvous hashing,
+ * and those that the winner has not retired in time. A recoverer has no authority, so several may
+ * work on one log.
+ */
+final class Recoverer {
+  /** The replica of rank n for a log starts after n of these, unless the log is retired by then. */
+  private static final long RANK_DELAY_NANOS = SECONDS.toNanos(30);
+
+  private static final int MAX_RANK = 2;
+
+  private final Owner owner;
+  private final Map<Long, LogRecovery> recoveries = new LinkedHashMap<>();
+  private Map<Long, Long> sealedNanosByLogId = new LinkedHashMap<>();
+
+  Recoverer(Owner owner) {
+    this.owner = owner;
+  }
+
+  void onViewChanged() {
+    Map<Long, Long> sealed = new LinkedHashMap<>();
+    for (Member member : owner.getView().getMembers()) {
+      if (member.state() == Member.State.SEALED) {
+        sealed.put(
+            member.logId(), sealedNanosByLogId.getOrDefault(member.logId(), owner.getNanos()));
+      }
+    }
+    sealedNanosByLogId = sealed;
+    recoveries.keySet().retainAll(sealed.keySet());
+    if (sealed.isEmpty()) {
+      owner.logReaders.clear();
+    }
+    startRecoveries();
+  }
+
+  void runTick() {
+    startRecoveries();
+    recoveries.values().forEach(LogRecovery::runTick);
+  }
+
+  void onAcquired(Acquired acquired) {
+    LogRecovery recovery = recoveries.get(acquired.getOfferedLogId());
+    if (recovery != null) {
+      recovery.onAcquired(acquired.getKey(), acquired.getRound());
+    }
+  }
+
+  private void startRecoveries() {
+    if (owner.isDraining()) {
+      return;
+    }
+    sealedNanosByLogId.forEach(
+        (logId, sealedNanos) -> {
+          if (!recoveries.containsKey(logId)) {
+            int rank = owner.getView().getRank(logId, owner.getName());
+            if (rank <= MAX_RANK && owner.getNanos() - sealedNanos >= rank * RANK_DELAY_NANOS) {
+              LogRecovery recovery = new LogRecovery(owner, logId);
+              recoveries.put(logId, recovery);
+              recovery.runTick();
+            }
+          }
+        });
+  }
+}

@@ -1,0 +1,40 @@
+package io.orgledger.internal.ownership;
+
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.proto.Response.Status;
+
+/** The answers that the engine gives by itself, without running a request. */
+final class Refusals {
+  static final String ID_CONFLICT_CODE = "id_conflict";
+
+  static final Response OVERLOADED =
+      createUnavailable("overloaded", "the replica or the key has too many pending requests");
+  static final Response LOG_FULL =
+      createUnavailable("overloaded", "writes arrive faster than checkpoints complete");
+  static final Response TIMEOUT = createUnavailable("timeout", "no answer within the timeout");
+  static final Response NO_OWNER = createUnavailable("no_owner", "no replica holds the key");
+  static final Response STOPPED = createUnavailable("stopped", "the replica is stopping");
+
+  private Refusals() {}
+
+  static Response createCorrupt(String reason) {
+    return createUnavailable("corrupt_state", reason);
+  }
+
+  /** Returns {@code refusal} as the answer to a write that another attempt may have applied. */
+  static Response toUnknown(Response refusal) {
+    return Response.newBuilder()
+        .setStatus(Status.STATUS_UNKNOWN)
+        .setErrorCode("unknown")
+        .setErrorMessage("the write may have been saved; last error: " + refusal.getErrorMessage())
+        .build();
+  }
+
+  private static Response createUnavailable(String code, String message) {
+    return Response.newBuilder()
+        .setStatus(Status.STATUS_UNAVAILABLE)
+        .setErrorCode(code)
+        .setErrorMessage(message)
+        .build();
+  }
+}

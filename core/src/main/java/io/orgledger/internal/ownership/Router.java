@@ -1,0 +1,330 @@
+package io.orgledger.internal.ownership;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.membership.Member;
+import io.orgledger.internal.membership.Membership;
+import io.orgledger.internal.ownership.Call.Location;
+import io.orgledger.internal.proto.Answer;
+import io.orgledger.internal.proto.Forward;
+import io.orgledger.internal.proto.OwnershipMessage;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.proto.Response.Status;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings each request to its key's holder and answers it exactly once. It outlives the replica's
+ * logs, so the requests of a fenced {@link Owner} are routed again. Resending is always safe, since
+ * every write has a request id.
+ */
+public final class Router {
+  /** At this many hops a replica looks up the holder itself, whatever its view says. */
+  private static final int MAX_HOPS = 3;
+
+  private static final long SWEEP_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
+  private static final long UNRESPONSIVE_NANOS = MILLISECONDS.toNanos(500);
+  private static final long RESEND_NANOS = MILLISECONDS.toNanos(1500);
+
+  private final Scheduler scheduler;
+  private final Membership membership;
+  private final PeerOutbox outbox;
+  private final PendingCalls pending;
+  private final Map<Long, Call> forwardedCalls = new HashMap<>();
+  private final Metrics.Counter forwardCount;
+  private final Metrics.Counter forwardNanos;
+  private final Metrics.Counter overloadCount;
+  private final Metrics.Counter timeoutCount;
+  private List<Call> delayedCalls = new ArrayList<>();
+  private @Nullable Owner owner;
+  private long lastForwardId;
+  private boolean sweepScheduled;
+  private boolean accepting = true;
+
+  public Router(
+      Scheduler scheduler, Membership membership, OwnershipSettings settings, Metrics metrics) {
+    this.scheduler = scheduler;
+    this.membership = membership;
+    outbox = new PeerOutbox(scheduler, this::sendMessage);
+    pending = new PendingCalls(settings.maxPendingRequests());
+    forwardCount = metrics.getCounter("forwards_total");
+    forwardNanos = metrics.getCounter("forward_nanoseconds_total");
+    overloadCount = metrics.getCounter("refused_requests_total{reason=\"overloaded\"}");
+    timeoutCount = metrics.getCounter("refused_requests_total{reason=\"timeout\"}");
+    metrics.setGauge("pending_requests", pending::getCount);
+  }
+
+  public void submit(Request request, long timeoutNanos, Consumer<Response> callback) {
+    long deadlineNanos = scheduler.getNanos() + timeoutNanos;
+    admitCall(new Call(request, deadlineNanos, callback, 0, Forward.getDefaultInstance()));
+  }
+
+  /** Handles the offers of a message first: the calls beside them may be for the same keys. */
+  public void onMessage(long senderLogId, OwnershipMessage message) {
+    if (owner != null) {
+      owner.onMessage(senderLogId, message);
+    }
+    long nowNanos = scheduler.getNanos();
+    for (Answer answer : message.getAnswersList()) {
+      handleAnswer(answer, nowNanos);
+    }
+    for (Forward forward : message.getForwardsList()) {
+      long deadlineNanos = nowNanos + MILLISECONDS.toNanos(forward.getTimeoutMillis());
+      admitCall(new Call(forward.getRequest(), deadlineNanos, null, senderLogId, forward));
+    }
+  }
+
+  /** Replaces the owner, whose calls start over; null while the replica has no open log. */
+  public void setOwner(@Nullable Owner newOwner) {
+    owner = newOwner;
+    // The view may have named the new log before it could serve.
+    long logId = newOwner == null ? 0 : newOwner.getLogId();
+    pending
+        .selectCalls(
+            call ->
+                call.location == Location.LOCAL
+                    || (call.location == Location.FORWARDED && call.targetLogId == logId))
+        .forEach(this::route);
+  }
+
+  /** Routes again the calls that were sent to a log that has since been sealed. */
+  public void onViewChanged() {
+    pending
+        .selectCalls(call -> call.location == Location.FORWARDED && !isLive(call.targetLogId))
+        .forEach(this::route);
+    retryDelayedCalls();
+  }
+
+  public void onMessagesLost(long logId) {
+    pending
+        .selectCalls(call -> call.location == Location.FORWARDED && call.targetLogId == logId)
+        .forEach(this::delayCall);
+  }
+
+  public int getPendingCount() {
+    return pending.getCount();
+  }
+
+  /** Refuses all later calls; peers try another replica. */
+  public void stopAccepting() {
+    accepting = false;
+  }
+
+  /** Answers every pending call, without waiting for its outcome. */
+  public void close() {
+    stopAccepting();
+    owner = null;
+    pending.selectCalls(call -> true).forEach(call -> finishCall(call, Refusals.STOPPED, true));
+    outbox.flush();
+  }
+
+  PeerOutbox getOutbox() {
+    return outbox;
+  }
+
+  private void admitCall(Call call) {
+    if (!accepting) {
+      sendAnswer(call, Refusals.STOPPED, true);
+    } else if (!pending.tryAdd(call)) {
+      overloadCount.increment();
+      sendAnswer(call, Refusals.OVERLOADED, false);
+    } else {
+      scheduleSweep();
+      route(call);
+    }
+  }
+
+  /** Gives {@code call} its next location, from this replica's keys and view. */
+  void route(Call call) {
+    if (call.isAnswered()) {
+      return;
+    }
+    call.location = Location.LOCAL;
+    Owner current = owner;
+    if (current != null && current.acceptIfHolding(call)) {
+      return;
+    }
+    Member preferred = membership.getView().findPreferredOwner(call.keyHash);
+    if (call.origin.getToHolder()) {
+      postponeCall(call);
+    } else if (current != null
+        && !current.isDraining()
+        && (preferred == null
+            || preferred.logId() == current.getLogId()
+            || call.origin.getHopCount() >= MAX_HOPS)) {
+      current.resolveHolder(call);
+    } else if (preferred == null || call.origin.getHopCount() >= MAX_HOPS) {
+      postponeCall(call);
+    } else {
+      forwardCall(call, preferred.logId(), false);
+    }
+  }
+
+  /** Returns a peer's call to it, and retries a local one shortly. */
+  private void postponeCall(Call call) {
+    if (call.callback == null) {
+      finishCall(call, Refusals.NO_OWNER, true);
+    } else {
+      delayCall(call);
+    }
+  }
+
+  private void delayCall(Call call) {
+    call.location = Location.DELAYED;
+    if (delayedCalls.isEmpty()) {
+      scheduler.schedule(RETRY_DELAY_NANOS, this::retryDelayedCalls);
+    }
+    delayedCalls.add(call);
+  }
+
+  private void retryDelayedCalls() {
+    List<Call> calls = delayedCalls;
+    delayedCalls = new ArrayList<>();
+    calls.forEach(this::route);
+  }
+
+  void forwardCall(Call call, long logId, boolean toHolder) {
+    if (call.isAnswered()) {
+      return;
+    }
+    if (call.forwardId == 0) {
+      call.forwardId = ++lastForwardId;
+      forwardedCalls.put(call.forwardId, call);
+    }
+    call.location = Location.FORWARDED;
+    call.targetLogId = logId;
+    call.sentNanos = scheduler.getNanos();
+    call.unresolvedCount++;
+    forwardCount.increment();
+    long timeoutMillis = NANOSECONDS.toMillis(Math.max(0, call.deadlineNanos - call.sentNanos));
+    outbox
+        .getMessage(logId, call.request.getInput().size())
+        .addForwards(
+            Forward.newBuilder()
+                .setForwardId(call.forwardId)
+                .setAttempt(++call.attempt)
+                .setHopCount(call.origin.getHopCount() + 1)
+                .setToHolder(toHolder)
+                .setTimeoutMillis(timeoutMillis)
+                .setRequest(call.request));
+  }
+
+  private void handleAnswer(Answer answer, long nowNanos) {
+    Call call = forwardedCalls.get(answer.getForwardId());
+    if (call == null) {
+      return;
+    }
+    Status status = answer.getResponse().getStatus();
+    if (isRefusal(status)) {
+      call.unresolvedCount--;
+    }
+    boolean latest = call.location == Location.FORWARDED && call.attempt == answer.getAttempt();
+    if (latest && answer.getRetry()) {
+      if (owner != null && owner.onHolderRefusal(call.getKey(), call.targetLogId)) {
+        route(call);
+      } else {
+        delayCall(call);
+      }
+    } else if (latest || !(isRefusal(status) || status == Status.STATUS_UNKNOWN)) {
+      forwardNanos.add(nowNanos - call.sentNanos);
+      completeCall(call, answer.getResponse());
+    }
+  }
+
+  private static boolean isRefusal(Status status) {
+    return status == Status.STATUS_REJECTED || status == Status.STATUS_UNAVAILABLE;
+  }
+
+  void completeCall(Call call, Response response) {
+    finishCall(call, response, false);
+  }
+
+  private void finishCall(Call call, Response response, boolean retry) {
+    if (call.isAnswered()) {
+      return;
+    }
+    call.location = Location.ANSWERED;
+    pending.remove(call);
+    if (call.forwardId != 0) {
+      forwardedCalls.remove(call.forwardId);
+    }
+    // A conflict is permanent. Any other refusal says nothing about the unresolved attempts.
+    boolean uncertain =
+        call.unresolvedCount > 0
+            && call.isWrite()
+            && isRefusal(response.getStatus())
+            && !response.getErrorCode().equals(Refusals.ID_CONFLICT_CODE);
+    sendAnswer(call, uncertain ? Refusals.toUnknown(response) : response, retry);
+  }
+
+  private void sendAnswer(Call call, Response response, boolean retry) {
+    if (call.callback != null) {
+      call.callback.accept(response);
+      return;
+    }
+    outbox
+        .getMessage(call.senderLogId, response.getResult().size())
+        .addAnswers(
+            Answer.newBuilder()
+                .setForwardId(call.origin.getForwardId())
+                .setAttempt(call.origin.getAttempt())
+                .setRetry(retry)
+                .setResponse(response));
+  }
+
+  private void sendMessage(long logId, OwnershipMessage message) {
+    if (owner != null && logId == owner.getLogId()) {
+      scheduler.execute(() -> onMessage(logId, message));
+    } else {
+      membership.send(logId, message);
+    }
+  }
+
+  private boolean isLive(long logId) {
+    Member member = membership.getView().findMember(logId);
+    return member != null && member.isLive();
+  }
+
+  private void scheduleSweep() {
+    if (!sweepScheduled && pending.getCount() > 0) {
+      sweepScheduled = true;
+      scheduler.schedule(SWEEP_INTERVAL_NANOS, this::sweepCalls);
+    }
+  }
+
+  /** Applies deadlines and resends; one periodic pass is cheaper than a timer for each call. */
+  private void sweepCalls() {
+    long nowNanos = scheduler.getNanos();
+    Set<Long> unresponsiveLogIds = new LinkedHashSet<>();
+    for (Call call :
+        pending.selectCalls(
+            call ->
+                nowNanos - call.deadlineNanos >= 0
+                    || (call.location == Location.FORWARDED
+                        && nowNanos - call.sentNanos > UNRESPONSIVE_NANOS))) {
+      if (nowNanos - call.deadlineNanos >= 0) {
+        timeoutCount.increment();
+        completeCall(call, Refusals.TIMEOUT);
+      } else {
+        unresponsiveLogIds.add(call.targetLogId);
+        if (nowNanos - call.sentNanos > RESEND_NANOS) {
+          route(call);
+        }
+      }
+    }
+    unresponsiveLogIds.forEach(membership::reportUnresponsive);
+    sweepScheduled = false;
+    scheduleSweep();
+  }
+}

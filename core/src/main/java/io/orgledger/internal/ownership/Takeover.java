@@ -1,0 +1,401 @@
+package io.orgledger.internal.ownership;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.execution.OperationRunner;
+import io.orgledger.internal.log.LogReader;
+import io.orgledger.internal.log.StoredHead;
+import io.orgledger.internal.membership.Member;
+import io.orgledger.internal.proto.Delta;
+import io.orgledger.internal.proto.HandoffEvent;
+import io.orgledger.internal.proto.Head;
+import io.orgledger.internal.proto.Offer;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.proto.Snapshot;
+import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.state.PagePins;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.StoreClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the holder of one key, and starts the next round if the current one has ended (safety rule
+ * 3). It never seals: a round that has not ended has a holder, and calls go there.
+ *
+ * <ul>
+ *   <li>IDLE to READING: a call or an offer arrives.
+ *   <li>READING to WRITING_HEAD: the round has ended and its records are read.
+ *   <li>READING to FORWARDING: the round continues in a live log.
+ *   <li>FORWARDING to READING: that log is sealed, refuses a call, or offers the key.
+ *   <li>Any but WRITING_HEAD to WRITING_HEAD: the holder hands over its head and state.
+ *   <li>WRITING_HEAD to READING: the put lost.
+ *   <li>To FINISHED: the put won, nothing waits any more, or the stored state is corrupt.
+ * </ul>
+ */
+final class Takeover {
+  private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(10);
+  private static final long BACKOFF_STEP_NANOS = MILLISECONDS.toNanos(20);
+  private static final int MAX_BACKOFF_STEPS = 10;
+
+  private enum State {
+    IDLE,
+    READING,
+    FORWARDING,
+    WRITING_HEAD,
+    FINISHED
+  }
+
+  private final Owner owner;
+  private final String key;
+  private final String headName;
+  private final Router router;
+  private final List<Offer> offers = new ArrayList<>(1);
+  private List<Call> calls = new ArrayList<>(1);
+  private List<Runnable> settleCallbacks = new ArrayList<>(1);
+  private State state = State.IDLE;
+
+  /** Changes with the state, which discards the results of the reads of the previous one. */
+  private int stepNumber;
+
+  private long holderLogId;
+  private int holderRefusalCount;
+  private long activityNanos;
+  private @Nullable String unusableEtag;
+
+  Takeover(Owner owner, String key) {
+    this.owner = owner;
+    this.key = key;
+    headName = ObjectNames.getHeadName(key);
+    router = owner.context.router();
+    activityNanos = owner.getNanos();
+  }
+
+  boolean isWritingHead() {
+    return state == State.WRITING_HEAD;
+  }
+
+  /** Returns whether the takeover is waiting for the store. */
+  boolean isRunning() {
+    return state == State.READING || state == State.WRITING_HEAD;
+  }
+
+  void addCall(Call call) {
+    if (state == State.FORWARDING && isLive(holderLogId)) {
+      activityNanos = owner.getNanos();
+      router.forwardCall(call, holderLogId, true);
+      return;
+    }
+    calls.add(call);
+    if (!isRunning()) {
+      Offer queued = owner.offers.removeOffer(key);
+      if (queued != null) {
+        offers.add(queued);
+      }
+      activityNanos = owner.getNanos();
+      readHead();
+    }
+  }
+
+  /** Takes the key for {@code offer}; {@code onSettled} runs when no store request remains. */
+  void addOffer(Offer offer, Runnable onSettled) {
+    offers.removeIf(older -> older.getCustodianLogId() == offer.getCustodianLogId());
+    offers.add(offer);
+    settleCallbacks.add(onSettled);
+    if (!isRunning()) {
+      activityNanos = owner.getNanos();
+    }
+    if (offer.hasHead() && state != State.WRITING_HEAD) {
+      carryForward(new StoredHead(offer.getHead(), offer.getHeadEtag()), List.of(), "released");
+    } else if (!isRunning()) {
+      readHead();
+    }
+  }
+
+  /** Returns whether the takeover is running, and therefore queues the refused call. */
+  boolean onHolderRefusal(long logId) {
+    if (state == State.FORWARDING && logId == holderLogId) {
+      retryAfterBackoff();
+    }
+    return isRunning();
+  }
+
+  void expireIfIdle() {
+    if (state == State.FORWARDING && owner.getNanos() - activityNanos > IDLE_TIMEOUT_NANOS) {
+      finish(router::route);
+    }
+  }
+
+  private void transitionTo(State newState) {
+    state = newState;
+    stepNumber++;
+  }
+
+  private <T> Consumer<T> inThisStep(Consumer<T> callback) {
+    int expectedStepNumber = stepNumber;
+    return result -> {
+      if (stepNumber == expectedStepNumber) {
+        callback.accept(result);
+      }
+    };
+  }
+
+  private StoreClient getStore() {
+    return isUrgent() ? owner.takeoverStore : owner.backgroundStore;
+  }
+
+  private boolean isUrgent() {
+    return !calls.isEmpty() || offers.stream().anyMatch(Offer::getUrgent);
+  }
+
+  private void retryAfterBackoff() {
+    transitionTo(State.READING);
+    Consumer<Runnable> runInThisStep = inThisStep(Runnable::run);
+    owner.schedule(
+        BACKOFF_STEP_NANOS * Math.min(holderRefusalCount++, MAX_BACKOFF_STEPS),
+        () ->
+            runInThisStep.accept(
+                () -> {
+                  // The view may prefer another replica by now, so the calls start over.
+                  transitionTo(State.FORWARDING);
+                  holderLogId = 0;
+                  settle(router::route);
+                }));
+  }
+
+  private void readHead() {
+    transitionTo(State.READING);
+    int earlierCallCount = calls.size();
+    getStore()
+        .get(
+            GetRequest.of(headName),
+            inThisStep(
+                result -> {
+                  if (result instanceof Found found) {
+                    inspectHead(found);
+                  } else {
+                    handleAbsentHead(earlierCallCount);
+                  }
+                }));
+  }
+
+  private void handleAbsentHead(int earlierCallCount) {
+    if (!offers.isEmpty()) {
+      fail("object " + headName + ": absent, but a log lists its key");
+      return;
+    }
+    KeyState emptyState;
+    try {
+      emptyState = owner.context.stateStore().openState(key, Snapshot.getDefaultInstance());
+    } catch (CorruptObjectException e) {
+      throw new IllegalStateException("the empty snapshot is invalid", e);
+    }
+    if (calls.stream().anyMatch(call -> call.isWrite() && !call.isAnswered())) {
+      writeHead(Head.getDefaultInstance(), null, emptyState, "created");
+      return;
+    }
+    // A read creates no key. Only the reads that arrived before the get may use its result.
+    for (Call call : List.copyOf(calls.subList(0, earlierCallCount))) {
+      if (!call.isAnswered()) {
+        router.completeCall(call, readEmptyState(call.request, emptyState));
+      }
+    }
+    finish(router::route);
+  }
+
+  private Response readEmptyState(Request request, KeyState emptyState) {
+    if (request.getKind() == Request.Kind.KIND_EXPLAIN) {
+      return HeldKey.encodeDiagnostics(HeldKey.createDiagnostics(owner, key), 0, 0);
+    }
+    OperationRunner.Outcome outcome =
+        owner.context.runner().runRequest(key, 0, emptyState, request, new PagePins());
+    return ((OperationRunner.Completed) outcome).response();
+  }
+
+  private void inspectHead(Found found) {
+    StoredHead stored;
+    try {
+      stored = StoredHead.decode(key, found);
+    } catch (CorruptObjectException e) {
+      fail(String.valueOf(e.getMessage()));
+      return;
+    }
+    Head head = stored.head();
+    Offer offer =
+        offers.stream()
+            .filter(o -> o.getLogId() == head.getLogId() && o.getRound() == head.getRound())
+            .findFirst()
+            .orElse(null);
+    if (owner.isDraining() && offer == null) {
+      finish(router::route);
+    } else if (head.getLogId() == 0) {
+      carryForward(stored, List.of(), "imported");
+    } else if (offer != null && offer.getHasRecords()) {
+      carryForward(stored, offer.getDeltasList(), isLive(head.getLogId()) ? "released" : "sealed");
+    } else if (offer == null
+        && holderRefusalCount == 0
+        && head.getLogId() != owner.getLogId()
+        && isLive(head.getLogId())) {
+      forwardCalls(head.getLogId());
+    } else {
+      owner
+          .logReaders
+          .getReader(head.getLogId())
+          .readRecords(
+              List.of(stored.getRecordQuery()), inThisStep(log -> inspectLog(stored, log)));
+    }
+  }
+
+  private void inspectLog(StoredHead stored, LogReader.Result result) {
+    if (!(result instanceof LogReader.Records records)) {
+      failIfRepeated(stored, ((LogReader.Unreadable) result).reason());
+      return;
+    }
+    long logId = stored.head().getLogId();
+    if (!records.image().isOpen()) {
+      owner.context.membership().reportSealed(logId);
+      carryForward(stored, records.getDeltas(key), "sealed");
+    } else if (records.image().hasRoundEnded(key, stored.head().getRound())) {
+      carryForward(stored, records.getDeltas(key), "released");
+    } else if (logId == owner.getLogId()) {
+      releaseAbandonedRound(stored, records);
+    } else if (owner.getView().findMember(logId) != null) {
+      forwardCalls(logId);
+    } else {
+      owner.context.membership().reportUnresponsive(logId);
+      retryAfterBackoff();
+    }
+  }
+
+  /** Ends a round that names this log although no attempt of it is known (safety rule 4). */
+  private void releaseAbandonedRound(StoredHead stored, LogReader.Records records) {
+    // Normally the head has moved since it was read, and this log has dropped the key.
+    if (!stored.etag().equals(unusableEtag)) {
+      unusableEtag = stored.etag();
+      readHead();
+      return;
+    }
+    try {
+      KeyState keyState = stored.replayDeltas(owner.context.stateStore(), records.getDeltas(key));
+      transitionTo(State.WRITING_HEAD);
+      owner.custody.releaseRound(stored.head(), keyState, () -> finish(router::route));
+    } catch (CorruptObjectException e) {
+      fail(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void forwardCalls(long logId) {
+    transitionTo(State.FORWARDING);
+    holderLogId = logId;
+    // The holder has a higher round than the offers, and can acknowledge them itself.
+    offers.forEach(offer -> owner.offers.passOffer(offer, logId));
+    offers.clear();
+    settle(call -> router.forwardCall(call, logId, true));
+  }
+
+  private void carryForward(StoredHead stored, List<Delta> deltas, String cause) {
+    try {
+      KeyState keyState = stored.replayDeltas(owner.context.stateStore(), deltas);
+      writeHead(stored.head(), stored.etag(), keyState, cause);
+    } catch (CorruptObjectException e) {
+      failIfRepeated(stored, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void writeHead(Head previous, @Nullable String etag, KeyState keyState, String cause) {
+    transitionTo(State.WRITING_HEAD);
+    Head head =
+        Head.newBuilder()
+            .setKey(key)
+            .setRound(previous.getRound() + 1)
+            .setLogId(owner.getLogId())
+            .setNonce(owner.context.scheduler().getRandom().nextLong())
+            .setPutCount(previous.getPutCount() + 1)
+            .setSnapshot(keyState.encodeSnapshot())
+            .build();
+    getStore()
+        .compareAndSwap(
+            headName,
+            ObjectFormat.HEAD.encode(head),
+            etag,
+            isUrgent() ? owner.log.getHedgeDelayNanos() : 0,
+            result -> {
+              if (result instanceof StoreClient.Swapped swapped) {
+                startRound(new StoredHead(head, swapped.etag()), previous.getLogId(), cause);
+              } else {
+                owner.context.metrics().getCounter("takeover_conflicts_total").increment();
+                readHead();
+              }
+            });
+  }
+
+  private void startRound(StoredHead stored, long previousLogId, String cause) {
+    KeyState keyState;
+    try {
+      // Opening the new head makes its version the base of the round.
+      keyState = stored.replayDeltas(owner.context.stateStore(), List.of());
+    } catch (CorruptObjectException e) {
+      throw new IllegalStateException("key=" + key + ": the new head is invalid", e);
+    }
+    Member previousHolder = owner.getView().findMember(previousLogId);
+    HandoffEvent event =
+        HandoffEvent.newBuilder()
+            .setKey(key)
+            .setRound(stored.head().getRound())
+            .setTimeMillis(owner.context.scheduler().getWallMillis())
+            .setCause(cause)
+            .setPreviousHolder(previousHolder == null ? "" : previousHolder.name())
+            .setDurationNanos(owner.getNanos() - activityNanos)
+            .build();
+    HeldKey held = new HeldKey(owner, stored, keyState, event);
+    offers.forEach(held::acknowledgeOffer);
+    owner.addHeldKey(held);
+    owner.context.history().recordTakeover(event);
+    finish(router::route);
+  }
+
+  /**
+   * A head that has changed since it was read explains a gap or a missing run; nothing else does.
+   */
+  private void failIfRepeated(StoredHead stored, String reason) {
+    if (stored.etag().equals(unusableEtag)) {
+      fail(reason);
+    } else {
+      unusableEtag = stored.etag();
+      readHead();
+    }
+  }
+
+  private void fail(String reason) {
+    Response response = owner.reportCorruption(reason);
+    finish(call -> router.completeCall(call, response));
+  }
+
+  private void finish(Consumer<Call> callHandler) {
+    transitionTo(State.FINISHED);
+    owner.removeTakeover(key);
+    settle(callHandler);
+  }
+
+  private void settle(Consumer<Call> callHandler) {
+    List<Call> settledCalls = calls;
+    List<Runnable> callbacks = settleCallbacks;
+    calls = new ArrayList<>(1);
+    settleCallbacks = new ArrayList<>(1);
+    settledCalls.forEach(callHandler);
+    callbacks.forEach(Runnable::run);
+  }
+
+  private boolean isLive(long logId) {
+    Member member = owner.getView().findMember(logId);
+    return member != null && member.isLive();
+  }
+}
