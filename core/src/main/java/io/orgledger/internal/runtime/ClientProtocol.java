@@ -1,0 +1,87 @@
+package io.orgledger.internal.runtime;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.Parser;
+import com.google.protobuf.WireFormat;
+import io.orgledger.api.Limits;
+import io.orgledger.internal.membership.Member;
+import io.orgledger.internal.membership.View;
+import io.orgledger.internal.proto.ClientFrame;
+import io.orgledger.internal.proto.ClientView;
+import java.io.IOException;
+import java.util.List;
+
+/** The limits and encodings that the Java client and its server share. */
+public final class ClientProtocol {
+  /** The error code of a request that the client's token does not permit. */
+  public static final String FORBIDDEN = "forbidden";
+
+  /** A frame is sent once it has this many requests or responses. */
+  public static final int MAX_BATCH_COUNT = 1_024;
+
+  /** A frame is sent once its requests or responses have this size. */
+  public static final int MAX_BATCH_BYTES = 256 << 10;
+
+  /** Holds a full batch and the largest request. */
+  static final int MAX_CLIENT_FRAME_BYTES = Limits.MAX_INPUT_BYTES + 2 * MAX_BATCH_BYTES;
+
+  private static final Parser<ClientFrame> FRAME_PARSER =
+      DiscardUnknownFieldsParser.wrap(ClientFrame.parser());
+
+  private ClientProtocol() {}
+
+  /** Returns a value that is equal for two views with the same joined members. */
+  public static long computeFingerprint(View view) {
+    long fingerprint = 0;
+    for (Member member : view.getCandidates()) {
+      fingerprint += member.logId();
+    }
+    return fingerprint;
+  }
+
+  public static List<Member> decodeView(ClientView view) {
+    return view.getMembersList().stream()
+        .map(
+            entry ->
+                new Member(
+                    entry.getLogId(),
+                    entry.getName(),
+                    entry.getGeneration(),
+                    entry.getAddress(),
+                    Member.State.values()[entry.getState()]))
+        .toList();
+  }
+
+  static ClientView encodeView(View view) {
+    ClientView.Builder builder = ClientView.newBuilder();
+    for (Member member : view.getMembers()) {
+      builder.addMembers(
+          ClientView.Entry.newBuilder()
+              .setLogId(member.logId())
+              .setName(member.name())
+              .setGeneration(member.generation())
+              .setAddress(member.address())
+              .setState(member.state().ordinal()));
+    }
+    return builder.build();
+  }
+
+  static ClientFrame decodeClientFrame(byte[] bytes) throws IOException {
+    // Count before parsing: two bytes on the wire can become a Request of 80 bytes on the heap.
+    CodedInputStream input = CodedInputStream.newInstance(bytes);
+    int requestCount = 0;
+    for (int tag = input.readTag(); tag != 0 && input.skipField(tag); tag = input.readTag()) {
+      if (WireFormat.getTagFieldNumber(tag) == ClientFrame.REQUESTS_FIELD_NUMBER
+          && ++requestCount > MAX_BATCH_COUNT) {
+        throw new IOException("a frame has more than " + MAX_BATCH_COUNT + " requests");
+      }
+    }
+    ClientFrame frame = FRAME_PARSER.parseFrom(bytes);
+    if (frame.getAttemptIdsCount() != requestCount
+        || frame.getTimeoutsMillisCount() != requestCount) {
+      throw new IOException("attempt_ids, timeouts_millis and requests differ in length");
+    }
+    return frame;
+  }
+}

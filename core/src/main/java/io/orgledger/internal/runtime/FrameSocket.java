@@ -1,0 +1,192 @@
+package io.orgledger.internal.runtime;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.MessageLite;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.socket.DuplexChannel;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import io.vertx.core.internal.net.NetSocketInternal;
+import io.vertx.core.net.NetSocket;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Frames on a socket, each a big-endian 32-bit length and that many bytes. Network thread only.
+ *
+ * <p>TCP retransmits with exponential backoff, so a connection stays dead long after a partition
+ * heals. Each side therefore answers received bytes within one tick, by a bare length of -1 if it
+ * has nothing else to send, and closes a connection whose writes stay unanswered. Time is counted
+ * in ticks, so a pause of this process is not blamed on the other one.
+ */
+final class FrameSocket {
+  static final long TICK_MILLIS = 250;
+
+  private static final int STALL_TICK_COUNT = 6;
+  private static final int HANDSHAKE_TICK_COUNT = 20;
+  private static final int MAX_HANDSHAKE_FRAME_BYTES = 256;
+  private static final int ACKNOWLEDGEMENT = -1;
+
+  private final NetSocketInternal socket;
+  private final Promise<String> closeReason = Promise.promise();
+  private final ByteBuffer header = ByteBuffer.allocate(Integer.BYTES);
+  private @Nullable ByteBuffer frame;
+  private FrameHandler frameHandler = unused -> close("unexpected frame");
+  private int maxFrameBytes = MAX_HANDSHAKE_FRAME_BYTES;
+  private boolean authenticated;
+  private boolean paused;
+  private boolean outputClosed;
+  private boolean acknowledgementDue;
+  private boolean awaitingAnswer;
+  private int waitTickCount;
+
+  /** Receives each frame. An exception closes the socket. */
+  interface FrameHandler {
+    void handleFrame(byte[] frame) throws IOException;
+  }
+
+  FrameSocket(NetSocket socket) {
+    this.socket = (NetSocketInternal) socket;
+    this.socket.messageHandler(message -> readBytes((ByteBuf) message));
+    socket.exceptionHandler(error -> close(Futures.describeError(error)));
+    socket.closeHandler(unused -> closeReason.tryComplete("closed by the other side"));
+  }
+
+  /** Returns a future that completes with the reason when the socket closes. */
+  Future<String> getCloseReason() {
+    return closeReason.future();
+  }
+
+  void setFrameHandler(FrameHandler frameHandler) {
+    this.frameHandler = frameHandler;
+  }
+
+  /** Ends the handshake's limits on time and frame size. */
+  void setAuthenticated(int maxFrameBytes) {
+    this.maxFrameBytes = maxFrameBytes;
+    authenticated = true;
+    awaitingAnswer = false;
+    waitTickCount = 0;
+  }
+
+  void setPaused(boolean paused) {
+    this.paused = paused;
+    if (paused) {
+      socket.pause();
+    } else {
+      socket.resume();
+    }
+  }
+
+  /** Writes one frame for each message, with one system call. */
+  Future<Void> writeFrames(List<? extends MessageLite> messages) {
+    int totalBytes = 0;
+    for (MessageLite message : messages) {
+      totalBytes += Integer.BYTES + message.getSerializedSize();
+    }
+    byte[] bytes = new byte[totalBytes];
+    CodedOutputStream output = CodedOutputStream.newInstance(bytes);
+    try {
+      for (MessageLite message : messages) {
+        output.writeFixed32NoTag(Integer.reverseBytes(message.getSerializedSize()));
+        message.writeTo(output);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    acknowledgementDue = false;
+    awaitingAnswer = true;
+    return socket.writeMessage(Unpooled.wrappedBuffer(bytes));
+  }
+
+  /** Sends end-of-stream. Unlike a close, this cannot reset the connection and lose sent bytes. */
+  void closeOutput() {
+    outputClosed = true;
+    socket
+        .writeMessage(Unpooled.EMPTY_BUFFER)
+        .onComplete(
+            result -> ((DuplexChannel) socket.channelHandlerContext().channel()).shutdownOutput());
+  }
+
+  /** Closes at once, without waiting for unsent bytes. */
+  void close(String reason) {
+    if (closeReason.tryComplete(reason)) {
+      // The first context skips the handlers that would wait for a flush or a TLS close_notify.
+      var firstContext = socket.channelHandlerContext().pipeline().firstContext();
+      if (firstContext != null) {
+        firstContext.close();
+      }
+    }
+  }
+
+  /** Runs every {@link #TICK_MILLIS}. */
+  void runTick() {
+    if (!authenticated) {
+      if (++waitTickCount > HANDSHAKE_TICK_COUNT) {
+        close("no handshake within " + HANDSHAKE_TICK_COUNT * TICK_MILLIS + " ms");
+      }
+      return;
+    }
+    // A paused reader is alive: it keeps acknowledging, and cannot see the other side's answers.
+    if ((acknowledgementDue || paused) && !outputClosed) {
+      acknowledgementDue = false;
+      socket.writeMessage(Unpooled.copyInt(ACKNOWLEDGEMENT));
+    }
+    if (awaitingAnswer && !paused && ++waitTickCount > STALL_TICK_COUNT) {
+      close("no acknowledgement within " + STALL_TICK_COUNT * TICK_MILLIS + " ms");
+    }
+  }
+
+  private void readBytes(ByteBuf bytes) {
+    try {
+      if (authenticated) {
+        awaitingAnswer = false;
+        waitTickCount = 0;
+      }
+      while (bytes.isReadable() && !closeReason.future().isComplete()) {
+        if (frame == null && fillBuffer(header, bytes)) {
+          startFrame(header.flip().getInt());
+          header.clear();
+        }
+        if (frame != null) {
+          acknowledgementDue = true;
+          if (fillBuffer(frame, bytes)) {
+            byte[] completeFrame = frame.array();
+            frame = null;
+            frameHandler.handleFrame(completeFrame);
+          }
+        }
+      }
+    } catch (IOException e) {
+      close(Futures.describeError(e));
+    } finally {
+      bytes.release();
+    }
+  }
+
+  private void startFrame(int length) throws IOException {
+    if (length == ACKNOWLEDGEMENT) {
+      return;
+    }
+    if (length < 0 || length > maxFrameBytes) {
+      throw new IOException(
+          "frame length "
+              + Integer.toUnsignedString(length)
+              + " exceeds the limit of "
+              + maxFrameBytes
+              + " bytes; the other side may use another protocol or TLS setting");
+    }
+    frame = ByteBuffer.allocate(length);
+  }
+
+  /** Copies as many bytes as fit, and returns whether {@code target} is full. */
+  private static boolean fillBuffer(ByteBuffer target, ByteBuf source) {
+    int byteCount = Math.min(target.remaining(), source.readableBytes());
+    source.readBytes(target.array(), target.arrayOffset() + target.position(), byteCount);
+    return !target.position(target.position() + byteCount).hasRemaining();
+  }
+}

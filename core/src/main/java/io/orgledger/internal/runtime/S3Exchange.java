@@ -1,0 +1,122 @@
+package io.orgledger.internal.runtime;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.util.concurrent.ScheduledFuture;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.RequestOptions;
+import io.vertx.core.internal.ContextInternal;
+import io.vertx.core.internal.buffer.BufferInternal;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.http.SdkHttpRequest;
+
+/** One signed HTTP request and its response, with a deadline and no retry. Store thread only. */
+final class S3Exchange {
+  /** A body extends the deadline by its transfer time at 2 MB/s, a fortieth of S3's usual rate. */
+  private static final long MIN_BYTES_PER_MILLISECOND = 2_000;
+
+  private static final int MAX_INITIAL_BUFFER_BYTES = 64 << 20;
+
+  private final ContextInternal context;
+  private final Promise<Reply> promise = Promise.promise();
+  private @Nullable HttpClientRequest request;
+  private @Nullable ScheduledFuture<?> timer;
+
+  /** A complete HTTP response. */
+  record Reply(int status, @Nullable String etag, ByteString body) {}
+
+  S3Exchange(ContextInternal context) {
+    this.context = context;
+  }
+
+  Future<Reply> sendRequest(
+      HttpClient client, SdkHttpRequest signed, ByteString body, long baseTimeoutMillis) {
+    String query = signed.encodedQueryParameters().map(text -> "?" + text).orElse("");
+    RequestOptions options =
+        new RequestOptions()
+            .setMethod(HttpMethod.valueOf(signed.method().name()))
+            .setSsl(signed.protocol().equals("https"))
+            .setHost(signed.host())
+            .setPort(signed.port())
+            .setURI(signed.encodedPath() + query)
+            .setConnectTimeout(baseTimeoutMillis);
+    signed.forEachHeader((name, values) -> options.putHeader(name, values.get(0)));
+    setDeadline(baseTimeoutMillis, body.size());
+    client
+        .request(options)
+        .onSuccess(opened -> writeRequest(opened, body, baseTimeoutMillis))
+        .onFailure(promise::tryFail);
+    return promise.future().andThen(result -> cancelDeadline());
+  }
+
+  private void writeRequest(HttpClientRequest opened, ByteString body, long baseTimeoutMillis) {
+    request = opened;
+    opened.exceptionHandler(promise::tryFail);
+    if (promise.future().isComplete()) {
+      opened.reset();
+      return;
+    }
+    opened
+        .response()
+        .onSuccess(response -> readResponse(response, baseTimeoutMillis))
+        .onFailure(promise::tryFail);
+    if (opened.getMethod().equals(HttpMethod.GET)) {
+      opened.end();
+    } else {
+      opened.end(BufferInternal.buffer(Unpooled.wrappedBuffer(body.asReadOnlyByteBuffer())));
+    }
+  }
+
+  private void readResponse(HttpClientResponse response, long baseTimeoutMillis) {
+    String lengthHeader = response.getHeader(HttpHeaders.CONTENT_LENGTH);
+    long length = lengthHeader == null ? 0 : Long.parseLong(lengthHeader);
+    if (length >= MIN_BYTES_PER_MILLISECOND) {
+      setDeadline(baseTimeoutMillis, length);
+    }
+    ByteBuf body = Unpooled.buffer((int) Math.min(length, MAX_INITIAL_BUFFER_BYTES));
+    response
+        .exceptionHandler(promise::tryFail)
+        .handler(chunk -> body.writeBytes(((BufferInternal) chunk).getByteBuf()))
+        .endHandler(
+            unused ->
+                promise.tryComplete(
+                    new Reply(
+                        response.statusCode(),
+                        response.getHeader(HttpHeaders.ETAG),
+                        UnsafeByteOperations.unsafeWrap(body.array(), 0, body.writerIndex()))));
+  }
+
+  private void setDeadline(long baseTimeoutMillis, long bodyBytes) {
+    cancelDeadline();
+    long timeoutMillis = baseTimeoutMillis + bodyBytes / MIN_BYTES_PER_MILLISECOND;
+    timer =
+        context
+            .nettyEventLoop()
+            .schedule(() -> expireRequest(timeoutMillis), timeoutMillis, MILLISECONDS);
+  }
+
+  private void cancelDeadline() {
+    if (timer != null) {
+      timer.cancel(false);
+    }
+  }
+
+  private void expireRequest(long timeoutMillis) {
+    promise.tryFail(new TimeoutException("no response within " + timeoutMillis + " ms"));
+    if (request != null) {
+      // A reset closes the connection, so no later request waits behind this one.
+      request.reset();
+    }
+  }
+}

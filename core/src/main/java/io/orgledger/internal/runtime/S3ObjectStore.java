@@ -1,0 +1,321 @@
+package io.orgledger.internal.runtime;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.api.StoreLocation;
+import io.orgledger.api.StoreLocation.Shard;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.runtime.S3Exchange.Reply;
+import io.orgledger.internal.store.ObjectStore;
+import io.vertx.core.Future;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.PoolOptions;
+import io.vertx.core.internal.ContextInternal;
+import io.vertx.core.net.PemTrustOptions;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.http.SdkHttpRequest;
+import software.amazon.awssdk.utils.Md5Utils;
+import software.amazon.awssdk.utils.http.SdkHttpUtils;
+
+/**
+ * One shard behind the S3 API. Any thread may call it; signing, I/O and parsing run on the store
+ * thread. A response that is not exactly a documented outcome is {@link Failed}.
+ */
+final class S3ObjectStore implements ObjectStore {
+  private static final int MAX_CONNECTION_COUNT = 512;
+  private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
+  private static final long OBJECT_TIMEOUT_MILLIS = 3_000;
+  private static final long BATCH_TIMEOUT_MILLIS = 10_000;
+
+  /** Shorter than servers' idle timeouts, so that a request does not race the server's close. */
+  private static final int KEEP_ALIVE_SECONDS = 15;
+
+  private static final String STATUS_REASON_PREFIX = "status ";
+
+  private final EventLoop loop;
+  private final Shard shard;
+  private final S3Signer signer;
+  private final HttpClient client;
+  private final SdkHttpRequest bucketRequest;
+  private final String objectPathPrefix;
+  private final WarningLog warningLog = new WarningLog(S3ObjectStore.class);
+  private final Metrics.Counter getCounter;
+  private final Metrics.Counter putCounter;
+  private final Metrics.Counter listCounter;
+  private final Metrics.Counter deleteCounter;
+  private final Metrics.Counter failureCounter;
+  private final Metrics.Counter sentByteCounter;
+  private final Metrics.Counter receivedByteCounter;
+
+  S3ObjectStore(
+      EventLoop loop, StoreLocation location, Shard shard, S3Signer signer, Metrics metrics) {
+    this.loop = loop;
+    this.shard = shard;
+    this.signer = signer;
+    bucketRequest = createBucketRequest(shard, signer.getRegion(), location.isPathStyle());
+    String bucketPath = bucketRequest.encodedPath();
+    objectPathPrefix =
+        (bucketPath.endsWith("/") ? bucketPath : bucketPath + "/")
+            + SdkHttpUtils.urlEncodeIgnoreSlashes(shard.prefix());
+    HttpClientOptions options =
+        new HttpClientOptions()
+            .setConnectTimeout(CONNECT_TIMEOUT_MILLIS)
+            .setKeepAliveTimeout(KEEP_ALIVE_SECONDS)
+            .setMaxChunkSize(1 << 16);
+    Path trustedCertificates = location.getTrustedCertificates();
+    if (trustedCertificates != null) {
+      options.setTrustOptions(new PemTrustOptions().addCertPath(trustedCertificates.toString()));
+    }
+    client =
+        loop.getStoreContext()
+            .owner()
+            .createHttpClient(options, new PoolOptions().setHttp1MaxSize(MAX_CONNECTION_COUNT));
+    getCounter = metrics.getCounter("store_requests_total{method=\"GET\"}");
+    putCounter = metrics.getCounter("store_requests_total{method=\"PUT\"}");
+    listCounter = metrics.getCounter("store_requests_total{method=\"LIST\"}");
+    deleteCounter = metrics.getCounter("store_requests_total{method=\"DELETE\"}");
+    failureCounter = metrics.getCounter("store_failures_total");
+    sentByteCounter = metrics.getCounter("store_bytes_total{direction=\"sent\"}");
+    receivedByteCounter = metrics.getCounter("store_bytes_total{direction=\"received\"}");
+  }
+
+  /** Returns a request for the bucket itself, from which all other requests are derived. */
+  static SdkHttpRequest createBucketRequest(Shard shard, String region, boolean pathStyle) {
+    URI endpoint = shard.endpoint();
+    if (endpoint == null) {
+      String domain = region.startsWith("cn-") ? ".amazonaws.com.cn" : ".amazonaws.com";
+      endpoint = URI.create("https://s3." + region + domain);
+    }
+    // A wildcard certificate does not match a bucket name that contains a dot.
+    boolean bucketInPath = pathStyle || shard.bucket().contains(".");
+    return SdkHttpRequest.builder()
+        .method(SdkHttpMethod.GET)
+        .protocol(endpoint.getScheme())
+        .host(bucketInPath ? endpoint.getHost() : shard.bucket() + "." + endpoint.getHost())
+        .port(endpoint.getPort())
+        .encodedPath(bucketInPath ? "/" + shard.bucket() : "/")
+        .build();
+  }
+
+  /** Returns whether the cause is the configuration, such as a wrong bucket, region or key. */
+  static boolean isPermanent(Failed failure) {
+    return failure.reason().matches("(?s)" + STATUS_REASON_PREFIX + "(30[18]|40[013-5]|501)\\b.*");
+  }
+
+  @Override
+  public void get(GetRequest request, Consumer<GetResult> callback) {
+    sendRequest(
+        getCounter,
+        () -> {
+          SdkHttpRequest.Builder builder = newObjectRequest(request.name());
+          if (request.length() > 0) {
+            long lastOffset = request.offset() + request.length() - 1;
+            builder.putHeader("Range", "bytes=" + request.offset() + "-" + lastOffset);
+          }
+          if (request.ifNoneMatch() != null) {
+            builder.putHeader("If-None-Match", request.ifNoneMatch());
+          }
+          return builder;
+        },
+        ByteString.EMPTY,
+        reply -> parseGetReply(request, reply),
+        failure -> failure,
+        callback);
+  }
+
+  @Override
+  public void put(
+      String name, ByteString body, PutCondition condition, Consumer<PutResult> callback) {
+    sendRequest(
+        putCounter,
+        () -> {
+          SdkHttpRequest.Builder builder = newObjectRequest(name).method(SdkHttpMethod.PUT);
+          if (condition.ifMatch() != null) {
+            builder.putHeader("If-Match", condition.ifMatch());
+          } else if (condition.ifAbsent()) {
+            builder.putHeader("If-None-Match", "*");
+          }
+          return builder;
+        },
+        body,
+        reply -> parsePutReply(condition, reply),
+        failure -> failure,
+        callback);
+  }
+
+  @Override
+  public void list(
+      String prefix, @Nullable String continuationToken, Consumer<ListResult> callback) {
+    sendRequest(
+        listCounter,
+        () -> {
+          SdkHttpRequest.Builder builder =
+              bucketRequest.toBuilder()
+                  .putRawQueryParameter("list-type", "2")
+                  .putRawQueryParameter("prefix", shard.prefix() + prefix);
+          return continuationToken == null
+              ? builder
+              : builder.putRawQueryParameter("continuation-token", continuationToken);
+        },
+        ByteString.EMPTY,
+        this::parseListReply,
+        failure -> failure,
+        callback);
+  }
+
+  @Override
+  public void delete(List<String> names, Consumer<Boolean> callback) {
+    if (names.isEmpty()) {
+      loop.execute(() -> callback.accept(true));
+      return;
+    }
+    ByteString body =
+        S3Xml.encodeDeleteRequest(names.stream().map(name -> shard.prefix() + name).toList());
+    sendRequest(
+        deleteCounter,
+        () ->
+            bucketRequest.toBuilder()
+                .method(SdkHttpMethod.POST)
+                .putRawQueryParameter("delete", "")
+                .putHeader("Content-MD5", Md5Utils.md5AsBase64(body.toByteArray())),
+        body,
+        S3ObjectStore::parseDeleteReply,
+        failure -> false,
+        callback);
+  }
+
+  private static @Nullable GetResult parseGetReply(GetRequest request, Reply reply) {
+    // A server may answer 200 to a range that covers the whole object.
+    boolean isWholeObjectExpected =
+        request.length() == 0 || (request.offset() == 0 && reply.body().size() <= request.length());
+    boolean hasExpectedBytes =
+        reply.status() == 200
+            ? isWholeObjectExpected
+            : reply.status() == 206 && request.length() > 0;
+    if (hasExpectedBytes && reply.etag() != null) {
+      return new Found(reply.body(), reply.etag());
+    }
+    if (reply.status() == 304 && request.ifNoneMatch() != null) {
+      return new NotModified();
+    }
+    return isNoSuchKey(reply) ? new Absent() : null;
+  }
+
+  private static @Nullable PutResult parsePutReply(PutCondition condition, Reply reply) {
+    if (reply.status() == 200 && reply.etag() != null) {
+      return new Accepted(reply.etag());
+    }
+    boolean isRejected =
+        reply.status() == 412 || (condition.ifMatch() != null && isNoSuchKey(reply));
+    return isRejected ? new Rejected() : null;
+  }
+
+  private @Nullable ListResult parseListReply(Reply reply) {
+    S3Xml document = S3Xml.parseDocument(reply.body());
+    boolean isComplete = document.getText("IsTruncated").equals("false");
+    String token = document.getText("NextContinuationToken");
+    if (reply.status() != 200
+        || !document.rootName().equals("ListBucketResult")
+        || (!isComplete && token.isEmpty())) {
+      return null;
+    }
+    List<String> names =
+        document.getTexts("Key").stream()
+            .map(key -> key.substring(shard.prefix().length()))
+            .toList();
+    return new Listed(names, isComplete ? null : token);
+  }
+
+  /** DeleteObjects reports the failure of a key inside a response with status 200. */
+  private static @Nullable Boolean parseDeleteReply(Reply reply) {
+    S3Xml document = S3Xml.parseDocument(reply.body());
+    boolean isDeleted =
+        reply.status() == 200
+            && document.rootName().equals("DeleteResult")
+            && document.getTexts("Code").stream().allMatch("NoSuchKey"::equals);
+    return isDeleted ? true : null;
+  }
+
+  /**
+   * A missing bucket, or a proxy, also answers 404, and neither shows that the object is absent.
+   */
+  private static boolean isNoSuchKey(Reply reply) {
+    return reply.status() == 404
+        && S3Xml.parseDocument(reply.body()).getText("Code").equals("NoSuchKey");
+  }
+
+  private static Failed describeReply(Reply reply) {
+    S3Xml error = S3Xml.parseDocument(reply.body());
+    String reason =
+        STATUS_REASON_PREFIX
+            + reply.status()
+            + " "
+            + error.getText("Code")
+            + " "
+            + error.getText("Message");
+    return new Failed(reason.strip(), reply.status() == 503 || reply.status() == 429);
+  }
+
+  private SdkHttpRequest.Builder newObjectRequest(String name) {
+    return bucketRequest.toBuilder()
+        .encodedPath(objectPathPrefix + SdkHttpUtils.urlEncodeIgnoreSlashes(name));
+  }
+
+  /** Sends one request. {@code replyParser} returns null for a reply that is a failure. */
+  private <T> void sendRequest(
+      Metrics.Counter requestCounter,
+      Supplier<SdkHttpRequest.Builder> requestFactory,
+      ByteString body,
+      Function<Reply, @Nullable T> replyParser,
+      Function<Failed, T> failureMapper,
+      Consumer<T> callback) {
+    boolean isBatch = requestCounter == listCounter || requestCounter == deleteCounter;
+    long timeoutMillis = isBatch ? BATCH_TIMEOUT_MILLIS : OBJECT_TIMEOUT_MILLIS;
+    ContextInternal context = loop.getStoreContext();
+    // Inside compose and map, an exception becomes a failure, so the callback always runs.
+    context.runOnContext(
+        unused ->
+            Future.succeededFuture(requestFactory)
+                .map(factory -> signer.signRequest(factory.get().build(), body::newInput))
+                .compose(
+                    signed ->
+                        new S3Exchange(context).sendRequest(client, signed, body, timeoutMillis))
+                .map(reply -> parseOutcome(reply, replyParser, failureMapper))
+                .otherwise(
+                    e -> reportFailure(new Failed(Futures.describeError(e), false), failureMapper))
+                .onSuccess(
+                    outcome ->
+                        loop.execute(
+                            () -> {
+                              requestCounter.increment();
+                              failureCounter.add(outcome.failed() ? 1 : 0);
+                              sentByteCounter.add(body.size());
+                              receivedByteCounter.add(outcome.receivedBytes());
+                              callback.accept(outcome.result());
+                            })));
+  }
+
+  private <T> Outcome<T> parseOutcome(
+      Reply reply, Function<Reply, @Nullable T> replyParser, Function<Failed, T> failureMapper) {
+    T result = replyParser.apply(reply);
+    return result == null
+        ? reportFailure(describeReply(reply), failureMapper)
+        : new Outcome<>(result, reply.body().size(), false);
+  }
+
+  private <T> Outcome<T> reportFailure(Failed failure, Function<Failed, T> failureMapper) {
+    if (!loop.isStopped()) {
+      warningLog.logWarning("request to {} failed: {}", shard, failure.reason());
+    }
+    return new Outcome<>(failureMapper.apply(failure), 0, true);
+  }
+
+  private record Outcome<T>(T result, int receivedBytes, boolean failed) {}
+}

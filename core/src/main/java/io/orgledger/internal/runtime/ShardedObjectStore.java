@@ -1,0 +1,117 @@
+package io.orgledger.internal.runtime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Spreads objects over shards by the hash digits that follow {@code heads/}, {@code pages/} or
+ * {@code logs/}. A key's head and pages therefore share a shard, and so do a log's objects. Every
+ * other object is in the first shard. This placement is part of the storage format.
+ */
+final class ShardedObjectStore implements ObjectStore {
+  private static final List<String> SHARDED_PREFIXES =
+      List.of(ObjectNames.HEAD_PREFIX, ObjectNames.PAGE_PREFIX, ObjectNames.LOG_PREFIX);
+  private static final int HASH_DIGIT_COUNT = 8;
+  private static final int ALL_SHARDS = -1;
+
+  private final List<ObjectStore> shards;
+
+  ShardedObjectStore(List<ObjectStore> shards) {
+    this.shards = List.copyOf(shards);
+  }
+
+  @Override
+  public void get(GetRequest request, Consumer<GetResult> callback) {
+    shards.get(getObjectShard(request.name())).get(request, callback);
+  }
+
+  @Override
+  public void put(
+      String name, ByteString body, PutCondition condition, Consumer<PutResult> callback) {
+    shards.get(getObjectShard(name)).put(name, body, condition, callback);
+  }
+
+  /** A listing of several shards visits them in turn, so it is sorted only within each shard. */
+  @Override
+  public void list(
+      String prefix, @Nullable String continuationToken, Consumer<ListResult> callback) {
+    int prefixShard = findPrefixShard(prefix);
+    if (prefixShard != ALL_SHARDS) {
+      shards.get(prefixShard).list(prefix, continuationToken, callback);
+      return;
+    }
+    // The token is "INDEX:TOKEN". It may come from a user's cursor, so any index selects a shard.
+    String token = continuationToken == null ? "0:" : continuationToken;
+    int separatorIndex = token.indexOf(':');
+    String indexText = token.substring(0, Math.max(0, separatorIndex));
+    int index = indexText.matches("[0-9]{1,6}") ? Integer.parseInt(indexText) % shards.size() : 0;
+    String shardToken = token.substring(separatorIndex + 1);
+    shards
+        .get(index)
+        .list(
+            prefix,
+            shardToken.isEmpty() ? null : shardToken,
+            result ->
+                callback.accept(result instanceof Listed page ? extendToken(index, page) : result));
+  }
+
+  @Override
+  public void delete(List<String> names, Consumer<Boolean> callback) {
+    Map<Integer, List<String>> namesByShard = new TreeMap<>();
+    for (String name : names) {
+      namesByShard.computeIfAbsent(getObjectShard(name), unused -> new ArrayList<>()).add(name);
+    }
+    if (namesByShard.isEmpty()) {
+      shards.get(0).delete(names, callback);
+    }
+    List<Boolean> results = new ArrayList<>();
+    Consumer<Boolean> collectResult =
+        deleted -> {
+          results.add(deleted);
+          if (results.size() == namesByShard.size()) {
+            callback.accept(!results.contains(false));
+          }
+        };
+    namesByShard.forEach(
+        (index, shardNames) -> shards.get(index).delete(shardNames, collectResult));
+  }
+
+  private Listed extendToken(int index, Listed page) {
+    if (page.continuationToken() != null) {
+      return new Listed(page.names(), index + ":" + page.continuationToken());
+    }
+    return new Listed(page.names(), index + 1 < shards.size() ? (index + 1) + ":" : null);
+  }
+
+  private int getObjectShard(String name) {
+    return Math.max(0, findPrefixShard(name));
+  }
+
+  /** Returns the shard of all names that start with {@code prefix}, or {@link #ALL_SHARDS}. */
+  private int findPrefixShard(String prefix) {
+    for (String shardedPrefix : SHARDED_PREFIXES) {
+      if (shardedPrefix.startsWith(prefix)) {
+        return ALL_SHARDS;
+      }
+      if (prefix.startsWith(shardedPrefix)) {
+        int endIndex = shardedPrefix.length() + HASH_DIGIT_COUNT;
+        if (prefix.length() < endIndex) {
+          return ALL_SHARDS;
+        }
+        byte[] digits = prefix.substring(shardedPrefix.length(), endIndex).getBytes(UTF_8);
+        return Math.floorMod(Hashing.xxh3_64().hashBytesToLong(digits), shards.size());
+      }
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,202 @@
+package io.orgledger.internal.runtime;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.api.TlsSettings;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.engine.Engine;
+import io.orgledger.internal.network.Network;
+import io.orgledger.internal.proto.PeerMessage;
+import io.orgledger.internal.runtime.Connection.CloseCause;
+import io.orgledger.internal.runtime.Handshake.Grant;
+import io.orgledger.internal.runtime.Handshake.Policy;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import io.vertx.core.net.NetServer;
+import io.vertx.core.net.NetServerOptions;
+import io.vertx.core.net.PemKeyCertOptions;
+import io.vertx.core.net.SocketAddress;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's peer port. It sends over connections that it opens on first use, and receives over
+ * those that it accepts, so two replicas never have to agree on which connection to keep.
+ */
+public final class TcpNetwork implements Network, AutoCloseable {
+  private static final int ACCEPT_BACKLOG = 4_096;
+
+  private final EventLoop loop;
+  private final Transport transport;
+  private final NetServer server;
+  private final boolean isLoopback;
+  private final Map<String, Connection<PeerMessage>> connectionsByAddress = new HashMap<>();
+  private final WarningLog warningLog = new WarningLog(TcpNetwork.class);
+  private final Metrics.Counter sentCounter;
+  private final Metrics.Counter sentByteCounter;
+  private final Metrics.Counter droppedCounter;
+  private final Metrics.Counter failureCounter;
+  private volatile @Nullable Listener listener;
+  private volatile @Nullable Policy clientPolicy;
+
+  private TcpNetwork(
+      EventLoop loop,
+      String address,
+      ByteString peerSecret,
+      @Nullable TlsSettings tls,
+      Metrics metrics) {
+    this.loop = loop;
+    SocketAddress parsed = Transport.parseAddress(address);
+    InetSocketAddress resolved = new InetSocketAddress(parsed.host(), parsed.port());
+    if (resolved.isUnresolved()) {
+      throw Futures.newFailure("cannot listen on " + address + ": unknown host");
+    }
+    isLoopback = resolved.getAddress().isLoopbackAddress();
+    transport = new Transport(loop, false, peerSecret, tls);
+    sentCounter = metrics.getCounter("peer_messages_sent_total");
+    sentByteCounter = metrics.getCounter("peer_bytes_sent_total");
+    droppedCounter = metrics.getCounter("peer_messages_dropped_total");
+    failureCounter = metrics.getCounter("peer_connection_failures_total");
+    metrics.setGauge("peer_connections", connectionsByAddress::size);
+
+    long clusterTag = Handshake.computeClusterTag(peerSecret);
+    Policy peerPolicy =
+        new Policy(
+            List.of(new Grant(peerSecret, this::acceptPeer)),
+            "wrong peer secret: the two replicas use different stores");
+    server =
+        loop.getNetworkContext()
+            .owner()
+            .createNetServer(createServerOptions(tls))
+            .exceptionHandler(
+                e -> warningLog.logWarning("cannot accept a connection: {}", e.toString()))
+            .connectHandler(
+                socket ->
+                    Handshake.acceptHandshake(
+                        transport.addSocket(socket),
+                        clusterTag,
+                        isClient -> isClient ? clientPolicy : peerPolicy));
+    Promise<NetServer> listening = Promise.promise();
+    loop.getNetworkContext()
+        .runOnContext(
+            unused ->
+                Future.succeededFuture(SocketAddress.inetSocketAddress(resolved))
+                    .compose(server::listen)
+                    .onComplete(listening));
+    Futures.awaitResult(listening.future().toCompletionStage(), "listen on " + address);
+  }
+
+  /**
+   * Listens on {@code address} (host:port). Blocks, and registers in {@code metrics}, so it must
+   * precede the protocol's start and run on another thread.
+   */
+  public static TcpNetwork bind(
+      EventLoop loop,
+      String address,
+      ByteString peerSecret,
+      @Nullable TlsSettings tls,
+      Metrics metrics) {
+    return new TcpNetwork(loop, address, peerSecret, tls, metrics);
+  }
+
+  public int getPort() {
+    return server.actualPort();
+  }
+
+  /** Accepts Java clients from now on. Any thread. */
+  public void serveClients(Engine engine, ClientAccess access) {
+    clientPolicy = new ClientServer(loop, transport, engine, access).createPolicy(isLoopback);
+  }
+
+  @Override
+  public void setListener(Listener listener) {
+    this.listener = listener;
+  }
+
+  @Override
+  public void send(String address, PeerMessage message) {
+    Connection<PeerMessage> connection = connectionsByAddress.get(address);
+    if (connection == null) {
+      connection = transport.connect(address, new PeerListener(address));
+      connectionsByAddress.put(address, connection);
+    }
+    if (connection.send(message)) {
+      sentCounter.increment();
+      sentByteCounter.add(message.getSerializedSize());
+    } else {
+      droppedCounter.increment();
+    }
+  }
+
+  /** Delivers queued messages for up to 1 s, then stops listening. Not on the event loop. */
+  @Override
+  public void close() {
+    transport.flushConnections();
+    server.close();
+  }
+
+  private static NetServerOptions createServerOptions(@Nullable TlsSettings tls) {
+    NetServerOptions options =
+        new NetServerOptions().setAcceptBacklog(ACCEPT_BACKLOG).setTcpKeepAlive(true);
+    if (tls == null) {
+      return options;
+    }
+    if (tls.certificateChain() == null || tls.privateKey() == null) {
+      throw new IllegalArgumentException(
+          "a replica's TLS settings need certificateChain and privateKey");
+    }
+    return options
+        .setSsl(true)
+        .setKeyCertOptions(
+            new PemKeyCertOptions()
+                .setCertPath(tls.certificateChain().toString())
+                .setKeyPath(tls.privateKey().toString()));
+  }
+
+  private void acceptPeer(FrameSocket socket) {
+    transport
+        .createInboundConnection(new PeerListener(null))
+        .attachSocket(socket, Connection.MAX_FRAME_BYTES);
+  }
+
+  private final class PeerListener implements Connection.Listener<PeerMessage> {
+    /** Null for an accepted connection, which carries nothing that this replica sent. */
+    private final @Nullable String address;
+
+    PeerListener(@Nullable String address) {
+      this.address = address;
+    }
+
+    @Override
+    public PeerMessage decodeFrame(byte[] frame) throws IOException {
+      return PeerMessage.parseFrom(frame);
+    }
+
+    @Override
+    public void onMessage(PeerMessage message) {
+      Listener currentListener = listener;
+      if (currentListener != null) {
+        currentListener.onMessage(message);
+      }
+    }
+
+    @Override
+    public void onClosed(CloseCause cause, String reason) {
+      if (address == null) {
+        return;
+      }
+      connectionsByAddress.remove(address);
+      failureCounter.increment();
+      if (cause == CloseCause.DENIED || cause == CloseCause.UNREACHABLE) {
+        warningLog.logWarning("cannot connect to peer {}: {}", address, reason);
+      }
+      Listener currentListener = listener;
+      if (currentListener != null) {
+        currentListener.onConnectionFailure(address, cause == CloseCause.REFUSED);
+      }
+    }
+  }
+}

@@ -1,0 +1,174 @@
+package io.orgledger.internal.runtime;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.api.TlsSettings;
+import io.orgledger.internal.runtime.Connection.CloseCause;
+import io.vertx.core.Future;
+import io.vertx.core.internal.ContextInternal;
+import io.vertx.core.net.HostAndPort;
+import io.vertx.core.net.NetClient;
+import io.vertx.core.net.NetClientOptions;
+import io.vertx.core.net.NetSocket;
+import io.vertx.core.net.PemTrustOptions;
+import io.vertx.core.net.SocketAddress;
+import java.net.ConnectException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Opens the connections of one replica or client, and drives all their timeouts with one timer. */
+public final class Transport {
+  /** Ends an attempt before SYN retransmissions back off, so a healed link is used within 1 s. */
+  private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
+
+  private static final long FLUSH_TIMEOUT_MILLIS = 1_000;
+  private static final int MAX_PORT = 65_535;
+
+  private final EventLoop loop;
+  private final ContextInternal context;
+  private final boolean isClient;
+  private final ByteString secret;
+  private final @Nullable String serverName;
+  private final NetClient netClient;
+  private final AtomicLong outboundQueuedBytes = new AtomicLong();
+  private final AtomicLong inboundQueuedBytes = new AtomicLong();
+
+  // Network thread.
+  private final Set<FrameSocket> sockets = new HashSet<>();
+  private final Set<Connection<?>> connections = new HashSet<>();
+  private @Nullable Long clusterTag;
+
+  /** Creates a transport that proves {@code secret}: a client's token, or else the peer secret. */
+  public Transport(EventLoop loop, boolean isClient, ByteString secret, @Nullable TlsSettings tls) {
+    this.loop = loop;
+    this.isClient = isClient;
+    this.secret = secret;
+    context = loop.getNetworkContext();
+    serverName = tls == null ? null : tls.serverName();
+    NetClientOptions options =
+        new NetClientOptions().setConnectTimeout(CONNECT_TIMEOUT_MILLIS).setTcpKeepAlive(true);
+    if (tls != null) {
+      options.setSsl(true).setHostnameVerificationAlgorithm("HTTPS");
+      if (tls.trustedCertificates() != null) {
+        options.setTrustOptions(
+            new PemTrustOptions().addCertPath(tls.trustedCertificates().toString()));
+      }
+    }
+    netClient = context.owner().createNetClient(options);
+    context.runOnContext(unused -> scheduleTick());
+  }
+
+  /** Parses {@code HOST:PORT}, where an IPv6 host is in brackets. */
+  public static SocketAddress parseAddress(String address) {
+    HostAndPort parsed = HostAndPort.parseAuthority(address, -1);
+    if (parsed == null
+        || parsed.host().isEmpty()
+        || parsed.port() < 0
+        || parsed.port() > MAX_PORT) {
+      throw new IllegalArgumentException("address must be HOST:PORT, got " + address);
+    }
+    return SocketAddress.inetSocketAddress(parsed.port(), parsed.host().replaceAll("[\\[\\]]", ""));
+  }
+
+  /** Starts to connect. The connection queues messages until it is authenticated. */
+  public <T> Connection<T> connect(String address, Connection.Listener<T> listener) {
+    Connection<T> connection = new Connection<>(loop, outboundQueuedBytes, listener);
+    context.runOnContext(
+        unused -> {
+          addConnection(connection);
+          Future.succeededFuture(address)
+              .map(Transport::parseAddress)
+              .compose(this::openSocket)
+              .onSuccess(socket -> authenticateSocket(addSocket(socket), connection))
+              .onFailure(e -> connection.reportClosed(classifyError(e), Futures.describeError(e)));
+        });
+    return connection;
+  }
+
+  /** Sends what all connections have queued, and blocks until it has arrived or 1 s has passed. */
+  void flushConnections() {
+    CompletableFuture<Void> flushed = new CompletableFuture<>();
+    // This task follows every flush that the protocol thread has scheduled.
+    loop.execute(
+        () ->
+            context.runOnContext(
+                unused -> {
+                  List<Connection<?>> open = List.copyOf(connections);
+                  open.forEach(Connection::finishOutput);
+                  Future.join(open.stream().map(Connection::getClosedFuture).toList())
+                      .onComplete(result -> flushed.complete(null));
+                }));
+    if (!loop.isStopped()) {
+      flushed.completeOnTimeout(null, FLUSH_TIMEOUT_MILLIS, MILLISECONDS).join();
+    }
+  }
+
+  /** Network thread. */
+  FrameSocket addSocket(NetSocket netSocket) {
+    FrameSocket socket = new FrameSocket(netSocket);
+    sockets.add(socket);
+    socket.getCloseReason().onSuccess(reason -> sockets.remove(socket));
+    return socket;
+  }
+
+  /** Returns a connection for an accepted socket. Network thread. */
+  <T> Connection<T> createInboundConnection(Connection.Listener<T> listener) {
+    Connection<T> connection = new Connection<>(loop, inboundQueuedBytes, listener);
+    addConnection(connection);
+    return connection;
+  }
+
+  private void addConnection(Connection<?> connection) {
+    connections.add(connection);
+    connection.getClosedFuture().onSuccess(unused -> connections.remove(connection));
+  }
+
+  private Future<NetSocket> openSocket(SocketAddress address) {
+    return netClient.connect(address, serverName);
+  }
+
+  private void authenticateSocket(FrameSocket socket, Connection<?> connection) {
+    socket
+        .getCloseReason()
+        .onSuccess(reason -> connection.reportClosed(CloseCause.UNREACHABLE, reason));
+    connection.getClosedFuture().onSuccess(unused -> socket.close("connection closed"));
+    Handshake.initiateHandshake(
+        socket,
+        isClient,
+        secret,
+        tag -> {
+          // Clusters may share a token, and one may reuse an address that another has listed.
+          if (clusterTag != null && clusterTag != tag) {
+            connection.reportClosed(
+                CloseCause.UNREACHABLE, "the replica belongs to another cluster");
+            return;
+          }
+          clusterTag = tag;
+          connection.attachSocket(socket, Connection.MAX_FRAME_BYTES);
+        },
+        reason -> connection.reportClosed(CloseCause.DENIED, reason));
+  }
+
+  /** A timeout and an unreachable network are also a {@link ConnectException}. */
+  private static CloseCause classifyError(Throwable error) {
+    return error instanceof ConnectException && Futures.describeError(error).contains("refused")
+        ? CloseCause.REFUSED
+        : CloseCause.UNREACHABLE;
+  }
+
+  /** Uses a fixed delay, since a fixed rate would run a burst of ticks after a pause. */
+  private void scheduleTick() {
+    context
+        .nettyEventLoop()
+        .scheduleWithFixedDelay(
+            () -> List.copyOf(sockets).forEach(FrameSocket::runTick),
+            FrameSocket.TICK_MILLIS,
+            FrameSocket.TICK_MILLIS,
+            MILLISECONDS);
+  }
+}
