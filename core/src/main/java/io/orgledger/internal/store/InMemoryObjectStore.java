@@ -40,7 +40,7 @@ public final class InMemoryObjectStore implements ObjectStore {
       return object;
     }
     if (request.offset() >= object.body().size()) {
-      return new Failed("status 416 for offset " + request.offset(), false);
+      return new Found(ByteString.EMPTY, object.etag());
     }
     int end = (int) Math.min(object.body().size(), request.offset() + request.length());
     return new Found(object.body().substring((int) request.offset(), end), object.etag());

@@ -20,7 +20,10 @@ public interface ObjectStore {
   /** Deletes up to 1,000 objects, and reports whether all of them are now absent. */
   void delete(List<String> names, Consumer<Boolean> callback);
 
-  /** A read of a whole object if {@code length} is 0, and of a byte range otherwise. */
+  /**
+   * A read of a whole object if {@code length} is 0, and of a byte range otherwise. The part of a
+   * range beyond the object's end is omitted, so that a truncated object is reported as corrupt.
+   */
   record GetRequest(String name, long offset, int length, @Nullable String ifNoneMatch) {
     public static GetRequest of(String name) {
       return new GetRequest(name, 0, 0, null);

@@ -37,7 +37,7 @@ import java.util.random.RandomGenerator;
 final class StateFixture implements Scheduler {
   static final String KEY = "acme";
 
-  final NavigableMap<String, Found> objects = new TreeMap<>();
+  final NavigableMap<String, Found> objects;
   final Metrics metrics = new Metrics();
   final StateSettings settings;
   final PagedStateStore store;
@@ -47,10 +47,16 @@ final class StateFixture implements Scheduler {
   private final SplittableRandom random;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final List<Runnable> requests = new ArrayList<>();
-  private final ObjectStore bucket = new InMemoryObjectStore(objects, tasks::add, 7);
+  private final ObjectStore bucket;
   private long nextId;
 
   StateFixture(long seed, StateSettings settings) {
+    this(seed, settings, new TreeMap<>());
+  }
+
+  StateFixture(long seed, StateSettings settings, NavigableMap<String, Found> objects) {
+    this.objects = objects;
+    this.bucket = new InMemoryObjectStore(objects, tasks::add, 7);
     this.random = new SplittableRandom(seed);
     this.settings = settings;
     this.store = createStore();
@@ -88,6 +94,17 @@ final class StateFixture implements Scheduler {
       return false;
     }
     return true;
+  }
+
+  /** Completes the requests that are pending now, and reports the duration of each task. */
+  void runPendingRequests(Consumer<Long> onTaskNanos) {
+    requests.forEach(Runnable::run);
+    requests.clear();
+    while (!tasks.isEmpty()) {
+      long startNanos = System.nanoTime();
+      tasks.remove().run();
+      onTaskNanos.accept(System.nanoTime() - startNanos);
+    }
   }
 
   void runUntilIdle() {

@@ -1,0 +1,158 @@
+package io.orgledger.internal.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Snapshot;
+import java.time.Duration;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class RequestWindowTest {
+  private static final RequestLookup NEW = new RequestLookup.New();
+  private static final RequestLookup FIRST_WRITE = new RequestLookup.Duplicate(1, ByteString.EMPTY);
+
+  private final StateFixture fixture = new StateFixture(1, StateSettings.TINY);
+  private KeyState state = fixture.open(Snapshot.getDefaultInstance());
+
+  private Request createRequest(Duration timestampOffset) {
+    return fixture
+        .createRequest()
+        .setIdTimestampMillis(fixture.wallMillis + timestampOffset.toMillis())
+        .build();
+  }
+
+  /** Writes enough ids to flush the buffer, and reopens the state as a takeover does. */
+  private Snapshot flushAndReopen() {
+    fixture.writeIds(state, 10);
+    Snapshot snapshot = fixture.saveCheckpoint(state, 1);
+    state.discard();
+    fixture.runUntilIdle();
+    state = fixture.openCold(snapshot);
+    return snapshot;
+  }
+
+  private void runFor(Duration duration) {
+    fixture.advanceClocks(duration);
+    flushAndReopen();
+  }
+
+  private void assertOutsideWindow(Request request, String reason) {
+    assertThat(fixture.findRequest(state, request))
+        .isInstanceOfSatisfying(
+            RequestLookup.OutsideWindow.class,
+            lookup -> assertThat(lookup.reason()).contains(reason));
+  }
+
+  @Test
+  void refusesTimestampsOutsideTheWindow() {
+    assertThat(fixture.findRequest(state, createRequest(Duration.ofDays(-35)))).isEqualTo(NEW);
+    assertThat(fixture.findRequest(state, createRequest(Duration.ofHours(1)))).isEqualTo(NEW);
+    assertOutsideWindow(createRequest(Duration.ofDays(-35).minusMillis(1)), "35 days before");
+    assertOutsideWindow(createRequest(Duration.ofHours(1).plusMillis(1)), "1 hour after");
+    assertOutsideWindow(
+        fixture.createRequest().setIdTimestampMillis(Long.MIN_VALUE).build(), "35 days before");
+    assertOutsideWindow(
+        fixture.createRequest().setIdTimestampMillis(Long.MAX_VALUE).build(), "1 hour after");
+  }
+
+  @Test
+  void keepsIdWithoutTimestampFor24HoursAndThenDeletesItsPage() {
+    Request request = fixture.createRequest().build();
+    fixture.write(state, request);
+    flushAndReopen();
+    Set<String> firstPages = Set.copyOf(fixture.objects.keySet());
+
+    runFor(Duration.ofHours(24));
+    assertThat(fixture.findRequest(state, request)).isEqualTo(FIRST_WRITE);
+    runFor(Duration.ofHours(1));
+
+    assertThat(fixture.findRequest(state, request)).isEqualTo(NEW);
+    assertThat(fixture.objects.keySet()).doesNotContainAnyElementsOf(firstPages);
+    assertThat(state.getRequestFloorMillis()).isZero();
+  }
+
+  @Test
+  void keepsIdWithTimestampFor35DaysAndRefusesItAfterwardsWhateverTheClockSays() {
+    Request request = createRequest(Duration.ZERO);
+    fixture.write(state, request);
+    flushAndReopen();
+
+    for (int day = 0; day < 35; day++) {
+      runFor(Duration.ofDays(1));
+      assertThat(fixture.findRequest(state, request)).isEqualTo(FIRST_WRITE);
+    }
+    runFor(Duration.ofMinutes(1));
+    assertOutsideWindow(request, "35 days before");
+    runFor(Duration.ofDays(1));
+    fixture.wallMillis = request.getIdTimestampMillis();
+
+    assertOutsideWindow(request, "precedes the retained ids");
+    assertThat(state.getRequestFloorMillis()).isEqualTo(request.getIdTimestampMillis() + 1);
+  }
+
+  @Test
+  void keepsBothWindowsWhenWallClockJumpsForward() {
+    Request withTimestamp = createRequest(Duration.ZERO);
+    fixture.write(state, withTimestamp);
+    flushAndReopen();
+    runFor(Duration.ofDays(2));
+    Request withoutTimestamp = fixture.createRequest().build();
+    fixture.write(state, withoutTimestamp);
+    flushAndReopen();
+
+    fixture.wallMillis += Duration.ofDays(400).toMillis();
+    flushAndReopen();
+    assertThat(fixture.findRequest(state, withoutTimestamp))
+        .isInstanceOf(RequestLookup.Duplicate.class);
+    fixture.wallMillis -= Duration.ofDays(400).toMillis();
+
+    assertThat(fixture.findRequest(state, withTimestamp)).isEqualTo(FIRST_WRITE);
+    assertThat(fixture.findRequest(state, createRequest(Duration.ofDays(-30)))).isEqualTo(NEW);
+  }
+
+  @Test
+  void recognizesRetryWhenWallClockJumpsBackward() {
+    Request request = createRequest(Duration.ZERO);
+    fixture.write(state, request);
+    fixture.wallMillis -= Duration.ofDays(3).toMillis();
+
+    assertThat(fixture.findRequest(state, request)).isEqualTo(FIRST_WRITE);
+  }
+
+  @Test
+  void recognizesRetryFor24HoursWhenTimestampLeavesTheWindow() {
+    Request request = createRequest(Duration.ofDays(-35));
+    fixture.write(state, request);
+
+    runFor(Duration.ofHours(24));
+    assertThat(fixture.findRequest(state, request)).isEqualTo(FIRST_WRITE);
+    runFor(Duration.ofMinutes(1));
+    assertOutsideWindow(request, "35 days before");
+  }
+
+  @Test
+  void reportsConflictWhenRetryChangesItsTimestamp() {
+    Request request = createRequest(Duration.ZERO);
+    fixture.write(state, request);
+    runFor(Duration.ofHours(1));
+
+    Request changed =
+        request.toBuilder().setIdTimestampMillis(fixture.wallMillis).setRequestHash(1).build();
+    assertThat(fixture.findRequest(state, changed)).isEqualTo(new RequestLookup.Conflict(1));
+  }
+
+  @Test
+  void replaysTheSameSnapshotWhateverTheClocksSay() throws Exception {
+    fixture.advanceClocks(Duration.ofHours(5));
+    fixture.write(state, createRequest(Duration.ofDays(-35)), new Mutation("a", ByteString.EMPTY));
+    fixture.advanceClocks(Duration.ofDays(90));
+
+    KeyState replayed = fixture.open(Snapshot.getDefaultInstance());
+    replayed.applyDelta(state.encodeDelta(0));
+
+    assertThat(replayed.encodeSnapshot()).isEqualTo(state.encodeSnapshot());
+    assertThat(replayed.encodeSnapshot().getBuffer().getAgeSeconds()).isEqualTo(5 * 3600);
+  }
+}
