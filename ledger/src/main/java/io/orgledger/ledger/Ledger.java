@@ -1,14 +1,53 @@
 package io.orgledger.ledger;
 
 import io.orgledger.api.Application;
+import io.orgledger.ledger.entry.Entries;
+import io.orgledger.ledger.entry.Transactions;
+import io.orgledger.ledger.invoice.Invoices;
+import io.orgledger.ledger.job.Jobs;
 import io.orgledger.ledger.usage.Usage;
+import io.orgledger.ledger.webhook.Deliveries;
+import io.orgledger.ledger.webhook.WebhookHandler;
 
-/** Registers the ledger with a replica. */
+/** Registers the ledger with a replica. The key of every operation is the organization. */
 public final class Ledger {
   private Ledger() {}
 
-  /** Returns all commands and queries of the ledger. */
+  /** Returns the ledger without a webhook receiver: webhooks wait in the outbox. */
   public static Application newApplication() {
-    return Application.newBuilder().addCommand(Usage.RECORD).addQuery(Usage.READ).build();
+    return newApplication(WebhookHandler.UNCONFIGURED);
+  }
+
+  /** Returns all commands, queries and outboxes of the ledger. */
+  public static Application newApplication(WebhookHandler webhooks) {
+    return Application.newBuilder()
+        .addCommand(Usage.RECORD)
+        .addQuery(Usage.READ)
+        .addCommand(Invoices.CREATE)
+        .addCommand(Invoices.PAY)
+        .addCommand(Invoices.VOID)
+        .addCommand(Invoices.COLLECT)
+        .addCommand(Invoices.SETTLE)
+        .addQuery(Invoices.GET)
+        .addQuery(Invoices.LIST)
+        .addOutbox(Invoices.COLLECTION_OUTBOX, webhooks::collectInvoice)
+        .addCommand(Jobs.PUT)
+        .addCommand(Jobs.CANCEL)
+        .addCommand(Jobs.RETRY)
+        .addCommand(Jobs.FIRE)
+        .addQuery(Jobs.GET)
+        .addQuery(Jobs.LIST)
+        .addOutbox(Jobs.WEBHOOK_OUTBOX, webhooks::sendJobWebhook)
+        .addCommand(Deliveries.RETRY)
+        .addCommand(Deliveries.CANCEL)
+        .addQuery(Deliveries.LIST)
+        .addCommand(Transactions.APPLY)
+        .addQuery(Entries.GET)
+        .addQuery(Entries.LIST)
+        .addCommand(Organizations.ERASE)
+        .addCommand(Organizations.PAUSE)
+        .addCommand(Organizations.RESUME)
+        .addQuery(Organizations.IS_PAUSED)
+        .build();
   }
 }

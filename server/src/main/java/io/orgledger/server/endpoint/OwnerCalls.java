@@ -10,6 +10,7 @@ import io.orgledger.api.Write;
 import io.orgledger.api.WriteResult;
 import io.orgledger.ledger.value.Identifiers;
 import io.orgledger.ledger.value.InvalidInputException;
+import io.orgledger.ledger.value.Rejections;
 import io.orgledger.server.http.Exchange;
 import io.orgledger.server.http.JsonWriter;
 import io.orgledger.server.http.Problem;
@@ -115,7 +116,7 @@ final class OwnerCalls {
       int status =
           switch (code) {
             case ErrorCodes.INVALID -> 400;
-            case "not_found" -> 404;
+            case Rejections.NOT_FOUND -> 404;
             case ErrorCodes.ID_CONFLICT, ErrorCodes.LIMIT_EXCEEDED -> 422;
             case ErrorCodes.COMMAND_FAILED -> 500;
             default -> 409;

@@ -1,0 +1,58 @@
+package io.orgledger.ledger;
+
+import io.orgledger.api.Codec;
+import io.orgledger.api.Command;
+import io.orgledger.api.Empty;
+import io.orgledger.api.Query;
+import io.orgledger.api.Transaction;
+import io.orgledger.ledger.storage.EntryNames;
+
+/** The operations on an organization as a whole. */
+public final class Organizations {
+  /** Removes everything but the round, the version, the request ids and the invoice number. */
+  public static final Command<Empty, Empty> ERASE =
+      Command.of(
+              "org.erase",
+              1,
+              Codec.EMPTY,
+              Codec.EMPTY,
+              (transaction, none) -> eraseState(transaction))
+          .asAdminOnly();
+
+  /** Stops jobs and webhooks, including those added later. An import starts paused. */
+  public static final Command<Empty, Empty> PAUSE = newPauseCommand("org.pause", true);
+
+  /** Runs the jobs and webhooks that became due during a pause. */
+  public static final Command<Empty, Empty> RESUME = newPauseCommand("org.resume", false);
+
+  public static final Query<Empty, Boolean> IS_PAUSED =
+      Query.of(
+          "org.paused",
+          1,
+          Codec.EMPTY,
+          Codec.of(paused -> new byte[paused ? 1 : 0], bytes -> bytes.length != 0),
+          (view, none) -> view.isPaused());
+
+  private Organizations() {}
+
+  private static Empty eraseState(Transaction transaction) {
+    long lastNumber = transaction.getLong(EntryNames.LAST_INVOICE_NUMBER);
+    transaction.clear();
+    if (lastNumber != 0) {
+      transaction.put(EntryNames.LAST_INVOICE_NUMBER, Codec.LONG, lastNumber);
+    }
+    return Empty.INSTANCE;
+  }
+
+  private static Command<Empty, Empty> newPauseCommand(String name, boolean paused) {
+    return Command.of(
+        name,
+        1,
+        Codec.EMPTY,
+        Codec.EMPTY,
+        (transaction, none) -> {
+          transaction.setPaused(paused);
+          return none;
+        });
+  }
+}

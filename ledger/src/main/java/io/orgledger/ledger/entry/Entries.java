@@ -1,0 +1,67 @@
+package io.orgledger.ledger.entry;
+
+import io.orgledger.api.Codec;
+import io.orgledger.api.Entry;
+import io.orgledger.api.NameRange;
+import io.orgledger.api.Query;
+import io.orgledger.api.StateView;
+import io.orgledger.api.Transaction;
+import io.orgledger.ledger.proto.ApplicationEntry;
+import io.orgledger.ledger.proto.Page;
+import io.orgledger.ledger.proto.PageRequest;
+import io.orgledger.ledger.storage.Codecs;
+import io.orgledger.ledger.storage.EntryNames;
+import io.orgledger.ledger.storage.PagedScan;
+import io.orgledger.ledger.value.Rejections;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and stores the application's entries: JSON values by name. */
+public final class Entries {
+  public static final Query<String, ApplicationEntry> GET =
+      Query.of("entry.get", 1, Codec.STRING, Codecs.APPLICATION_ENTRY, Entries::getEntry);
+
+  /** Lists the entries with a prefix, in code point order. */
+  public static final Query<PageRequest, Page> LIST =
+      Query.of("entry.list", 1, Codecs.PAGE_REQUEST, Codecs.PAGE, Entries::listEntries);
+
+  private Entries() {}
+
+  /** Sets the entry {@code name} to {@code valueJson}, which must be one valid JSON value. */
+  public static void putEntry(Transaction transaction, String name, String valueJson) {
+    transaction.put(
+        EntryNames.ofApplicationEntry(name),
+        Codecs.APPLICATION_ENTRY,
+        ApplicationEntry.newBuilder()
+            .setValueJson(valueJson)
+            .setVersion(transaction.getVersion())
+            .build());
+  }
+
+  /** Returns the stored form of an entry, which has no name. */
+  static @Nullable ApplicationEntry findEntry(StateView view, String name) {
+    return view.get(EntryNames.ofApplicationEntry(name), Codecs.APPLICATION_ENTRY);
+  }
+
+  private static ApplicationEntry getEntry(StateView view, String name) {
+    ApplicationEntry entry = findEntry(view, name);
+    if (entry == null) {
+      throw Rejections.newNotFound("entry", name);
+    }
+    return entry.toBuilder().setName(name).build();
+  }
+
+  private static Page listEntries(StateView view, PageRequest request) {
+    Page.Builder page = Page.newBuilder();
+    String cursor =
+        new PagedScan<>(view::scan, Entry::name, /* descending= */ false)
+            .readPage(
+                NameRange.ofPrefix(EntryNames.ofApplicationEntry(request.getPrefix())),
+                request,
+                entry ->
+                    Codecs.APPLICATION_ENTRY.decode(entry.value()).toBuilder()
+                        .setName(entry.name().substring(EntryNames.APPLICATION_PREFIX.length()))
+                        .build(),
+                (ApplicationEntry entry) -> page.addEntries(entry));
+    return page.setNextCursor(cursor).build();
+  }
+}

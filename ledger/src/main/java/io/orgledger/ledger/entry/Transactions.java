@@ -1,0 +1,147 @@
+package io.orgledger.ledger.entry;
+
+import io.orgledger.api.Command;
+import io.orgledger.api.RejectedException;
+import io.orgledger.api.StateView;
+import io.orgledger.api.Transaction;
+import io.orgledger.ledger.proto.Addition;
+import io.orgledger.ledger.proto.ApplicationEntry;
+import io.orgledger.ledger.proto.Condition;
+import io.orgledger.ledger.proto.EntryOperation;
+import io.orgledger.ledger.proto.TransactionRequest;
+import io.orgledger.ledger.proto.TransactionResult;
+import io.orgledger.ledger.storage.Codecs;
+import io.orgledger.ledger.storage.EntryNames;
+import io.orgledger.ledger.value.Decimals;
+import io.orgledger.ledger.value.Identifiers;
+import io.orgledger.ledger.value.InvalidInputException;
+import io.orgledger.ledger.value.Rejections;
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
+
+/** Conditional, atomic changes to the application's entries. */
+public final class Transactions {
+  /** Checks all conditions, then applies the operations in order; or changes nothing. */
+  public static final Command<TransactionRequest, TransactionResult> APPLY =
+      Command.of(
+          "transaction",
+          1,
+          Codecs.of(TransactionRequest::parseFrom),
+          Codecs.of(TransactionResult::parseFrom),
+          Transactions::applyTransaction);
+
+  private static final int MAX_ELEMENT_COUNT = 1000;
+
+  /** The library's limit on a value, less the framing of an entry. */
+  private static final int MAX_VALUE_BYTES = (8 << 20) - 32;
+
+  private Transactions() {}
+
+  /** Checks everything that does not depend on the organization's state. */
+  public static TransactionRequest checkRequest(TransactionRequest request) {
+    Rejections.checkLimit(
+        "conditions", request.getConditionsCount(), MAX_ELEMENT_COUNT, "elements");
+    Rejections.checkLimit(
+        "operations", request.getOperationsCount(), MAX_ELEMENT_COUNT, "elements");
+    if (request.getOperationsCount() == 0) {
+      throw new InvalidInputException("operations must not be empty");
+    }
+    for (Condition condition : request.getConditionsList()) {
+      Identifiers.checkIdentifier("name", condition.getName());
+      if (!condition.hasExists() && !condition.hasEqualsJson() && !condition.hasVersion()) {
+        throw new InvalidInputException("a condition must have exists, equals or version");
+      }
+    }
+    for (EntryOperation operation : request.getOperationsList()) {
+      Identifiers.checkIdentifier("name", operation.getName());
+      Rejections.checkLimit("value", operation.getPutJsonBytes().size(), MAX_VALUE_BYTES, "bytes");
+    }
+    return request;
+  }
+
+  private static TransactionResult applyTransaction(
+      Transaction transaction, TransactionRequest request) {
+    checkRequest(request);
+    for (int index = 0; index < request.getConditionsCount(); index++) {
+      checkCondition(transaction, index, request.getConditions(index));
+    }
+    TransactionResult.Builder result = TransactionResult.newBuilder();
+    for (EntryOperation operation : request.getOperationsList()) {
+      String name = operation.getName();
+      String sum = "";
+      switch (operation.getTypeCase()) {
+        case PUT_JSON -> Entries.putEntry(transaction, name, operation.getPutJson());
+        case DELETE -> transaction.delete(EntryNames.ofApplicationEntry(name));
+        case ADD -> sum = applyAddition(transaction, name, operation.getAdd());
+        case TYPE_NOT_SET -> throw new InvalidInputException("an operation must have a type");
+      }
+      result.addSums(sum);
+    }
+    return result.build();
+  }
+
+  private static void checkCondition(StateView view, int index, Condition condition) {
+    ApplicationEntry entry = Entries.findEntry(view, condition.getName());
+    long version = entry == null ? 0 : entry.getVersion();
+    if ((condition.hasExists() && condition.getExists() != (entry != null))
+        || (condition.hasVersion() && condition.getVersion() != version)
+        || (condition.hasEqualsJson()
+            && (entry == null || !areEqual(entry.getValueJson(), condition.getEqualsJson())))) {
+      throw newFailure(
+          condition.getName(),
+          "fails conditions["
+              + index
+              + (entry == null ? "]: it does not exist" : "]: it exists, at version " + version));
+    }
+  }
+
+  /** Equates a number with its canonical string, which is the form that an addition stores. */
+  private static boolean areEqual(String leftJson, String rightJson) {
+    if (leftJson.equals(rightJson)) {
+      return true;
+    }
+    // Two strings compare as text: "007" and "7" may be different identifiers.
+    if (leftJson.startsWith("\"") && rightJson.startsWith("\"")) {
+      return false;
+    }
+    BigDecimal left = findDecimal(leftJson);
+    BigDecimal right = findDecimal(rightJson);
+    return left != null && right != null && left.compareTo(right) == 0;
+  }
+
+  private static String applyAddition(Transaction transaction, String name, Addition addition) {
+    ApplicationEntry entry = Entries.findEntry(transaction, name);
+    BigDecimal current = entry == null ? BigDecimal.ZERO : findDecimal(entry.getValueJson());
+    if (current == null) {
+      throw newFailure(name, "is not a decimal, so nothing can be added to it");
+    }
+    BigDecimal sum =
+        Decimals.checkDecimal(
+            "the sum", current.add(Decimals.parseDecimal("amount", addition.getAmount())));
+    String text = Decimals.formatDecimal(sum);
+    if (addition.hasMin() && sum.compareTo(Decimals.parseDecimal("min", addition.getMin())) < 0) {
+      throw newFailure(name, "would be " + text + ", below min " + addition.getMin());
+    }
+    if (addition.hasMax() && sum.compareTo(Decimals.parseDecimal("max", addition.getMax())) > 0) {
+      throw newFailure(name, "would be " + text + ", above max " + addition.getMax());
+    }
+    Entries.putEntry(transaction, name, '"' + text + '"');
+    return text;
+  }
+
+  /** Returns the value of a JSON number, or of a string that holds a decimal; otherwise null. */
+  private static @Nullable BigDecimal findDecimal(String json) {
+    boolean isString = json.length() >= 2 && json.startsWith("\"");
+    try {
+      return Decimals.parseDecimal("value", isString ? json.substring(1, json.length() - 1) : json);
+    } catch (InvalidInputException notDecimal) {
+      return null;
+    }
+  }
+
+  private static RejectedException newFailure(String name, String reason) {
+    return new RejectedException(
+        Rejections.CONDITION_FAILED,
+        "entry " + InvalidInputException.quoteText(name) + " " + reason);
+  }
+}

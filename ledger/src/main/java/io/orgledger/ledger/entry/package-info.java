@@ -1,0 +1,2 @@
+/** The application's own entries, and conditional transactions on them. */
+package io.orgledger.ledger.entry;

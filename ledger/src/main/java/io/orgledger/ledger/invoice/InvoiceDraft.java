@@ -1,0 +1,120 @@
+package io.orgledger.ledger.invoice;
+
+import io.orgledger.api.ErrorCodes;
+import io.orgledger.api.RejectedException;
+import io.orgledger.api.Transaction;
+import io.orgledger.ledger.proto.Invoice;
+import io.orgledger.ledger.proto.InvoiceLine;
+import io.orgledger.ledger.proto.InvoiceRequest;
+import io.orgledger.ledger.proto.UnitPrice;
+import io.orgledger.ledger.usage.UnbilledUsage;
+import io.orgledger.ledger.value.Decimals;
+import io.orgledger.ledger.value.Identifiers;
+import io.orgledger.ledger.value.InvalidInputException;
+import io.orgledger.ledger.value.Rejections;
+import io.orgledger.ledger.value.Timestamps;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/** Validates an invoice request, and computes its lines and total. */
+public final class InvoiceDraft {
+  private static final int MAX_LINE_COUNT = 1000;
+  private static final int MAX_PRICE_COUNT = 10_000;
+  private static final int MAX_DESCRIPTION_BYTES = 4096;
+  private static final int MAX_METADATA_BYTES = 64 << 10;
+
+  /** Below the limit of a command's result, with room for what a later status change adds. */
+  private static final int MAX_INVOICE_BYTES = 1_000_000;
+
+  private InvoiceDraft() {}
+
+  /** Checks everything that does not depend on the organization's state. */
+  public static InvoiceRequest checkRequest(InvoiceRequest request) {
+    Identifiers.checkIdentifier("id", request.getId());
+    String currency = request.getCurrency();
+    if (currency.length() != 3 || !currency.chars().allMatch(unit -> unit >= 'A' && unit <= 'Z')) {
+      throw new InvalidInputException("currency", "be a three-letter code such as USD", currency);
+    }
+    Rejections.checkLimit("lines", request.getLinesCount(), MAX_LINE_COUNT, "elements");
+    for (InvoiceLine line : request.getLinesList()) {
+      Identifiers.checkText("description", line.getDescription(), MAX_DESCRIPTION_BYTES);
+    }
+    Rejections.checkLimit(
+        "metadata", request.getMetadataJsonBytes().size(), MAX_METADATA_BYTES, "bytes");
+    Rejections.checkLimit("an invoice", request.getSerializedSize(), MAX_INVOICE_BYTES, "bytes");
+    parsePrices(request);
+    return request;
+  }
+
+  /** Returns the invoice without a number, and marks the usage on its lines as billed. */
+  static Invoice.Builder buildInvoice(Transaction transaction, InvoiceRequest request) {
+    Invoice.Builder invoice =
+        Invoice.newBuilder()
+            .setId(request.getId())
+            .setCurrency(request.getCurrency())
+            .addAllLines(request.getLinesList())
+            .setMetadataJson(request.getMetadataJson())
+            .setCreatedAtMillis(transaction.getTime().toEpochMilli());
+    if (request.hasUsageBeforeMillis()) {
+      addUsageLines(transaction, request, invoice);
+    }
+    BigDecimal total = BigDecimal.ZERO;
+    for (InvoiceLine line : invoice.getLinesList()) {
+      total = total.add(BigDecimal.valueOf(line.getAmount()));
+    }
+    invoice.setTotal(toAmount("the total", total));
+    Rejections.checkLimit(
+        "an invoice", invoice.build().getSerializedSize(), MAX_INVOICE_BYTES, "bytes");
+    return invoice;
+  }
+
+  private static void addUsageLines(
+      Transaction transaction, InvoiceRequest request, Invoice.Builder invoice) {
+    Map<String, BigDecimal> prices = parsePrices(request);
+    int quarterHour = Timestamps.toQuarterHour(request.getUsageBeforeMillis());
+    UnbilledUsage usage = UnbilledUsage.takeUsage(transaction, prices.keySet(), quarterHour);
+    invoice
+        .setUsageBeforeMillis(quarterHour * Timestamps.QUARTER_HOUR_MILLIS)
+        .addAllUnpricedMeters(usage.unpricedMeters());
+    usage
+        .quantities()
+        .forEach(
+            (meter, quantity) -> {
+              BigDecimal price = Objects.requireNonNull(prices.get(meter));
+              invoice.addLines(
+                  InvoiceLine.newBuilder()
+                      .setDescription(meter)
+                      .setMeter(meter)
+                      .setQuantity(Decimals.formatDecimal(quantity))
+                      .setUnitPrice(Decimals.formatDecimal(price))
+                      .setAmount(toAmount("the amount of " + meter, quantity.multiply(price))));
+            });
+  }
+
+  private static Map<String, BigDecimal> parsePrices(InvoiceRequest request) {
+    Rejections.checkLimit(
+        "usage.unit_prices", request.getUnitPricesCount(), MAX_PRICE_COUNT, "meters");
+    Map<String, BigDecimal> prices = new HashMap<>();
+    for (UnitPrice unitPrice : request.getUnitPricesList()) {
+      String meter = Identifiers.checkIdentifier("a priced meter", unitPrice.getMeter());
+      BigDecimal price = Decimals.parseDecimal("the price of " + meter, unitPrice.getPrice());
+      if (prices.put(meter, price) != null) {
+        throw new InvalidInputException("usage.unit_prices", "have each meter once", meter);
+      }
+    }
+    return prices;
+  }
+
+  private static long toAmount(String description, BigDecimal value) {
+    try {
+      return value.setScale(0, RoundingMode.HALF_EVEN).longValueExact();
+    } catch (ArithmeticException e) {
+      throw new RejectedException(
+          ErrorCodes.LIMIT_EXCEEDED,
+          description + " is " + value.toPlainString() + ", which does not fit 64 bits");
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package io.orgledger.ledger.job;
+
+import io.orgledger.api.Transaction;
+import io.orgledger.ledger.invoice.InvoiceDraft;
+import io.orgledger.ledger.invoice.Invoices;
+import io.orgledger.ledger.proto.EventAction;
+import io.orgledger.ledger.proto.InvoiceRequest;
+import io.orgledger.ledger.proto.JobDefinition;
+import io.orgledger.ledger.proto.Webhook;
+import io.orgledger.ledger.usage.Usage;
+import io.orgledger.ledger.usage.UsageEvent;
+import io.orgledger.ledger.value.Decimals;
+import io.orgledger.ledger.value.Identifiers;
+import io.orgledger.ledger.value.InvalidInputException;
+import io.orgledger.ledger.value.Rejections;
+import io.orgledger.ledger.webhook.Deliveries;
+import java.time.Instant;
+
+/** What a job does in the write that fires it. */
+final class JobActions {
+  private static final int MAX_PAYLOAD_BYTES = 256 << 10;
+
+  /** Leaves room for the scheduled time, which the id of each invoice appends. */
+  private static final int MAX_INVOICE_JOB_ID_BYTES = 230;
+
+  private JobActions() {}
+
+  /** Refuses an action that would fail in every run. */
+  static void checkAction(JobDefinition job) {
+    switch (job.getActionCase()) {
+      case EVENT -> toEvent(job.getEvent(), Instant.EPOCH);
+      case INVOICE -> {
+        Identifiers.checkText("the id of an invoice job", job.getId(), MAX_INVOICE_JOB_ID_BYTES);
+        InvoiceDraft.checkRequest(toInvoiceRequest(job, Instant.EPOCH));
+      }
+      case WEBHOOK_PAYLOAD_JSON ->
+          Rejections.checkLimit(
+              "payload", job.getWebhookPayloadJsonBytes().size(), MAX_PAYLOAD_BYTES, "bytes");
+      case ACTION_NOT_SET -> throw new InvalidInputException("action is required");
+    }
+  }
+
+  static void applyAction(Transaction transaction, JobDefinition job, Instant scheduledTime) {
+    if (job.hasEvent()) {
+      Usage.RECORD.execute(transaction, toEvent(job.getEvent(), scheduledTime));
+    } else if (job.hasInvoice()) {
+      InvoiceRequest request = toInvoiceRequest(job, scheduledTime);
+      // An operator may have created this run's invoice by hand while the job was failing.
+      if (!Invoices.hasInvoice(transaction, request.getId())) {
+        Invoices.CREATE.execute(transaction, request);
+      }
+    } else {
+      enqueueWebhook(transaction, job, scheduledTime);
+    }
+  }
+
+  private static void enqueueWebhook(
+      Transaction transaction, JobDefinition job, Instant scheduledTime) {
+    String payload = job.getWebhookPayloadJson();
+    String cause = "job " + scheduledTime + " " + payload.length() + " " + payload + job.getId();
+    transaction.enqueue(
+        Jobs.WEBHOOK_OUTBOX,
+        Deliveries.deriveId(transaction.getKey(), cause),
+        Webhook.newBuilder()
+            .setTimeMillis(scheduledTime.toEpochMilli())
+            .setJobId(job.getId())
+            .setPayloadJson(payload)
+            .build());
+  }
+
+  private static UsageEvent toEvent(EventAction action, Instant scheduledTime) {
+    return new UsageEvent(
+        action.getMeter(),
+        Decimals.parseDecimal("quantity", action.getQuantity()),
+        scheduledTime,
+        /* propertiesHash= */ 0);
+  }
+
+  private static InvoiceRequest toInvoiceRequest(JobDefinition job, Instant scheduledTime) {
+    InvoiceRequest.Builder request =
+        job.getInvoice().toBuilder().setId(job.getId() + "-" + scheduledTime);
+    if (request.hasUsageBeforeMillis()) {
+      request.setUsageBeforeMillis(scheduledTime.toEpochMilli());
+    }
+    return request.build();
+  }
+}

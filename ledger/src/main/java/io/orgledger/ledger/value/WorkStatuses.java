@@ -1,0 +1,36 @@
+package io.orgledger.ledger.value;
+
+import io.orgledger.api.StateView;
+import io.orgledger.ledger.proto.PageRequest;
+import io.orgledger.ledger.proto.WorkStatus;
+import java.util.Locale;
+
+/** The statuses that jobs and deliveries share. */
+public final class WorkStatuses {
+  /** The lateness that is allowed when a job is due on every organization at once. */
+  private static final long OVERDUE_MILLIS = 60_000;
+
+  private WorkStatuses() {}
+
+  /** Returns the status of work that is due at {@code dueMillis}. */
+  public static WorkStatus getPendingStatus(StateView view, long dueMillis, String lastError) {
+    if (view.isPaused()) {
+      return WorkStatus.WORK_STATUS_PAUSED;
+    }
+    if (!lastError.isEmpty()) {
+      return WorkStatus.WORK_STATUS_FAILED;
+    }
+    return view.getTime().toEpochMilli() - dueMillis > OVERDUE_MILLIS
+        ? WorkStatus.WORK_STATUS_OVERDUE
+        : WorkStatus.WORK_STATUS_SCHEDULED;
+  }
+
+  public static boolean isRequested(PageRequest request, WorkStatus status) {
+    return request.getStatusesCount() == 0 || request.getStatusesList().contains(status);
+  }
+
+  /** Returns the name of {@code status} in the HTTP API and in messages. */
+  public static String formatStatus(WorkStatus status) {
+    return status.name().substring("WORK_STATUS_".length()).toLowerCase(Locale.ROOT);
+  }
+}
