@@ -1,19 +1,23 @@
 package io.orgledger.cli;
 
-import java.net.URI;
+import io.orgledger.api.StoreLocation;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /** The flags that locate the store, for use as a {@code @Mixin}. */
 final class StoreOptions {
   @Option(
       names = "--store",
-      required = true,
       split = ",",
       paramLabel = "s3://BUCKET/PREFIX",
       description = "The store. List several to shard the objects over them.")
-  List<URI> stores = new ArrayList<>();
+  List<String> urls = new ArrayList<>();
 
   @Option(
       names = "--endpoint",
@@ -22,5 +26,56 @@ final class StoreOptions {
       description =
           "The S3 endpoint, if it is not AWS. List several to shard the objects over them; with"
               + " several stores, list one per store.")
-  List<URI> endpoints = new ArrayList<>();
+  List<String> endpoints = new ArrayList<>();
+
+  @Option(
+      names = "--store-ca",
+      paramLabel = "FILE",
+      description = "A PEM file of authorities for HTTPS endpoints. Default: the JVM's.")
+  @Nullable Path trustedCertificates;
+
+  @Option(
+      names = "--path-style",
+      arity = "1",
+      paramLabel = "BOOLEAN",
+      description = "Put the bucket in the path, not the host. Default: true with --endpoint.")
+  @Nullable Boolean pathStyle;
+
+  @Option(
+      names = "--instance-metadata",
+      arity = "1",
+      paramLabel = "BOOLEAN",
+      description = "Ask EC2 instance metadata for credentials. Default: false with --endpoint.")
+  @Nullable Boolean instanceMetadataEnabled;
+
+  @Spec(Spec.Target.MIXEE)
+  CommandSpec spec;
+
+  boolean isGiven() {
+    return !urls.isEmpty() || !endpoints.isEmpty();
+  }
+
+  /** Returns the location, or reports a usage error if the flags are missing or invalid. */
+  StoreLocation getLocation() {
+    if (urls.isEmpty()) {
+      throw new ParameterException(spec.commandLine(), "--store s3://BUCKET/PREFIX is required");
+    }
+    try {
+      StoreLocation.Builder builder = StoreLocation.newBuilder();
+      urls.forEach(builder::addUrl);
+      endpoints.forEach(builder::addEndpoint);
+      if (trustedCertificates != null) {
+        builder.setTrustedCertificates(trustedCertificates);
+      }
+      if (pathStyle != null) {
+        builder.setPathStyle(pathStyle);
+      }
+      if (instanceMetadataEnabled != null) {
+        builder.setInstanceMetadataEnabled(instanceMetadataEnabled);
+      }
+      return builder.build();
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(spec.commandLine(), String.valueOf(e.getMessage()), e);
+    }
+  }
 }
