@@ -5,15 +5,17 @@ package io.orgledger.emulator.admin;
  *
  * @param ignoreIfMatch writes succeed whatever their {@code If-Match} header says
  * @param ignoreIfNoneMatch puts succeed whatever their {@code If-None-Match} header says
- * @param listPageSize the most keys in a LIST response, from 1 to 1,000
+ * @param listPageSize the most keys in a LIST response, at most 1,000; 0 selects that maximum
  */
 public record Behavior(boolean ignoreIfMatch, boolean ignoreIfNoneMatch, int listPageSize) {
-  public static final Behavior DEFAULT = new Behavior(false, false, 1000);
+  private static final int MAX_PAGE_SIZE = 1000;
+  public static final Behavior DEFAULT = new Behavior(false, false, MAX_PAGE_SIZE);
 
   public Behavior {
-    if (listPageSize < 1 || listPageSize > 1000) {
-      throw new IllegalArgumentException("list_page_size must be 1 to 1000, got " + listPageSize);
+    if (listPageSize < 0 || listPageSize > MAX_PAGE_SIZE) {
+      throw new IllegalArgumentException("list_page_size must be 0 to 1000, got " + listPageSize);
     }
+    listPageSize = listPageSize == 0 ? MAX_PAGE_SIZE : listPageSize;
   }
 
   public Behavior withIgnoreIfMatch(boolean ignore) {

@@ -110,7 +110,8 @@ final class Authenticator {
       S3Request request, String signedHeaders, String payloadHash) {
     StringBuilder text = new StringBuilder(512);
     text.append(request.http().method().name()).append('\n');
-    text.append(request.rawPath()).append('\n');
+    // A client may send another encoding than the canonical one that it signs, such as /%2F for //.
+    text.append(S3Request.encodeUriPath(request.path())).append('\n');
     if (!request.parameters().isEmpty()) {
       text.append(buildCanonicalQuery(request.parameters()));
     }

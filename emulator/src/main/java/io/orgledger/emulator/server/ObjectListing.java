@@ -140,7 +140,6 @@ final class ObjectListing {
   }
 
   private void appendName(StringBuilder xml, String tag, String name) {
-    appendElement(
-        xml, tag, urlEncoded ? S3Request.encodeUriComponent(name).replace("%2F", "/") : name);
+    appendElement(xml, tag, urlEncoded ? S3Request.encodeUriPath(name) : name);
   }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 record S3Request(
     FullHttpRequest http,
-    String rawPath,
+    String path,
     String bucket,
     String name,
     Map<String, List<String>> parameters,
@@ -35,7 +35,7 @@ record S3Request(
       int separator = path.indexOf('/', 1);
       return new S3Request(
           http,
-          decoder.rawPath(),
+          path,
           separator < 0 ? path.substring(1) : path.substring(1, separator),
           separator < 0 ? "" : path.substring(separator + 1),
           decoder.parameters(),
@@ -62,6 +62,10 @@ record S3Request(
         .replace("+", "%20")
         .replace("*", "%2A")
         .replace("%7E", "~");
+  }
+
+  static String encodeUriPath(String text) {
+    return encodeUriComponent(text).replace("%2F", "/");
   }
 
   @Nullable String getHeader(CharSequence headerName) {

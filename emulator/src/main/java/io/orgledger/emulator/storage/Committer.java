@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * records, syncs once, and only then updates the index and reports the outcomes.
  */
 final class Committer implements Runnable {
-  /** A segment that takes no more records, with what is needed to write its index file. */
+  /** The open files of one segment, and the entries for its index file. */
   record SegmentLog(int id, RecordWriter writer, AuditWriter audit, List<Entry> entries)
       implements Closeable {
     @Override
@@ -184,7 +184,7 @@ final class Committer implements Runnable {
     Entry uncommitted = uncommittedEntries.get(mutation.name());
     Entry latest = uncommitted == null ? index.getEntry(mutation.name()) : uncommitted;
     Entry current = latest == null || latest.isDelete() ? null : latest;
-    write.outcome = evaluateCondition(mutation, current, uncommitted != null);
+    write.outcome = evaluateCondition(mutation, current, isChangedInBatch(uncommitted));
     ByteBuf body = getBody(mutation);
     if (write.outcome != Outcome.ACCEPTED || (body == null && current == null)) {
       return;
@@ -218,6 +218,15 @@ final class Committer implements Runnable {
     uncommittedEntries.put(name, entry);
     write.entry = entry;
     write.createsObject = current == null;
+  }
+
+  /** A relocation keeps the version of an object, so it must not cause a conflict. */
+  private boolean isChangedInBatch(@Nullable Entry uncommitted) {
+    if (uncommitted == null) {
+      return false;
+    }
+    Entry durable = index.getEntry(uncommitted.name());
+    return durable == null || !uncommitted.getEtag().equals(durable.getEtag());
   }
 
   private Outcome evaluateCondition(

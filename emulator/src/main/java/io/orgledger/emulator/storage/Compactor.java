@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -48,7 +47,7 @@ final class Compactor implements Runnable {
       Recovery recovery,
       int segmentBytes,
       Consumer<Mutation> committer,
-      LinkedBlockingQueue<SegmentLog> fullLogs)
+      BlockingQueue<SegmentLog> fullLogs)
       throws IOException {
     this.directory = directory;
     this.segmentBytes = segmentBytes;

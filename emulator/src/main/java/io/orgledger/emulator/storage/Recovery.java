@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Rebuilds the index from the newest snapshot and the later index files. It reads bodies only from
@@ -21,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * @param unsnapshottedBytes total size of the index files that were replayed
  */
 record Recovery(ObjectIndex index, int nextSegmentId, long snapshotBytes, long unsnapshottedBytes) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
   private static final int ESTIMATED_METADATA_RECORD_BYTES = 100;
 
   static Recovery recover(DataDirectory directory) throws IOException {
@@ -102,6 +105,9 @@ record Recovery(ObjectIndex index, int nextSegmentId, long snapshotBytes, long u
       if (!isNewest) {
         // This segment was synced before the next one was created, so it has no torn tail.
         reader.checkFullyRead();
+      }
+      if (reader.getValidBytes() < channel.size()) {
+        LOGGER.warn("Truncating the torn tail of {} at offset {}", path, reader.getValidBytes());
       }
       channel.truncate(reader.getValidBytes());
       // After kill -9 the last records may be only in the page cache, and they become visible now.
