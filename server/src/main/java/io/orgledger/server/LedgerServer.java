@@ -3,6 +3,7 @@ package io.orgledger.server;
 import io.orgledger.api.Replica;
 import io.orgledger.server.endpoint.Endpoints;
 import io.orgledger.server.http.AccessControl;
+import io.orgledger.server.http.EventLoops;
 import io.orgledger.server.http.RequestBudget;
 import io.orgledger.server.http.RequestDispatcher;
 import io.orgledger.server.http.Router;
@@ -11,8 +12,6 @@ import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
-import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.PemKeyCertOptions;
@@ -37,15 +36,7 @@ public final class LedgerServer implements AutoCloseable {
 
   private LedgerServer(ServerSettings settings) {
     this.settings = settings;
-    vertx =
-        Vertx.vertx(
-            new VertxOptions()
-                .setPreferNativeTransport(true)
-                .setEventLoopPoolSize(settings.threadCount())
-                .setFileSystemOptions(
-                    new FileSystemOptions()
-                        .setClassPathResolvingEnabled(false)
-                        .setFileCachingEnabled(false)));
+    vertx = EventLoops.newVertx(settings.threadCount());
   }
 
   /**
@@ -58,7 +49,7 @@ public final class LedgerServer implements AutoCloseable {
     Router router = Endpoints.newRouter(replica, budget);
     LedgerServer server = new LedgerServer(settings);
     try {
-      waitFor(
+      EventLoops.waitFor(
           server.vertx.deployVerticle(
               () -> (Deployable) context -> server.startListener(context, router, budget),
               new DeploymentOptions().setInstances(settings.threadCount())));
@@ -77,9 +68,9 @@ public final class LedgerServer implements AutoCloseable {
   /** Stops accepting connections, lets the requests in flight finish, and releases the threads. */
   @Override
   public void close() {
-    waitFor(
+    EventLoops.waitFor(
         Future.join(listeners.stream().map(server -> server.shutdown(SHUTDOWN_TIMEOUT)).toList()));
-    waitFor(vertx.close());
+    EventLoops.waitFor(vertx.close());
   }
 
   private Future<HttpServer> startListener(Context context, Router router, RequestBudget budget) {
@@ -116,9 +107,5 @@ public final class LedgerServer implements AutoCloseable {
                   .setKeyPath(String.valueOf(settings.privateKey())));
     }
     return options;
-  }
-
-  private static void waitFor(Future<?> future) {
-    future.toCompletionStage().toCompletableFuture().join();
   }
 }

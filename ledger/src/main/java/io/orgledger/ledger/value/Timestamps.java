@@ -17,10 +17,6 @@ public final class Timestamps {
     return Math.toIntExact(Math.floorDiv(epochMillis, QUARTER_HOUR_MILLIS));
   }
 
-  public static String formatTimestamp(long epochMillis) {
-    return Instant.ofEpochMilli(epochMillis).toString();
-  }
-
   /**
    * Parses an RFC 3339 time. Also accepts a space in place of {@code T}, and the offsets {@code
    * +0100} and {@code +01}. A leap second counts as the second before it.

@@ -3,6 +3,7 @@ package io.orgledger.ledger.value;
 import io.orgledger.api.StateView;
 import io.orgledger.ledger.proto.PageRequest;
 import io.orgledger.ledger.proto.WorkStatus;
+import java.util.EnumSet;
 import java.util.Locale;
 
 /** The statuses that jobs and deliveries share. */
@@ -27,6 +28,17 @@ public final class WorkStatuses {
 
   public static boolean isRequested(PageRequest request, WorkStatus status) {
     return request.getStatusesCount() == 0 || request.getStatusesList().contains(status);
+  }
+
+  public static WorkStatus parseStatus(String name) {
+    for (WorkStatus status :
+        EnumSet.range(WorkStatus.WORK_STATUS_SCHEDULED, WorkStatus.WORK_STATUS_PARKED)) {
+      if (formatStatus(status).equals(name)) {
+        return status;
+      }
+    }
+    throw new InvalidInputException(
+        "status", "be scheduled, completed, cancelled, failed, overdue, paused or parked", name);
   }
 
   /** Returns the name of {@code status} in the HTTP API and in messages. */

@@ -3,6 +3,7 @@ package io.orgledger.server.endpoint;
 import io.orgledger.api.Replica;
 import io.orgledger.server.http.RequestBudget;
 import io.orgledger.server.http.Router;
+import io.orgledger.server.metrics.MetricsPage;
 
 /** Assembles all routes. */
 public final class Endpoints {
@@ -12,7 +13,13 @@ public final class Endpoints {
     Router router = new Router();
     OwnerCalls owner = new OwnerCalls(replica);
     UsageEndpoints.addRoutes(router, replica, owner);
+    new InvoiceEndpoints(owner).addRoutes(router);
+    new JobEndpoints(owner).addRoutes(router);
+    new EntryEndpoints(owner).addRoutes(router);
+    new OrganizationEndpoints(owner).addRoutes(router);
+    new FleetEndpoints(replica).addRoutes(router);
     OperationsEndpoints.addRoutes(router, replica);
+    router.addRoute("GET", "/metrics", new MetricsPage(replica, router, budget)::sendMetrics);
     return router;
   }
 }

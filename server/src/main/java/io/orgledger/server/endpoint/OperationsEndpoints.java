@@ -8,8 +8,11 @@ import io.orgledger.server.http.Problem;
 import io.orgledger.server.http.Router;
 import io.orgledger.server.http.Router.Access;
 import io.orgledger.server.json.ClusterJson;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 
-/** Probes, membership and ownership. */
+/** Probes, membership, ownership and the API's description. */
 final class OperationsEndpoints {
   private OperationsEndpoints() {}
 
@@ -33,6 +36,7 @@ final class OperationsEndpoints {
             exchange.awaitResult(
                 replica.getMembers(),
                 members -> exchange.sendJson(200, ClusterJson.toJson(replica.getName(), members))));
+    router.addRoute("GET", "/openapi.json", Access.PUBLIC, OperationsEndpoints::sendOpenApi);
     router.addRoute(
         "GET",
         "/v1/orgs/{org}/owner",
@@ -49,6 +53,14 @@ final class OperationsEndpoints {
                 exchange,
                 replica.explain(exchange.getPathParameter("org")),
                 ClusterJson::putExplanation));
+  }
+
+  private static void sendOpenApi(Exchange exchange) {
+    try (InputStream document = OperationsEndpoints.class.getResourceAsStream("openapi.json")) {
+      exchange.sendResponse(200, Exchange.JSON, document.readAllBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static void sendStatus(Exchange exchange, String status) {

@@ -45,6 +45,18 @@ final class OwnerCalls {
     sendQueryResult(exchange, replica.query(org, query, input, exchange.getTimeout()), putMembers);
   }
 
+  /** Runs a query whose input is the {@code id} in the path. */
+  <R> void queryById(
+      Exchange exchange, Query<String, R> query, BiConsumer<JsonWriter, R> putMembers) {
+    runQuery(exchange, query, exchange.getPathParameter("id"), putMembers);
+  }
+
+  /** Runs a command whose input is the {@code id} in the path. */
+  <R> void writeById(
+      Exchange exchange, Command<String, R> command, BiConsumer<JsonWriter, R> putMembers) {
+    runCommand(exchange, command, exchange.getPathParameter("id"), 200, putMembers);
+  }
+
   static <R> void sendQueryResult(
       Exchange exchange,
       CompletionStage<QueryResult<R>> pendingResult,

@@ -1,6 +1,8 @@
 package io.orgledger.server.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.orgledger.api.OrgledgerException;
+import io.orgledger.api.RejectedException;
 import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.server.http.Router.Access;
 import io.orgledger.server.http.Router.Route;
@@ -64,6 +66,13 @@ public final class Exchange {
       }
     }
     return null;
+  }
+
+  /** Refuses a filter that this route lacks, whose omission would look like a result. */
+  public void refuseQueryParameter(String name) {
+    if (getQueryParameter(name) != null) {
+      throw new InvalidInputException("this listing has no parameter " + name);
+    }
   }
 
   /** Returns the query parameter {@code name}, an integer from 1 to {@code maxValue}. */
@@ -186,6 +195,10 @@ public final class Exchange {
       problem = thrown;
     } else if (cause instanceof InvalidInputException invalid) {
       problem = new Problem(400, "invalid", String.valueOf(invalid.getMessage()));
+    } else if (cause instanceof RejectedException rejection) {
+      problem = new Problem(422, rejection.getCode(), String.valueOf(rejection.getMessage()));
+    } else if (cause instanceof OrgledgerException) {
+      problem = new Problem(503, "unavailable", String.valueOf(cause.getMessage()));
     } else {
       LOGGER.error("HTTP request failed", cause);
       problem = new Problem(500, "unknown", "internal error; the replica's log has the cause");

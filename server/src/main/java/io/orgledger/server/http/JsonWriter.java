@@ -3,6 +3,8 @@ package io.orgledger.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import java.time.Instant;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +54,22 @@ public final class JsonWriter {
   public JsonWriter putBoolean(String name, boolean value) {
     writeName(name).beginValue().append(value);
     return this;
+  }
+
+  /** Adds an RFC 3339 time in UTC. */
+  public JsonWriter putTime(String name, @Nullable Long epochMillis) {
+    return putText(name, epochMillis == null ? null : Instant.ofEpochMilli(epochMillis).toString());
+  }
+
+  /** Adds an array with one object for each of {@code items}. */
+  public <T> JsonWriter putObjects(
+      String name, Iterable<T> items, BiConsumer<JsonWriter, T> putMembers) {
+    beginArray(name);
+    for (T item : items) {
+      putMembers.accept(beginObject(), item);
+      endObject();
+    }
+    return endArray();
   }
 
   /** Adds a member whose value is {@code json}, which must be a valid JSON text. */

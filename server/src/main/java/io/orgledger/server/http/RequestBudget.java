@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class RequestBudget {
   private final long maxBytes;
   private final AtomicLong reservedBytes = new AtomicLong();
+  private final AtomicLong refusalCount = new AtomicLong();
 
   public RequestBudget(long maxBytes) {
     this.maxBytes = maxBytes;
@@ -15,9 +16,14 @@ public final class RequestBudget {
     return reservedBytes.get();
   }
 
+  public long getRefusalCount() {
+    return refusalCount.get();
+  }
+
   boolean tryReserve(long byteCount) {
     if (reservedBytes.addAndGet(byteCount) > maxBytes) {
       releaseBytes(byteCount);
+      refusalCount.incrementAndGet();
       return false;
     }
     return true;

@@ -1,0 +1,65 @@
+package io.orgledger.server.endpoint;
+
+import io.orgledger.ledger.invoice.Invoices;
+import io.orgledger.ledger.proto.InvoiceRequest;
+import io.orgledger.ledger.proto.Page;
+import io.orgledger.ledger.proto.Settlement;
+import io.orgledger.server.endpoint.Paging.Listing;
+import io.orgledger.server.http.Exchange;
+import io.orgledger.server.http.Router;
+import io.orgledger.server.json.InvoiceJson;
+import io.orgledger.server.json.JsonFields;
+
+/** Creating, reading, closing and collecting invoices. */
+record InvoiceEndpoints(OwnerCalls owner) {
+  private static final String INVOICES = "/v1/orgs/{org}/invoices";
+  private static final String INVOICE = INVOICES + "/{id}";
+
+  void addRoutes(Router router) {
+    router.addRoute("POST", INVOICES, this::createInvoice);
+    router.addRoute("GET", INVOICES, this::listInvoices);
+    router.addRoute(
+        "GET",
+        INVOICE,
+        exchange -> owner.queryById(exchange, Invoices.GET, InvoiceJson::putInvoice));
+    router.addRoute(
+        "POST",
+        INVOICE + "/pay",
+        exchange -> owner.writeById(exchange, Invoices.PAY, InvoiceJson::putInvoice));
+    router.addRoute(
+        "POST",
+        INVOICE + "/void",
+        exchange -> owner.writeById(exchange, Invoices.VOID, InvoiceJson::putInvoice));
+    router.addRoute("POST", INVOICE + "/collect", this::collectInvoice);
+    router.addRoute("POST", INVOICE + "/settle", this::settleInvoice);
+  }
+
+  private void createInvoice(Exchange exchange) {
+    InvoiceRequest request = InvoiceJson.parseRequest(JsonFields.parseObject(exchange.takeBody()));
+    owner.runCommand(exchange, Invoices.CREATE, request, 201, InvoiceJson::putInvoice);
+  }
+
+  private void listInvoices(Exchange exchange) {
+    exchange.refuseQueryParameter("status");
+    new Listing<>("invoices", Invoices.LIST, Page::getInvoicesList, InvoiceJson::putInvoice)
+        .sendPage(owner, exchange);
+  }
+
+  private void collectInvoice(Exchange exchange) {
+    // After "declined" the invoice is open again, and a retry would start a second collection.
+    OwnerCalls.requireIdempotencyKey(exchange);
+    owner.writeById(exchange, Invoices.COLLECT, InvoiceJson::putInvoice);
+  }
+
+  private void settleInvoice(Exchange exchange) {
+    // A late retry could otherwise settle a later collection.
+    OwnerCalls.requireIdempotencyKey(exchange);
+    JsonFields body = JsonFields.parseObject(exchange.takeBody()).allowOnly("status");
+    Settlement settlement =
+        Settlement.newBuilder()
+            .setInvoiceId(exchange.getPathParameter("id"))
+            .setResult(InvoiceJson.parseCollectionResult(body))
+            .build();
+    owner.runCommand(exchange, Invoices.SETTLE, settlement, 200, InvoiceJson::putInvoice);
+  }
+}

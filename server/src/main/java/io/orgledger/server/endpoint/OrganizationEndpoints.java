@@ -1,0 +1,49 @@
+package io.orgledger.server.endpoint;
+
+import io.orgledger.api.Command;
+import io.orgledger.api.Empty;
+import io.orgledger.ledger.Organizations;
+import io.orgledger.server.http.Exchange;
+import io.orgledger.server.http.JsonWriter;
+import io.orgledger.server.http.Router;
+import io.orgledger.server.http.Router.Access;
+
+/** Erasing, pausing and resuming an organization. */
+record OrganizationEndpoints(OwnerCalls owner) {
+  private static final String ORG = "/v1/orgs/{org}";
+
+  void addRoutes(Router router) {
+    router.addRoute(
+        "GET",
+        ORG,
+        exchange ->
+            owner.runQuery(
+                exchange,
+                Organizations.IS_PAUSED,
+                Empty.INSTANCE,
+                OrganizationEndpoints::putPaused));
+    router.addRoute("DELETE", ORG, Access.ADMIN_TOKEN, this::eraseOrganization);
+    router.addRoute("POST", ORG + "/pause", exchange -> runCommand(exchange, Organizations.PAUSE));
+    router.addRoute(
+        "POST", ORG + "/resume", exchange -> runCommand(exchange, Organizations.RESUME));
+  }
+
+  private void eraseOrganization(Exchange exchange) {
+    // A retry would otherwise also erase what was written since the first attempt.
+    OwnerCalls.requireIdempotencyKey(exchange);
+    runCommand(exchange, Organizations.ERASE);
+  }
+
+  private void runCommand(Exchange exchange, Command<Empty, Empty> command) {
+    owner.runCommand(
+        exchange,
+        command,
+        Empty.INSTANCE,
+        200,
+        (json, none) -> putPaused(json, command == Organizations.PAUSE));
+  }
+
+  static void putPaused(JsonWriter json, boolean paused) {
+    json.putBoolean("paused", paused);
+  }
+}

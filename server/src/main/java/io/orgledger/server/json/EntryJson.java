@@ -1,0 +1,82 @@
+package io.orgledger.server.json;
+
+import io.orgledger.ledger.entry.Transactions;
+import io.orgledger.ledger.proto.Addition;
+import io.orgledger.ledger.proto.ApplicationEntry;
+import io.orgledger.ledger.proto.Condition;
+import io.orgledger.ledger.proto.EntryOperation;
+import io.orgledger.ledger.proto.TransactionRequest;
+import io.orgledger.ledger.proto.TransactionResult;
+import io.orgledger.server.http.JsonWriter;
+
+/** The application's entries, and transactions on them. */
+public final class EntryJson {
+  private EntryJson() {}
+
+  public static TransactionRequest parseTransaction(JsonFields body) {
+    body.allowOnly("conditions", "operations");
+    TransactionRequest.Builder request = TransactionRequest.newBuilder();
+    body.getObjects("conditions").forEach(fields -> request.addConditions(parseCondition(fields)));
+    body.getObjects("operations").forEach(fields -> request.addOperations(parseOperation(fields)));
+    return Transactions.checkRequest(request.build());
+  }
+
+  public static void putResult(JsonWriter json, TransactionResult result) {
+    json.putObjects(
+        "results",
+        result.getSumsList(),
+        (element, sum) -> {
+          if (!sum.isEmpty()) {
+            element.putText("value", sum);
+          }
+        });
+  }
+
+  public static void putEntry(JsonWriter json, ApplicationEntry entry) {
+    json.putText("name", entry.getName())
+        .putJson("value", entry.getValueJson())
+        .putNumber("entry_version", entry.getVersion());
+  }
+
+  private static Condition.Builder parseCondition(JsonFields fields) {
+    fields.allowOnly("name", "exists", "equals", "entry_version");
+    Condition.Builder condition = Condition.newBuilder().setName(fields.getIdentifier("name"));
+    if (fields.has("exists")) {
+      condition.setExists(fields.getBoolean("exists"));
+    }
+    if (fields.hasValue("equals")) {
+      condition.setEqualsJson(fields.getJson("equals"));
+    }
+    if (fields.has("entry_version")) {
+      condition.setVersion(fields.getInteger("entry_version"));
+    }
+    return condition;
+  }
+
+  private static EntryOperation.Builder parseOperation(JsonFields fields) {
+    EntryOperation.Builder operation =
+        EntryOperation.newBuilder().setName(fields.getIdentifier("name"));
+    return switch (fields.getText("type")) {
+      case "put" ->
+          operation.setPutJson(fields.allowOnly("type", "name", "value").getJson("value"));
+      case "delete" -> {
+        fields.allowOnly("type", "name");
+        yield operation.setDelete(true);
+      }
+      case "add" ->
+          operation.setAdd(parseAddition(fields.allowOnly("type", "name", "amount", "min", "max")));
+      default -> throw fields.newChoiceError("type", "put, delete or add");
+    };
+  }
+
+  private static Addition.Builder parseAddition(JsonFields fields) {
+    Addition.Builder addition = Addition.newBuilder().setAmount(fields.getDecimal("amount"));
+    if (fields.has("min")) {
+      addition.setMin(fields.getDecimal("min"));
+    }
+    if (fields.has("max")) {
+      addition.setMax(fields.getDecimal("max"));
+    }
+    return addition;
+  }
+}

@@ -1,0 +1,74 @@
+package io.orgledger.server.metrics;
+
+import static io.orgledger.server.metrics.PrometheusText.formatLabel;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.orgledger.api.Replica;
+import io.orgledger.server.http.Exchange;
+import io.orgledger.server.http.RequestBudget;
+import io.orgledger.server.http.Router;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.Map;
+
+/** Serves the library's metrics, together with the store's cost and those of HTTP and the JVM. */
+public record MetricsPage(Replica replica, Router router, RequestBudget budget) {
+  private static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+  private static final int MAX_BUSIEST_COUNT = 10;
+
+  /** The list prices of S3 Standard, in dollars per million requests. DELETE is free. */
+  private static final Map<String, Double> PRICES_BY_METHOD =
+      Map.of("PUT", 5.0, "LIST", 5.0, "GET", 0.4);
+
+  public void sendMetrics(Exchange exchange) {
+    exchange.awaitResult(
+        replica.getMetrics().thenCombine(replica.getBusiestKeys(), Map::entry),
+        snapshot ->
+            exchange.sendResponse(
+                200, CONTENT_TYPE, formatPage(snapshot.getKey(), snapshot.getValue())));
+  }
+
+  private byte[] formatPage(Map<String, Long> libraryMetrics, Map<String, Long> busiestKeys) {
+    PrometheusText page = new PrometheusText();
+    libraryMetrics.forEach(page::addSample);
+    page.addSample("ready", replica.isReady() ? 1 : 0);
+    page.addSample("store_cost_dollars_total", computeStoreCost(libraryMetrics));
+    busiestKeys.entrySet().stream()
+        .limit(MAX_BUSIEST_COUNT)
+        .forEach(
+            key ->
+                page.addSample(
+                    "busiest_org_requests{" + formatLabel("org", key.getKey()) + "}",
+                    key.getValue()));
+    page.addSample("http_in_flight_bytes", budget.getReservedBytes());
+    page.addSample("http_overload_refusals_total", budget.getRefusalCount());
+    router
+        .getLatencies()
+        .forEach(
+            (route, latency) ->
+                page.addHistogram(
+                    "http_request_duration_seconds", formatLabel("route", route), latency));
+    addJvmMetrics(page);
+    return page.toString().getBytes(UTF_8);
+  }
+
+  private static double computeStoreCost(Map<String, Long> metrics) {
+    double dollars = 0;
+    for (Map.Entry<String, Double> price : PRICES_BY_METHOD.entrySet()) {
+      String series = "store_requests_total{" + formatLabel("method", price.getKey()) + "}";
+      dollars += metrics.getOrDefault(series, 0L) * price.getValue() / 1e6;
+    }
+    return dollars;
+  }
+
+  private static void addJvmMetrics(PrometheusText page) {
+    Runtime runtime = Runtime.getRuntime();
+    page.addSample("jvm_heap_used_bytes", runtime.totalMemory() - runtime.freeMemory());
+    page.addSample("jvm_heap_max_bytes", runtime.maxMemory());
+    for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
+      page.addSample(
+          "jvm_gc_seconds_total{" + formatLabel("collector", collector.getName()) + "}",
+          collector.getCollectionTime() / 1000.0);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The Prometheus page of a replica. */
+package io.orgledger.server.metrics;

@@ -1,0 +1,175 @@
+package io.orgledger.server.webhook;
+
+import io.orgledger.api.Empty;
+import io.orgledger.api.Outbox.Delivery;
+import io.orgledger.ledger.proto.CollectionResult;
+import io.orgledger.ledger.proto.Webhook;
+import io.orgledger.ledger.value.InvalidInputException;
+import io.orgledger.ledger.webhook.WebhookHandler;
+import io.orgledger.server.http.EventLoops;
+import io.orgledger.server.http.JsonWriter;
+import io.orgledger.server.http.Problem;
+import io.orgledger.server.json.InvoiceJson;
+import io.orgledger.server.json.JsonFields;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.PoolOptions;
+import io.vertx.core.http.RequestOptions;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * Posts webhooks to one URL, and follows no redirect. The body is the same in every attempt, since
+ * providers refuse an idempotency key with another body; the round and attempt are headers.
+ */
+public final class WebhookSender implements WebhookHandler, AutoCloseable {
+  private static final int CONNECT_TIMEOUT_MILLIS = 5000;
+
+  /** With the connect timeout, below the outbox's attempt timeout of 30 s. */
+  private static final int ANSWER_TIMEOUT_MILLIS = 20_000;
+
+  private static final int MAX_CONNECTION_COUNT = 256;
+  private static final int MAX_ANSWER_BYTES = 64 << 10;
+
+  private final URI url;
+  private final WebhookSigner signer;
+  private final Vertx vertx;
+  private final Context context;
+  private final HttpClient client;
+
+  /** The status and the first {@link #MAX_ANSWER_BYTES} of the body. */
+  private record Answer(int status, Buffer body) {}
+
+  /** Validates the settings. Messages omit the URL, which may contain a secret. */
+  public WebhookSender(URI url, List<String> secrets) {
+    if (!("http".equals(url.getScheme()) || "https".equals(url.getScheme()))
+        || url.getHost() == null
+        || url.getRawUserInfo() != null) {
+      throw new IllegalArgumentException(
+          "--webhook-url must be http[s]://HOST[:PORT]/PATH, without a user name or password");
+    }
+    this.url = url;
+    signer = new WebhookSigner(secrets);
+    vertx = EventLoops.newVertx(1);
+    context = vertx.getOrCreateContext();
+    client =
+        vertx.createHttpClient(
+            new HttpClientOptions(), new PoolOptions().setHttp1MaxSize(MAX_CONNECTION_COUNT));
+  }
+
+  @Override
+  public CompletionStage<CollectionResult> collectInvoice(Delivery<Webhook> delivery) {
+    JsonWriter body = beginBody("invoice.collect", delivery).beginObject("invoice");
+    InvoiceJson.putSummary(body, delivery.message().getInvoice()).endObject();
+    return postBody(delivery, body).compose(WebhookSender::parseResult).toCompletionStage();
+  }
+
+  @Override
+  public CompletionStage<Empty> sendJobWebhook(Delivery<Webhook> delivery) {
+    JsonWriter body =
+        beginBody("job.run", delivery)
+            .putText("job_id", delivery.message().getJobId())
+            .putJson("payload", delivery.message().getPayloadJson());
+    return postBody(delivery, body)
+        .compose(
+            answer ->
+                answer.status() / 100 == 2
+                    ? Future.succeededFuture(Empty.INSTANCE)
+                    : failAttempt("answered " + answer.status()))
+        .toCompletionStage();
+  }
+
+  @Override
+  public void close() {
+    EventLoops.waitFor(vertx.close());
+  }
+
+  private static JsonWriter beginBody(String type, Delivery<Webhook> delivery) {
+    return new JsonWriter()
+        .beginObject()
+        .putText("type", type)
+        .putTime("timestamp", delivery.message().getTimeMillis())
+        .beginObject("data")
+        .putText("org", delivery.key());
+  }
+
+  private static Future<CollectionResult> parseResult(Answer answer) {
+    if (answer.status() / 100 != 2) {
+      return failAttempt("answered " + answer.status());
+    }
+    try {
+      return Future.succeededFuture(
+          InvoiceJson.parseCollectionResult(JsonFields.parseObject(answer.body().getBytes())));
+    } catch (InvalidInputException | Problem e) {
+      return failAttempt(
+          "answered " + answer.status() + " without {\"status\": \"paid\" or \"declined\"}");
+    }
+  }
+
+  private Future<Answer> postBody(Delivery<Webhook> delivery, JsonWriter json) {
+    byte[] body = json.endObject().endObject().toByteArray();
+    long timestampSeconds = Instant.now().getEpochSecond();
+    RequestOptions options =
+        new RequestOptions()
+            .setMethod(HttpMethod.POST)
+            .setAbsoluteURI(url.toASCIIString())
+            .setConnectTimeout(CONNECT_TIMEOUT_MILLIS)
+            .putHeader("content-type", "application/json")
+            .putHeader("webhook-id", delivery.id())
+            .putHeader("webhook-timestamp", Long.toString(timestampSeconds))
+            .putHeader(
+                "webhook-signature", signer.signMessage(delivery.id(), timestampSeconds, body))
+            .putHeader("orgledger-round", Long.toString(delivery.round()))
+            .putHeader("orgledger-attempt", Integer.toString(delivery.attempt()));
+    Promise<Answer> answer = Promise.promise();
+    // On the client's own context, the body handler is set before any of the body arrives.
+    context.runOnContext(unused -> sendRequest(options, body).onComplete(answer));
+    return answer.future();
+  }
+
+  private Future<Answer> sendRequest(RequestOptions options, byte[] body) {
+    return client
+        .request(options)
+        .compose(
+            request -> {
+              long timerId =
+                  vertx.setTimer(
+                      ANSWER_TIMEOUT_MILLIS, unused -> request.reset(0, new TimeoutException()));
+              return request
+                  .send(Buffer.buffer(body))
+                  .compose(WebhookSender::readAnswer)
+                  .onComplete(unused -> vertx.cancelTimer(timerId));
+            })
+        .recover(failure -> failAttempt("did not answer: " + describeFailure(failure)));
+  }
+
+  private static Future<Answer> readAnswer(HttpClientResponse response) {
+    Buffer body = Buffer.buffer();
+    response.handler(
+        chunk ->
+            body.appendBuffer(
+                chunk, 0, Math.min(chunk.length(), MAX_ANSWER_BYTES - body.length())));
+    return response.end().map(unused -> new Answer(response.statusCode(), body));
+  }
+
+  private static String describeFailure(Throwable failure) {
+    boolean isTimeout =
+        failure instanceof TimeoutException || failure.getCause() instanceof TimeoutException;
+    return isTimeout ? "timeout" : String.valueOf(failure.getMessage());
+  }
+
+  private static <T> Future<T> failAttempt(String reason) {
+    return Future.failedFuture(new IOException("the webhook receiver " + reason));
+  }
+}
