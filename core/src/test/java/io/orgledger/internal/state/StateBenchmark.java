@@ -1,5 +1,7 @@
 package io.orgledger.internal.state;
 
+import java.util.Map;
+import java.util.HashMap;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.orgledger.internal.proto.Request;
@@ -175,12 +177,26 @@ public final class StateBenchmark {
 
   /** Keeps bodies in direct buffers, so that the heap limit applies to the state alone. */
   private static final class OffHeapBucket extends TreeMap<String, Found> {
+    private final Map<Object, ByteBuffer> bodies = new HashMap<>();
+
     @Override
     public Found put(String name, Found object) {
       ByteBuffer body = ByteBuffer.allocateDirect(object.body().size());
       object.body().copyTo(body);
-      return super.put(
-          name, new Found(UnsafeByteOperations.unsafeWrap(body.flip()), object.etag()));
+      bodies.put(name, body);
+      return null;
+    }
+
+    @Override
+    public Found get(Object name) {
+      ByteBuffer body = bodies.get(name);
+      return body == null ? null : new Found(ByteString.copyFrom(body.rewind()), "etag");
+    }
+
+    @Override
+    public Found remove(Object name) {
+      bodies.remove(name);
+      return null;
     }
   }
 }
