@@ -77,6 +77,7 @@ public final class Main implements Callable<Integer> {
     Map<String, Class<?>> subcommands = new LinkedHashMap<>();
     // One line per subcommand: subcommands.put("get", GetCommand.class);
     subcommands.put("store", StoreCommand.class);
+    subcommands.put("fsck", FsckCommand.class);
     return subcommands;
   }
 

@@ -124,13 +124,19 @@ public final class LogReader {
         });
   }
 
+  public static Root decodeRoot(long logId, ByteString body) throws CorruptObjectException {
+    String name = ObjectNames.getRootName(logId);
+    Root root = ObjectFormat.ROOT.decode(name, body, Root.parser());
+    if (root.getLogId() != logId || root.getState() == LogState.UNRECOGNIZED) {
+      throw new CorruptObjectException(name, "has another log id or an unknown state");
+    }
+    return root;
+  }
+
   private void readIndexes(Found rootObject, Consumer<Result> callback) {
     Root root;
     try {
-      root = ObjectFormat.ROOT.decode(rootName, rootObject.body(), Root.parser());
-      if (root.getLogId() != logId || root.getState() == LogState.UNRECOGNIZED) {
-        throw new CorruptObjectException(rootName, "has another log id or an unknown state");
-      }
+      root = decodeRoot(logId, rootObject.body());
     } catch (CorruptObjectException e) {
       callback.accept(new Unreadable(String.valueOf(e.getMessage())));
       return;

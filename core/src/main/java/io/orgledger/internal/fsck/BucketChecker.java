@@ -1,0 +1,132 @@
+package io.orgledger.internal.fsck;
+
+import com.google.protobuf.Parser;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.proto.Challenge;
+import io.orgledger.internal.proto.MemberRecord;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.internal.store.StoreClient;
+import java.util.HexFormat;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Checks the logs, then the membership objects, then the keys. Confined to the scheduler's thread.
+ *
+ * <p>Replicas may run meanwhile. Objects are listed before their referrer is read, and one that is
+ * absent counts as missing only if a later read of the referrer still references it.
+ */
+public final class BucketChecker {
+  /** Keys are listed by the first two digits of their hash, which bounds the names in memory. */
+  private static final int PARTITION_COUNT = 256;
+
+  private static final int MAX_LISTING_COUNT = 8;
+
+  private final CheckRun run;
+  private final LogChecker logs;
+  private final KeyChecker keys;
+  private final int parallelism;
+
+  /** The objects seen so far, and how many findings were damage. */
+  public record Totals(
+      long keyCount,
+      long pageCount,
+      long logCount,
+      long runCount,
+      long damageCount,
+      long deletedCount) {}
+
+  /**
+   * Prepares a check.
+   *
+   * @param parallelism keys checked at a time, at least 1
+   * @param collects whether to delete the objects that are reported as collectable
+   */
+  public BucketChecker(
+      Scheduler scheduler,
+      ObjectStore store,
+      int parallelism,
+      boolean collects,
+      Consumer<Finding> onFinding) {
+    this.parallelism = parallelism;
+    run =
+        new CheckRun(scheduler, new StoreClient(store, scheduler, () -> true), collects, onFinding);
+    logs = new LogChecker(run);
+    keys = new KeyChecker(run, logs);
+  }
+
+  public void start(Runnable onDone) {
+    logs.checkAll(getListingCount(), () -> checkMembers(() -> checkKeys(onDone)));
+  }
+
+  public Totals getTotals() {
+    return new Totals(
+        run.keyCount, run.pageCount, run.logCount, run.runCount, run.damageCount, run.deletedCount);
+  }
+
+  private int getListingCount() {
+    return Math.min(MAX_LISTING_COUNT, parallelism);
+  }
+
+  private void checkMembers(Runnable onDone) {
+    Runnable checkChallenge =
+        () ->
+            checkFrames(ObjectNames.CHALLENGE, ObjectFormat.CHALLENGE, Challenge.parser(), onDone);
+    Runnable checkGenerations =
+        () ->
+            checkFrames(
+                ObjectNames.GENERATION_PREFIX,
+                ObjectFormat.GENERATION,
+                MemberRecord.parser(),
+                checkChallenge);
+    logs.checkDiscoverable(
+        () ->
+            checkFrames(
+                ObjectNames.MEMBER_PREFIX,
+                ObjectFormat.MEMBER,
+                MemberRecord.parser(),
+                checkGenerations));
+  }
+
+  private void checkFrames(String prefix, ObjectFormat format, Parser<?> parser, Runnable onDone) {
+    run.store.listAll(
+        prefix,
+        names ->
+            run.runAll(
+                names,
+                parallelism,
+                (name, next) -> checkFrame(name, format, parser, next),
+                onDone));
+  }
+
+  private void checkFrame(String name, ObjectFormat format, Parser<?> parser, Runnable onDone) {
+    run.getObject(
+        name,
+        found -> {
+          try {
+            if (found != null) {
+              format.decode(name, found.body(), parser);
+            }
+          } catch (CorruptObjectException e) {
+            run.reportCorruption(name, e);
+          }
+          onDone.run();
+        });
+  }
+
+  private void checkKeys(Runnable onDone) {
+    run.runAll(
+        IntStream.range(0, PARTITION_COUNT)
+            .mapToObj(partition -> HexFormat.of().toHexDigits((byte) partition))
+            .toList(),
+        getListingCount(),
+        (digits, next) -> keys.checkPartition(digits, parallelism / getListingCount(), next),
+        () -> {
+          logs.reportMissingHeads();
+          onDone.run();
+        });
+  }
+}

@@ -1,0 +1,90 @@
+package io.orgledger.internal.fsck;
+
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.StoreClient;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What the parts of one check share: the store, the totals, and the consumer of findings. */
+final class CheckRun {
+  final Scheduler scheduler;
+  final StoreClient store;
+  private final boolean collects;
+  private final Consumer<Finding> onFinding;
+  long keyCount;
+  long pageCount;
+  long logCount;
+  long runCount;
+  long deletedCount;
+  long damageCount;
+
+  CheckRun(Scheduler scheduler, StoreClient store, boolean collects, Consumer<Finding> onFinding) {
+    this.scheduler = scheduler;
+    this.store = store;
+    this.collects = collects;
+    this.onFinding = onFinding;
+  }
+
+  void report(Finding.Kind kind, String objectName, String detail) {
+    if (kind.isDamage()) {
+      damageCount++;
+    }
+    // Decoders name the object in their messages, and a finding has a field for it.
+    String prefix = "object " + objectName + ": ";
+    onFinding.accept(
+        new Finding(
+            kind,
+            objectName,
+            detail.startsWith(prefix) ? detail.substring(prefix.length()) : detail));
+  }
+
+  void reportCorruption(String objectName, CorruptObjectException exception) {
+    report(Finding.Kind.CORRUPT, objectName, String.valueOf(exception.getMessage()));
+  }
+
+  /** Reports {@code names} as collectable, and deletes them if this check collects. */
+  void collectObjects(List<String> names, String detail, Runnable onDone) {
+    names.forEach(name -> report(Finding.Kind.COLLECTABLE, name, detail));
+    List<String> deleted = collects ? names : List.of();
+    store.deleteAll(
+        deleted,
+        () -> {
+          deletedCount += deleted.size();
+          onDone.run();
+        });
+  }
+
+  /** Reads a whole object, which is null if absent. */
+  void getObject(String name, Consumer<@Nullable Found> callback) {
+    store.get(
+        GetRequest.of(name),
+        result -> callback.accept(result instanceof Found found ? found : null));
+  }
+
+  /** Runs {@code task} for each input, at most {@code limit} at a time. */
+  <T> void runAll(Iterable<T> inputs, int limit, BiConsumer<T, Runnable> task, Runnable onDone) {
+    Iterator<T> remaining = inputs.iterator();
+    Runnable worker =
+        new Runnable() {
+          private int workerCount = limit;
+
+          @Override
+          public void run() {
+            if (remaining.hasNext()) {
+              task.accept(remaining.next(), () -> scheduler.execute(this));
+            } else if (--workerCount == 0) {
+              onDone.run();
+            }
+          }
+        };
+    for (int index = 0; index < limit; index++) {
+      scheduler.execute(worker);
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package io.orgledger.internal.fsck;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.store.ObjectStore;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reports a store on which every request has failed for a while, since clients retry forever. */
+public final class DeadlineStore implements ObjectStore {
+  private final ObjectStore store;
+  private final Scheduler scheduler;
+  private final long timeoutNanos;
+  private final Consumer<String> onTimeout;
+  private long lastSuccessNanos;
+
+  /** Passes the latest failure to {@code onTimeout} after {@code timeoutNanos} without success. */
+  public DeadlineStore(
+      ObjectStore store, Scheduler scheduler, long timeoutNanos, Consumer<String> onTimeout) {
+    this.store = store;
+    this.scheduler = scheduler;
+    this.timeoutNanos = timeoutNanos;
+    this.onTimeout = onTimeout;
+    lastSuccessNanos = scheduler.getNanos();
+  }
+
+  @Override
+  public void get(GetRequest request, Consumer<GetResult> callback) {
+    store.get(request, observeResult(callback));
+  }
+
+  @Override
+  public void put(
+      String name, ByteString body, PutCondition condition, Consumer<PutResult> callback) {
+    store.put(name, body, condition, observeResult(callback));
+  }
+
+  @Override
+  public void list(
+      String prefix, @Nullable String continuationToken, Consumer<ListResult> callback) {
+    store.list(prefix, continuationToken, observeResult(callback));
+  }
+
+  @Override
+  public void delete(List<String> names, Consumer<Boolean> callback) {
+    store.delete(
+        names,
+        deleted -> {
+          recordOutcome(deleted ? null : "cannot delete " + names.get(0));
+          callback.accept(deleted);
+        });
+  }
+
+  private <T> Consumer<T> observeResult(Consumer<T> callback) {
+    return result -> {
+      recordOutcome(result instanceof Failed failed ? failed.reason() : null);
+      callback.accept(result);
+    };
+  }
+
+  private void recordOutcome(@Nullable String failure) {
+    if (failure == null) {
+      lastSuccessNanos = scheduler.getNanos();
+    } else if (scheduler.getNanos() - lastSuccessNanos > timeoutNanos) {
+      onTimeout.accept(failure);
+    }
+  }
+}

@@ -1,0 +1,175 @@
+package io.orgledger.internal.fsck;
+
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.log.StoredHead;
+import io.orgledger.internal.log.StoredKeyLoader;
+import io.orgledger.internal.proto.Head;
+import io.orgledger.internal.state.PageAuditor;
+import io.orgledger.internal.state.PagedStateStore;
+import io.orgledger.internal.state.StateSettings;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectNames;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Checks heads, the pages that they reach, and the replay of each key from its log. */
+final class KeyChecker {
+  private final CheckRun run;
+  private final LogChecker logs;
+  private final PagedStateStore stateStore;
+  private final StoredKeyLoader loader;
+
+  KeyChecker(CheckRun run, LogChecker logs) {
+    this.run = run;
+    this.logs = logs;
+    stateStore =
+        new PagedStateStore(
+            run.scheduler, run.store, run.store, new Metrics(), StateSettings.DEFAULT);
+    loader = new StoredKeyLoader(run.store, stateStore);
+  }
+
+  /** Checks the keys whose hash starts with {@code digits}. */
+  void checkPartition(String digits, int parallelism, Runnable onDone) {
+    run.store.listAll(
+        ObjectNames.PAGE_PREFIX + digits,
+        pageNames ->
+            run.store.listAll(
+                ObjectNames.HEAD_PREFIX + digits,
+                headNames -> checkObjects(headNames, pageNames, parallelism, onDone)));
+  }
+
+  private void checkObjects(
+      List<String> headNames, List<String> pageNames, int parallelism, Runnable onDone) {
+    run.pageCount += pageNames.size();
+    Map<String, List<String>> pagesByPrefix = new TreeMap<>();
+    for (String name : pageNames) {
+      String prefix = name.substring(0, name.lastIndexOf('/') + 1);
+      pagesByPrefix.computeIfAbsent(prefix, unused -> new ArrayList<>()).add(name);
+    }
+    BiConsumer<String, Runnable> checkHead =
+        (headName, next) -> {
+          String key = parseKey(headName);
+          if (key == null) {
+            run.report(Finding.Kind.UNREFERENCED, headName, "not the name of a head");
+            next.run();
+            return;
+          }
+          List<String> keyPages = pagesByPrefix.remove(ObjectNames.getPagePrefix(key));
+          new KeyCheck(key, keyPages == null ? List.of() : keyPages, next).start();
+        };
+    Runnable reportHeadless =
+        () -> {
+          pagesByPrefix.values().stream()
+              .flatMap(List::stream)
+              .forEach(name -> run.report(Finding.Kind.UNREFERENCED, name, "its key has no head"));
+          onDone.run();
+        };
+    run.runAll(headNames, parallelism, checkHead, reportHeadless);
+  }
+
+  private static @Nullable String parseKey(String headName) {
+    try {
+      String key = ObjectNames.parseHeadName(headName);
+      return ObjectNames.getHeadName(key).equals(headName) ? key : null;
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      return null;
+    }
+  }
+
+  /** The check of one key, whose {@code listedPages} were listed before its head is read. */
+  private final class KeyCheck {
+    private final String key;
+    private final String headName;
+    private final List<String> listedPages;
+    private final Runnable onDone;
+
+    KeyCheck(String key, List<String> listedPages, Runnable onDone) {
+      this.key = key;
+      this.headName = ObjectNames.getHeadName(key);
+      this.listedPages = listedPages;
+      this.onDone = onDone;
+    }
+
+    void start() {
+      run.keyCount++;
+      logs.markHeadSeen(key);
+      auditPages(
+          (head, audit) -> {
+            if (audit.failures().isEmpty()) {
+              checkGarbage(head, audit);
+            } else {
+              auditPages((laterHead, later) -> reportRepeatedFailures(laterHead, audit, later));
+            }
+          });
+    }
+
+    private void auditPages(BiConsumer<Head, PageAuditor.Audit> callback) {
+      run.getObject(
+          headName,
+          found -> {
+            if (found == null) {
+              run.report(Finding.Kind.MISSING, headName, "deleted during the check");
+              onDone.run();
+              return;
+            }
+            try {
+              Head head = StoredHead.decode(key, found).head();
+              stateStore.verifyPages(
+                  key, head.getSnapshot(), audit -> callback.accept(head, audit));
+            } catch (CorruptObjectException e) {
+              run.reportCorruption(headName, e);
+              onDone.run();
+            }
+          });
+    }
+
+    /** A checkpoint may delete a page after the head is read, but no later head references it. */
+    private void reportRepeatedFailures(
+        Head head, PageAuditor.Audit earlier, PageAuditor.Audit later) {
+      later
+          .failures()
+          .forEach(
+              (name, failure) -> {
+                if (!failure.absent()) {
+                  run.report(Finding.Kind.CORRUPT, name, failure.reason());
+                } else if (earlier.failures().containsKey(name)) {
+                  run.report(Finding.Kind.MISSING, name, "key " + key + " references it");
+                }
+              });
+      checkGarbage(head, later);
+    }
+
+    private void checkGarbage(Head head, PageAuditor.Audit audit) {
+      List<String> collectable = new ArrayList<>();
+      for (String name : listedPages) {
+        if (audit.isCollectable(name, head.getRound())) {
+          collectable.add(name);
+        } else if (audit.failures().isEmpty() && !audit.reachableNames().contains(name)) {
+          run.report(Finding.Kind.UNREFERENCED, name, "its key is at round " + head.getRound());
+        }
+      }
+      run.collectObjects(
+          collectable, "its key is at round " + head.getRound(), () -> checkReplay(head));
+    }
+
+    private void checkReplay(Head head) {
+      loader.load(
+          key,
+          result -> {
+            if (result instanceof StoredKeyLoader.Corrupt corrupt) {
+              run.report(Finding.Kind.UNREADABLE, headName, "key " + key + ": " + corrupt.reason());
+              if (head.getLogId() != 0) {
+                // The listing of logs has no trace of one whose objects are all missing.
+                logs.checkLog(head.getLogId(), List.of(), onDone);
+                return;
+              }
+            }
+            onDone.run();
+          });
+    }
+  }
+}
