@@ -13,6 +13,13 @@ final class Arguments {
     return value;
   }
 
+  static Duration checkNotNegative(String parameter, Duration value) {
+    if (value.isNegative()) {
+      throw new IllegalArgumentException(parameter + " must not be negative, got " + value);
+    }
+    return value;
+  }
+
   static long checkPositive(String parameter, long value) {
     if (value <= 0) {
       throw new IllegalArgumentException(parameter + " must be positive, got " + value);

@@ -23,6 +23,11 @@ import java.util.concurrent.Executor;
  * failure is a status of the result. A replica never exits the JVM.
  */
 public interface Replica extends AutoCloseable {
+  /** Returns a builder with default settings. */
+  static ReplicaBuilder newBuilder() {
+    return new ReplicaBuilder();
+  }
+
   /**
    * Verifies that the store enforces conditional puts, joins the cluster, and blocks until the
    * replica serves.
@@ -59,7 +64,7 @@ public interface Replica extends AutoCloseable {
    * <p>{@code listener} runs on {@code executor}. The results that are ready together, from all
    * calls with the same executor instance, are delivered by one task; tasks overlap unless the
    * executor is serial. With {@code Runnable::run} the listener runs on the protocol thread, and
-   * must not block. {@code writes} must not be modified during the call.
+   * must not block.
    */
   <R> void submitAll(
       List<Write<R>> writes, Duration timeout, Executor executor, WriteListener<R> listener);

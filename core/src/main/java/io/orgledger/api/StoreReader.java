@@ -1,5 +1,7 @@
 package io.orgledger.api;
 
+import io.orgledger.internal.direct.DirectStoreReader;
+import io.orgledger.internal.direct.StoreWorkers;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +13,20 @@ import org.jspecify.annotations.Nullable;
  * Futures fail with an {@link OrgledgerException} on timeout or corruption.
  */
 public interface StoreReader extends AutoCloseable {
+  /** Like {@link #open(StoreLocation, StoreAccessSettings)}, with the default settings. */
+  static StoreReader open(StoreLocation location) {
+    return open(location, StoreAccessSettings.DEFAULT);
+  }
+
+  /**
+   * Connects to the cluster at {@code location}, and blocks until it has verified the layout.
+   *
+   * @throws OrgledgerException if the store is unreachable or holds no cluster
+   */
+  static StoreReader open(StoreLocation location, StoreAccessSettings settings) {
+    return new DirectStoreReader(StoreWorkers.open(location, settings, /* writable= */ false));
+  }
+
   /**
    * Runs {@code query}, which needs no registration and whose codecs are not used.
    *

@@ -1,5 +1,7 @@
 package io.orgledger.api;
 
+import io.orgledger.internal.direct.DirectStoreWriter;
+import io.orgledger.internal.direct.StoreWorkers;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -11,6 +13,21 @@ import java.util.function.Consumer;
  * fail with an {@link OrgledgerException} on timeout or corruption; repeating the import is safe.
  */
 public interface StoreWriter extends AutoCloseable {
+  /** Like {@link #open(StoreLocation, StoreAccessSettings)}, with the default settings. */
+  static StoreWriter open(StoreLocation location) {
+    return open(location, StoreAccessSettings.DEFAULT);
+  }
+
+  /**
+   * Connects to {@code location}, and blocks until it has verified that the store enforces
+   * conditional puts. An empty bucket becomes a new cluster.
+   *
+   * @throws OrgledgerException if the store is unreachable or unsuitable
+   */
+  static StoreWriter open(StoreLocation location, StoreAccessSettings settings) {
+    return new DirectStoreWriter(StoreWorkers.open(location, settings, /* writable= */ true));
+  }
+
   /** The outcome of an import. */
   enum ImportStatus {
     /** The key now has the imported content. */

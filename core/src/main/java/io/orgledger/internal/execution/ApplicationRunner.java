@@ -98,7 +98,13 @@ public final class ApplicationRunner implements OperationRunner {
   private Outcome runWrite(String key, long round, KeyState state, Request request, PagePins pins) {
     long nowMillis = scheduler.getWallMillis();
     // The id comes first, so that a holder without the command still recognizes a retry.
-    RequestLookup lookup = state.findRequest(request, nowMillis, pins);
+    RequestLookup lookup;
+    try {
+      lookup = state.findRequest(request, nowMillis, pins);
+    } catch (PageMissException e) {
+      recordCommandMisses(new StateTransaction(key, state, pins, nowMillis), request, pins);
+      return PAGE_MISS;
+    }
     if (lookup instanceof RequestLookup.Conflict) {
       Request anyContent = request.toBuilder().setRequestHash(SavedRequest.ANY_HASH).build();
       lookup = state.findRequest(anyContent, nowMillis, pins);
@@ -124,6 +130,15 @@ public final class ApplicationRunner implements OperationRunner {
     return result == null
         ? PAGE_MISS
         : createAnswer(Status.STATUS_SAVED, round, state.getVersion(), result);
+  }
+
+  /** Runs a command for its page misses only, so that a cold key loads in one round of reads. */
+  private void recordCommandMisses(StateTransaction transaction, Request request, PagePins pins) {
+    var command = commands.find(request.getOperation(), request.getOperationVersion());
+    if (command != null) {
+      command.run(transaction, request.getInput(), pins);
+      transaction.close();
+    }
   }
 
   private Outcome runQuery(String key, long round, KeyState state, Request request, PagePins pins) {

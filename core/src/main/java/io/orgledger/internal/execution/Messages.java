@@ -8,12 +8,14 @@ import io.orgledger.api.Limits;
 import io.orgledger.api.Operation;
 import io.orgledger.api.Query;
 import io.orgledger.api.QueryResult;
+import io.orgledger.api.RejectedException;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Write;
 import io.orgledger.api.WriteResult;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between the public types and the messages that travel to a key's holder. */
@@ -59,6 +61,13 @@ public final class Messages {
         "input has " + inputBytes + " bytes, limit is " + Limits.MAX_INPUT_BYTES);
   }
 
+  /** Returns what the caller learns when the function of {@code operation} throws. */
+  public static RejectedException toRejection(Operation<?, ?> operation, Throwable error) {
+    return error instanceof RejectedException rejection
+        ? rejection
+        : new RejectedException(ErrorCodes.COMMAND_FAILED, operation + " threw " + error);
+  }
+
   public static Response createError(Response.Status status, String code, String message) {
     return Response.newBuilder()
         .setStatus(status)
@@ -77,10 +86,15 @@ public final class Messages {
           case STATUS_UNKNOWN, STATUS_READ, UNRECOGNIZED -> WriteResult.Status.UNKNOWN;
         };
     boolean saved = status == WriteResult.Status.SAVED || status == WriteResult.Status.DUPLICATE;
-    return decodeResult(response, status, saved ? codec : null, WriteResult<R>::new);
+    return decodeResult(response, status, saved ? codec::decode : null, WriteResult<R>::new);
   }
 
   public static <R> QueryResult<R> decodeQueryResult(Response response, Codec<R> codec) {
+    return decodeQueryResultWith(response, codec::decode);
+  }
+
+  public static <R> QueryResult<R> decodeQueryResultWith(
+      Response response, Function<byte[], R> decoder) {
     QueryResult.Status status =
         switch (response.getStatus()) {
           case STATUS_READ -> QueryResult.Status.OK;
@@ -88,7 +102,7 @@ public final class Messages {
           default -> QueryResult.Status.UNAVAILABLE;
         };
     return decodeResult(
-        response, status, status == QueryResult.Status.OK ? codec : null, QueryResult<R>::new);
+        response, status, status == QueryResult.Status.OK ? decoder : null, QueryResult<R>::new);
   }
 
   private interface ResultConstructor<S, R, T> {
@@ -96,15 +110,18 @@ public final class Messages {
   }
 
   private static <S, R, T> T decodeResult(
-      Response response, S status, @Nullable Codec<R> codec, ResultConstructor<S, R, T> result) {
+      Response response,
+      S status,
+      @Nullable Function<byte[], R> decoder,
+      ResultConstructor<S, R, T> result) {
     long round = response.getRound();
     long version = response.getVersion();
-    if (codec == null) {
+    if (decoder == null) {
       return result.create(
           status, round, version, null, response.getErrorCode(), response.getErrorMessage());
     }
     try {
-      R value = codec.decode(response.getResult().toByteArray());
+      R value = decoder.apply(response.getResult().toByteArray());
       return result.create(status, round, version, value, "", "");
     } catch (RuntimeException e) {
       // The status must survive: a saved write is saved whatever the caller's codec does.

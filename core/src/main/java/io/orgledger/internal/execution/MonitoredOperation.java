@@ -77,11 +77,10 @@ final class MonitoredOperation<V extends StateReader> {
       if (pins.hasMisses()) {
         return null;
       }
-      if (error instanceof RejectedException rejection) {
-        throw rejection;
+      if (!(error instanceof RejectedException)) {
+        reportFailure(view.getKey(), error);
       }
-      reportFailure(view.getKey(), error);
-      throw new RejectedException(ErrorCodes.COMMAND_FAILED, operation + " threw " + error);
+      throw Messages.toRejection(operation, error);
     } finally {
       long endNanos = scheduler.getNanos();
       if (endNanos - startNanos >= slowNanos) {

@@ -103,31 +103,40 @@ public final class StoreClient {
 
   /** Lists every name that starts with {@code prefix}. */
   public void listAll(String prefix, Consumer<List<String>> callback) {
-    listPages(prefix, null, new ArrayList<>(), 0, callback);
+    listPages(prefix, null, new ArrayList<>(), callback);
   }
 
   private void listPages(
-      String prefix,
-      @Nullable String token,
-      List<String> names,
-      int failureCount,
-      Consumer<List<String>> callback) {
+      String prefix, @Nullable String token, List<String> names, Consumer<List<String>> callback) {
+    listPage(
+        prefix,
+        token,
+        page -> {
+          names.addAll(page.names());
+          if (page.continuationToken() == null) {
+            callback.accept(names);
+          } else {
+            listPages(prefix, page.continuationToken(), names, callback);
+          }
+        });
+  }
+
+  /** Lists one page; a null {@code token} starts a listing. */
+  public void listPage(String prefix, @Nullable String token, Consumer<Listed> callback) {
+    listPage(prefix, token, 0, callback);
+  }
+
+  private void listPage(
+      String prefix, @Nullable String token, int failureCount, Consumer<Listed> callback) {
     store.list(
         prefix,
         token,
         whileActive(
             result -> {
-              if (!(result instanceof Listed page)) {
-                retryLater(
-                    failureCount,
-                    () -> listPages(prefix, token, names, failureCount + 1, callback));
-                return;
-              }
-              names.addAll(page.names());
-              if (page.continuationToken() == null) {
-                callback.accept(names);
+              if (result instanceof Listed page) {
+                callback.accept(page);
               } else {
-                listPages(prefix, page.continuationToken(), names, 0, callback);
+                retryLater(failureCount, () -> listPage(prefix, token, failureCount + 1, callback));
               }
             }));
   }

@@ -1,0 +1,231 @@
+package io.orgledger.api;
+
+import io.orgledger.internal.base.Text;
+import io.orgledger.internal.embedded.EmbeddedReplica;
+import io.orgledger.internal.embedded.NetworkedEnvironment;
+import io.orgledger.internal.embedded.ReplicaSettings;
+import io.orgledger.internal.execution.ExecutionSettings;
+import io.orgledger.internal.state.StateSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Configures a {@link Replica}. Only the store is required. An invalid value throws {@link
+ * IllegalArgumentException}. Not thread-safe.
+ */
+public final class ReplicaBuilder {
+  private static final int MAX_REPLICA_NAME_BYTES = 255;
+  private static final int PAGE_CACHE_HEAP_DIVISOR = 4;
+
+  private final Application.Builder application = Application.newBuilder();
+  private final List<OwnershipListener> ownershipListeners = new ArrayList<>();
+  private @Nullable StoreLocation store;
+  private @Nullable String name;
+  private String listenAddress = "127.0.0.1:0";
+  private @Nullable String advertisedAddress;
+  private boolean singleHost;
+  private @Nullable TlsSettings tls;
+  private @Nullable String apiToken;
+  private @Nullable String adminToken;
+  private @Nullable Executor callbackExecutor;
+  private Consumer<OrgledgerException> fatalErrorHandler = error -> {};
+  private Duration startTimeout = Duration.ofSeconds(60);
+  private Duration requestTimeout = Duration.ofSeconds(10);
+  private Duration maxViewDelay = Duration.ZERO;
+  private long slowCommandNanos = ExecutionSettings.DEFAULT.slowCommandNanos();
+  private int maxConcurrentDeliveries = ExecutionSettings.DEFAULT.maxConcurrentDeliveries();
+  private long pageCacheBytes = Runtime.getRuntime().maxMemory() / PAGE_CACHE_HEAP_DIVISOR;
+
+  ReplicaBuilder() {}
+
+  /** Sets the bucket, with its credentials. Replicas with the same location form a cluster. */
+  public ReplicaBuilder setStore(StoreLocation store) {
+    this.store = store;
+    return this;
+  }
+
+  /**
+   * Sets the name from which key placement derives. A replica that restarts under its name gets its
+   * keys back. Starting a second process with a name stops the first. Default: a random name.
+   */
+  public ReplicaBuilder setName(String name) {
+    this.name = Text.checkIdentifier("name", name, MAX_REPLICA_NAME_BYTES);
+    return this;
+  }
+
+  /** Sets the host:port for peers and Java clients. Default: a free port on 127.0.0.1. */
+  public ReplicaBuilder setListenAddress(String listenAddress) {
+    this.listenAddress = listenAddress;
+    return this;
+  }
+
+  /**
+   * Sets the host:port that peers connect to; port 0 stands for the port listened on. Default: the
+   * listen address.
+   */
+  public ReplicaBuilder setAdvertisedAddress(String advertisedAddress) {
+    this.advertisedAddress = advertisedAddress;
+    return this;
+  }
+
+  /**
+   * States that all replicas run on this host, which permits a loopback address in a bucket that is
+   * not on loopback. Default: false.
+   */
+  public ReplicaBuilder setSingleHost(boolean singleHost) {
+    this.singleHost = singleHost;
+    return this;
+  }
+
+  /** Encrypts the peer port. Peers are authenticated either way. Default: no TLS. */
+  public ReplicaBuilder setTls(TlsSettings tls) {
+    this.tls = tls;
+    return this;
+  }
+
+  /** Sets the token of Java clients. Default: none, so clients are served only on loopback. */
+  public ReplicaBuilder setApiToken(String apiToken) {
+    this.apiToken = apiToken;
+    return this;
+  }
+
+  /** Sets the token with which Java clients may submit admin-only commands. Default: none. */
+  public ReplicaBuilder setAdminToken(String adminToken) {
+    this.adminToken = adminToken;
+    return this;
+  }
+
+  /** Registers a command. See {@link Application.Builder#addCommand}. */
+  public ReplicaBuilder addCommand(Command<?, ?> command) {
+    application.addCommand(command);
+    return this;
+  }
+
+  /** Registers a query. See {@link Application.Builder#addQuery}. */
+  public ReplicaBuilder addQuery(Query<?, ?> query) {
+    application.addQuery(query);
+    return this;
+  }
+
+  /** Registers an outbox. See {@link Application.Builder#addOutbox}. */
+  public <M, A> ReplicaBuilder addOutbox(Outbox<M, A> outbox, Outbox.Handler<M, A> handler) {
+    application.addOutbox(outbox, handler);
+    return this;
+  }
+
+  /** Registers all commands, queries and outboxes of {@code definitions}. */
+  public ReplicaBuilder addApplication(Application definitions) {
+    application.addAll(definitions);
+    return this;
+  }
+
+  /** Adds a listener for the keys that this replica acquires and loses. */
+  public ReplicaBuilder addOwnershipListener(OwnershipListener listener) {
+    ownershipListeners.add(listener);
+    return this;
+  }
+
+  /**
+   * Sets the executor that completes futures and calls listeners and outbox handlers. Its {@code
+   * execute} must not block. The caller shuts it down. Default: a pool of daemon threads, one for
+   * each processor and at least 4.
+   */
+  public ReplicaBuilder setCallbackExecutor(Executor callbackExecutor) {
+    this.callbackExecutor = callbackExecutor;
+    return this;
+  }
+
+  /**
+   * Sets what runs, once and on the callback executor, when a started replica stops by itself:
+   * another process has taken its name, or an internal check has failed. The replica stays
+   * unavailable, so the usual reaction is to exit. The error is logged in any case.
+   */
+  public ReplicaBuilder setFatalErrorHandler(Consumer<OrgledgerException> fatalErrorHandler) {
+    this.fatalErrorHandler = fatalErrorHandler;
+    return this;
+  }
+
+  /** Sets how long {@link Replica#start} waits to join. Default: 60 seconds. */
+  public ReplicaBuilder setStartTimeout(Duration startTimeout) {
+    this.startTimeout = Arguments.checkPositive("startTimeout", startTimeout);
+    return this;
+  }
+
+  /** Sets the timeout of the requests that do not state one. Default: 10 seconds. */
+  public ReplicaBuilder setRequestTimeout(Duration requestTimeout) {
+    this.requestTimeout = Arguments.checkPositive("requestTimeout", requestTimeout);
+    return this;
+  }
+
+  /**
+   * Sets the length of one run from which a command or query is counted in {@code
+   * slow_commands_total} and named in the log. Default: 50 ms.
+   */
+  public ReplicaBuilder setSlowCommandThreshold(Duration threshold) {
+    slowCommandNanos = Arguments.checkPositive("slowCommandThreshold", threshold).toNanos();
+    return this;
+  }
+
+  /** Sets how many outbox attempts this replica has in flight at most. Default: 256. */
+  public ReplicaBuilder setMaxConcurrentDeliveries(int maxConcurrentDeliveries) {
+    Arguments.checkPositive("maxConcurrentDeliveries", maxConcurrentDeliveries);
+    this.maxConcurrentDeliveries = maxConcurrentDeliveries;
+    return this;
+  }
+
+  /** Sets the heap for cached pages. Default: a quarter of the maximum heap. */
+  public ReplicaBuilder setPageCacheBytes(long pageCacheBytes) {
+    this.pageCacheBytes = Arguments.checkPositive("pageCacheBytes", pageCacheBytes);
+    return this;
+  }
+
+  /**
+   * Delays membership news by a random time up to {@code maxViewDelay}, to test an application or a
+   * deploy under differing views. Default: zero.
+   */
+  public ReplicaBuilder setMaxViewDelay(Duration maxViewDelay) {
+    this.maxViewDelay = Arguments.checkNotNegative("maxViewDelay", maxViewDelay);
+    return this;
+  }
+
+  /**
+   * Returns a replica that has not started, and so holds no thread or socket yet.
+   *
+   * @throws IllegalArgumentException if there is no store, an address is malformed, or other hosts
+   *     could not reach the advertised address
+   */
+  public Replica build() {
+    if (store == null) {
+      throw new IllegalArgumentException("store must be set");
+    }
+    ReplicaSettings settings = createSettings();
+    return new EmbeddedReplica(
+        settings,
+        new NetworkedEnvironment(
+            store,
+            listenAddress,
+            advertisedAddress,
+            singleHost,
+            tls,
+            NetworkedEnvironment.createClientAccess(settings.application(), apiToken, adminToken)));
+  }
+
+  ReplicaSettings createSettings() {
+    return new ReplicaSettings(
+        name != null ? name : "replica-" + UUID.randomUUID(),
+        application.build(),
+        callbackExecutor,
+        List.copyOf(ownershipListeners),
+        fatalErrorHandler,
+        startTimeout,
+        requestTimeout,
+        maxViewDelay,
+        new ExecutionSettings(slowCommandNanos, maxConcurrentDeliveries),
+        StateSettings.DEFAULT.withCacheBytes(pageCacheBytes));
+  }
+}

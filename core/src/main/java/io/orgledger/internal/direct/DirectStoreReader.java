@@ -1,0 +1,74 @@
+package io.orgledger.internal.direct;
+
+import io.orgledger.api.KeyPage;
+import io.orgledger.api.KeyVisitor;
+import io.orgledger.api.Query;
+import io.orgledger.api.QueryResult;
+import io.orgledger.api.RejectedException;
+import io.orgledger.api.StateView;
+import io.orgledger.api.StoreReader;
+import io.orgledger.internal.execution.Messages;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link StoreReader}. */
+public final class DirectStoreReader implements StoreReader {
+  private final StoreWorkers workers;
+
+  public DirectStoreReader(StoreWorkers workers) {
+    this.workers = workers;
+  }
+
+  @Override
+  public <I, R> CompletableFuture<QueryResult<R>> query(String key, Query<I, R> query, I input) {
+    return workers.submit(
+        "read key " + Messages.checkKey(key),
+        operation ->
+            StoredKey.load(
+                operation,
+                key,
+                stored ->
+                    stored.read(
+                        (view, pins) -> runQuery(query, input, view, stored.round),
+                        operation::complete)));
+  }
+
+  @Override
+  public CompletableFuture<Void> scanKey(String key, KeyVisitor visitor) {
+    return workers.submit(
+        "read key " + Messages.checkKey(key),
+        operation ->
+            StoredKey.load(
+                operation, key, stored -> new KeyScan(operation, stored, visitor).start()));
+  }
+
+  @Override
+  public CompletableFuture<KeyPage> listKeys(@Nullable String cursor, int limit) {
+    KeyListing listing = new KeyListing(cursor, limit);
+    return workers.submit("list keys", listing::start);
+  }
+
+  @Override
+  public void close() {
+    workers.close();
+  }
+
+  /** A page miss becomes a rejection too, which the caller discards since the pins record it. */
+  private static <I, R> QueryResult<R> runQuery(
+      Query<I, R> query, I input, StateView view, long round) {
+    long version = view.getVersion();
+    try {
+      return new QueryResult<>(
+          QueryResult.Status.OK, round, version, query.execute(view, input), "", "");
+    } catch (Throwable error) {
+      RejectedException rejection = Messages.toRejection(query, error);
+      return new QueryResult<>(
+          QueryResult.Status.REJECTED,
+          round,
+          version,
+          null,
+          rejection.getCode(),
+          String.valueOf(rejection.getMessage()));
+    }
+  }
+}

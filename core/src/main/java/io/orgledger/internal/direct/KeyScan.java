@@ -1,0 +1,111 @@
+package io.orgledger.internal.direct;
+
+import io.orgledger.api.Entry;
+import io.orgledger.api.KeyVisitor;
+import io.orgledger.api.NameRange;
+import io.orgledger.api.OutboxEntry;
+import io.orgledger.api.RequestId;
+import io.orgledger.api.SavedRequest;
+import io.orgledger.api.StateView;
+import io.orgledger.api.Timer;
+import io.orgledger.internal.state.StoredRequest;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Streams one version of a key to a visitor, reading each batch after the last is consumed. */
+final class KeyScan {
+  private static final int BATCH_SIZE = 1024;
+
+  private final StoreOperation<Void> operation;
+  private final StoredKey stored;
+  private final KeyVisitor visitor;
+
+  private interface Lister<T> {
+    List<T> list(StateView view, NameRange range, int limit);
+  }
+
+  /** One namespace of the key, and what follows it. */
+  private record Section<T>(
+      Lister<T> lister, Function<T, String> nameGetter, Consumer<T> consumer, Runnable next) {}
+
+  KeyScan(StoreOperation<Void> operation, StoredKey stored, KeyVisitor visitor) {
+    this.operation = operation;
+    this.stored = stored;
+    this.visitor = visitor;
+  }
+
+  void start() {
+    long version = stored.state.getVersion();
+    long floorMillis = stored.state.getRequestFloorMillis();
+    stored.read(
+        (view, pins) -> view.isPaused(),
+        paused ->
+            operation.runCallback(
+                () -> visitor.onStart(stored.round, version, paused, floorMillis),
+                this::scanEntries));
+  }
+
+  private void scanEntries() {
+    scanSection(
+        new Section<>(StateView::scan, Entry::name, visitor::onEntry, this::scanTimers),
+        NameRange.ALL);
+  }
+
+  private void scanTimers() {
+    scanSection(
+        new Section<>(StateView::listTimers, Timer::id, visitor::onTimer, this::scanOutbox),
+        NameRange.ALL);
+  }
+
+  private void scanOutbox() {
+    scanSection(
+        new Section<>(
+            StateView::listOutboxEntries,
+            OutboxEntry::id,
+            visitor::onOutboxEntry,
+            () -> scanRequests(0)),
+        NameRange.ALL);
+  }
+
+  private <T> void scanSection(Section<T> section, NameRange range) {
+    stored.read(
+        (view, pins) -> section.lister.list(view, range, BATCH_SIZE),
+        batch ->
+            operation.runCallback(
+                () -> batch.forEach(section.consumer),
+                () -> {
+                  if (batch.size() < BATCH_SIZE) {
+                    section.next.run();
+                  } else {
+                    String lastName = section.nameGetter.apply(batch.get(BATCH_SIZE - 1));
+                    scanSection(section, range.after(lastName));
+                  }
+                }));
+  }
+
+  private void scanRequests(long cursor) {
+    stored.read(
+        (view, pins) -> stored.state.scanRequests(cursor, pins),
+        batch ->
+            operation.runCallback(
+                () -> batch.requests().forEach(request -> visitor.onRequest(convert(request))),
+                () -> batch.nextCursor().ifPresentOrElse(this::scanRequests, this::finish)));
+  }
+
+  private void finish() {
+    operation.complete(null);
+  }
+
+  private static SavedRequest convert(StoredRequest request) {
+    long timestamp = request.timestampMillis();
+    return new SavedRequest(
+        new RequestId(
+            request.idHigh(),
+            request.idLow(),
+            timestamp == StoredRequest.NO_TIMESTAMP ? null : timestamp),
+        request.requestHash(),
+        request.version(),
+        request.result().toByteArray());
+  }
+}

@@ -1,0 +1,46 @@
+package io.orgledger.internal.direct;
+
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.log.StoredKeyLoader;
+import io.orgledger.internal.proto.Snapshot;
+import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.state.PagedStateStore;
+import io.orgledger.internal.state.StateSettings;
+import io.orgledger.internal.state.StateStore;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.StoreClient;
+
+/**
+ * The store client and the caches of pages and log indexes that a worker's operations share. The
+ * client retries without limit, so a timeout retires the session: it gets no new operations, and
+ * its retries end with its last one.
+ */
+final class StoreSession {
+  /** Keys are seldom read twice, and the pages in use are pinned. */
+  private static final StateSettings STATE_SETTINGS = StateSettings.DEFAULT.withCacheBytes(8 << 20);
+
+  final StoreClient client;
+  final StateStore states;
+  final StoredKeyLoader loader;
+
+  int operationCount;
+  boolean retired;
+
+  StoreSession(StoreWorker worker) {
+    client =
+        new StoreClient(
+            worker.store,
+            worker.scheduler,
+            () -> !worker.isStopped() && (!retired || operationCount > 0));
+    states = new PagedStateStore(worker.scheduler, client, client, new Metrics(), STATE_SETTINGS);
+    loader = new StoredKeyLoader(client, states);
+  }
+
+  KeyState openEmptyState(String key) {
+    try {
+      return states.openState(key, Snapshot.getDefaultInstance());
+    } catch (CorruptObjectException e) {
+      throw new IllegalStateException("the empty snapshot must be valid", e);
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package io.orgledger.internal.direct;
+
+import io.orgledger.api.OrgledgerException;
+import io.orgledger.api.StoreAccessSettings;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.runtime.Callbacks;
+import io.orgledger.internal.runtime.PendingFutures;
+import io.orgledger.internal.store.ObjectStore;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a bounded number of operations at once on one event loop, and queues the others. */
+public final class StoreWorker {
+  final Scheduler scheduler;
+  final ObjectStore store;
+  final Executor callbackExecutor;
+  final StoreAccessSettings settings;
+
+  private final PendingFutures futures;
+
+  // Confined to the event loop.
+  private final Queue<Runnable> waiting = new ArrayDeque<>();
+  private int runningCount;
+  private @Nullable StoreSession session;
+
+  /** Creates a worker; {@link Scheduler#execute} must be callable from any thread. */
+  public StoreWorker(
+      Scheduler scheduler,
+      ObjectStore store,
+      Executor callbackExecutor,
+      StoreAccessSettings settings) {
+    this.scheduler = scheduler;
+    this.store = store;
+    this.callbackExecutor = callback -> Callbacks.execute(callbackExecutor, callback);
+    this.settings = settings;
+    futures = new PendingFutures(callbackExecutor);
+  }
+
+  /** Fails all pending and later operations, from any thread. */
+  public void stop(OrgledgerException cause) {
+    futures.stop(cause);
+  }
+
+  <T> CompletableFuture<T> submit(String description, Consumer<StoreOperation<T>> body) {
+    CompletableFuture<T> future = futures.createFuture();
+    scheduler.execute(
+        () -> {
+          waiting.add(() -> body.accept(new StoreOperation<>(this, description, future)));
+          startWaiting();
+        });
+    return future;
+  }
+
+  StoreSession getSession() {
+    if (session == null || session.retired) {
+      session = new StoreSession(this);
+    }
+    return session;
+  }
+
+  boolean isStopped() {
+    return futures.isStopped();
+  }
+
+  /** Completes {@code future} through {@code completion}, and starts the next operation. */
+  void finish(CompletableFuture<?> future, Runnable completion) {
+    futures.finish(future, completion);
+    runningCount--;
+    scheduler.execute(this::startWaiting);
+  }
+
+  private void startWaiting() {
+    if (runningCount < settings.concurrency() && !waiting.isEmpty() && !isStopped()) {
+      runningCount++;
+      waiting.remove().run();
+    }
+  }
+}

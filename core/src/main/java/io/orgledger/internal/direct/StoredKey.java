@@ -1,0 +1,105 @@
+package io.orgledger.internal.direct;
+
+import io.orgledger.internal.execution.StateReader;
+import io.orgledger.internal.log.StoredKeyLoader;
+import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.state.PageMissException;
+import io.orgledger.internal.state.PagePins;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+
+/** One consistent version of a key, read from the store, whose pages load on demand. */
+final class StoredKey {
+  /** 0 if the key has no head. */
+  final long round;
+
+  final KeyState state;
+
+  private final Reading reading;
+
+  /** What lasts across the versions that one operation tries. */
+  private record Reading(
+      StoreOperation<?> operation,
+      String key,
+      Consumer<StoredKey> onLoaded,
+      Set<String> absentPages) {}
+
+  private StoredKey(Reading reading, long round, KeyState state) {
+    this.reading = reading;
+    this.round = round;
+    this.state = state;
+  }
+
+  /**
+   * Loads {@code key}, or fails {@code operation}. {@code onLoaded} runs again, with a newer
+   * version, whenever a read finds that a checkpoint has deleted one of its pages.
+   */
+  static void load(StoreOperation<?> operation, String key, Consumer<StoredKey> onLoaded) {
+    load(new Reading(operation, key, onLoaded, new HashSet<>()));
+  }
+
+  private static void load(Reading reading) {
+    reading.operation.session.loader.load(reading.key, result -> handleLoad(reading, result));
+  }
+
+  private static void handleLoad(Reading reading, StoredKeyLoader.Result result) {
+    StoreOperation<?> operation = reading.operation;
+    if (!operation.isActive()) {
+      return;
+    }
+    if (result instanceof StoredKeyLoader.Corrupt corrupt) {
+      operation.failAsCorrupt(corrupt.reason());
+    } else if (result instanceof StoredKeyLoader.Loaded loaded) {
+      reading.onLoaded.accept(new StoredKey(reading, loaded.round(), loaded.state()));
+    } else {
+      reading.onLoaded.accept(
+          new StoredKey(reading, 0, operation.session.openEmptyState(reading.key)));
+    }
+  }
+
+  /** Runs {@code reader} until it misses no page, and passes its last result to {@code next}. */
+  <T> void read(BiFunction<StateReader, PagePins, T> reader, Consumer<T> next) {
+    read(reader, new PagePins(), next);
+  }
+
+  private <T> void read(
+      BiFunction<StateReader, PagePins, T> reader, PagePins pins, Consumer<T> next) {
+    var view =
+        new StateReader(reading.key, state, pins, reading.operation.scheduler.getWallMillis());
+    T result;
+    try {
+      result = reader.apply(view, pins);
+    } catch (PageMissException e) {
+      loadPages(pins, () -> read(reader, pins, next));
+      return;
+    } finally {
+      view.close();
+    }
+    if (pins.hasMisses()) {
+      loadPages(pins, () -> read(reader, pins, next));
+    } else {
+      next.accept(result);
+    }
+  }
+
+  private void loadPages(PagePins pins, Runnable onLoaded) {
+    state.loadPages(
+        pins,
+        result -> {
+          if (!reading.operation.isActive()) {
+            return;
+          }
+          if (!(result instanceof KeyState.PageFailure failure)) {
+            reading.operation.reportProgress();
+            onLoaded.run();
+          } else if (failure.absent() && reading.absentPages.add(failure.reason())) {
+            // Only a page that a head still references after it was found absent is lost.
+            load(reading);
+          } else {
+            reading.operation.failAsCorrupt(failure.reason());
+          }
+        });
+  }
+}

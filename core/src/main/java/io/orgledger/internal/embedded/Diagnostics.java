@@ -1,0 +1,74 @@
+package io.orgledger.internal.embedded;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.orgledger.api.Handoff;
+import io.orgledger.api.KeyExplanation;
+import io.orgledger.api.MemberInfo;
+import io.orgledger.api.QueryResult;
+import io.orgledger.internal.execution.Messages;
+import io.orgledger.internal.membership.Member;
+import io.orgledger.internal.membership.View;
+import io.orgledger.internal.proto.HandoffEvent;
+import io.orgledger.internal.proto.KeyDiagnostics;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.store.ObjectNames;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+
+/** Converts the engine's diagnostics to their public types. */
+final class Diagnostics {
+  private Diagnostics() {}
+
+  static List<MemberInfo> convertMembers(View view) {
+    return view.getMembers().stream().map(Diagnostics::convertMember).toList();
+  }
+
+  static List<Handoff> convertHandoffs(List<HandoffEvent> events) {
+    return events.stream().map(Diagnostics::convertHandoff).toList();
+  }
+
+  static QueryResult<KeyExplanation> decodeExplanation(Response response, Duration roundTrip) {
+    return Messages.decodeQueryResultWith(response, bytes -> parseExplanation(bytes, roundTrip));
+  }
+
+  private static MemberInfo convertMember(Member member) {
+    return new MemberInfo(
+        member.name(),
+        member.generation(),
+        member.address(),
+        ObjectNames.formatLogId(member.logId()),
+        MemberInfo.State.valueOf(member.state().name()));
+  }
+
+  private static Handoff convertHandoff(HandoffEvent event) {
+    return new Handoff(
+        event.getKey(),
+        event.getRound(),
+        Instant.ofEpochMilli(event.getTimeMillis()),
+        event.getCause(),
+        event.getPreviousHolder(),
+        Duration.ofNanos(event.getDurationNanos()));
+  }
+
+  private static KeyExplanation parseExplanation(byte[] bytes, Duration roundTrip) {
+    KeyDiagnostics diagnostics;
+    try {
+      diagnostics = KeyDiagnostics.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalArgumentException(e);
+    }
+    return new KeyExplanation(
+        diagnostics.getHolder(),
+        diagnostics.getPreferredOwner(),
+        diagnostics.getQueueDepth(),
+        diagnostics.getStateBytes(),
+        diagnostics.getLogBytes(),
+        diagnostics.getRequestCount(),
+        Duration.ofNanos(diagnostics.getLoadNanos()),
+        Duration.ofNanos(diagnostics.getExecuteNanos()),
+        Duration.ofNanos(diagnostics.getCommitNanos()),
+        roundTrip,
+        convertHandoffs(diagnostics.getHandoffsList()));
+  }
+}

@@ -1,0 +1,252 @@
+package io.orgledger.internal.embedded;
+
+import io.orgledger.api.Command;
+import io.orgledger.api.Handoff;
+import io.orgledger.api.KeyExplanation;
+import io.orgledger.api.MemberInfo;
+import io.orgledger.api.OrgledgerException;
+import io.orgledger.api.OrgledgerException.Reason;
+import io.orgledger.api.Query;
+import io.orgledger.api.QueryResult;
+import io.orgledger.api.Replica;
+import io.orgledger.api.RequestId;
+import io.orgledger.api.StoreReader;
+import io.orgledger.api.Write;
+import io.orgledger.api.WriteListener;
+import io.orgledger.api.WriteResult;
+import io.orgledger.internal.embedded.RequestPump.Submission;
+import io.orgledger.internal.execution.Messages;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.runtime.Callbacks;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Replica} of an application: encodes its calls, and orders start and close. */
+public final class EmbeddedReplica implements Replica {
+  private static final Duration CLOSE_DRAIN_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Longer timeouts are shortened to this, so that deadlines in nanoseconds cannot overflow. */
+  private static final Duration MAX_TIMEOUT = Duration.ofDays(365);
+
+  private final ReplicaSettings settings;
+  private final Environment environment;
+  private final Executor callbackExecutor;
+  private volatile @Nullable RunningReplica running;
+
+  // Guarded by this.
+  private boolean startCalled;
+  private boolean closed;
+
+  public EmbeddedReplica(ReplicaSettings settings, Environment environment) {
+    this.settings = settings;
+    this.environment = environment;
+    Executor executor =
+        Objects.requireNonNullElseGet(settings.callbackExecutor(), Callbacks::createPool);
+    callbackExecutor = callback -> Callbacks.execute(executor, callback);
+  }
+
+  @Override
+  public synchronized void start() {
+    if (startCalled || closed) {
+      throw new IllegalStateException("replica " + getName() + " was started or closed before");
+    }
+    startCalled = true;
+    long startNanos = System.nanoTime();
+    RunningReplica replica;
+    try {
+      replica = new RunningReplica(settings, environment, callbackExecutor);
+    } catch (UncheckedIOException e) {
+      throw new OrgledgerException(
+          Reason.STOPPED, "replica " + getName() + " cannot start: " + e.getMessage(), e);
+    }
+    try {
+      replica.start(
+          limitTimeout(settings.startTimeout()).minusNanos(System.nanoTime() - startNanos));
+    } catch (RuntimeException e) {
+      replica.close();
+      throw e;
+    }
+    running = replica;
+  }
+
+  @Override
+  public boolean isReady() {
+    RunningReplica replica = running;
+    return replica != null && replica.isReady();
+  }
+
+  @Override
+  public String getName() {
+    return settings.name();
+  }
+
+  @Override
+  public String getAddress() {
+    return getStarted().adapters.address();
+  }
+
+  @Override
+  public <I, R> CompletableFuture<WriteResult<R>> submit(
+      String key, RequestId requestId, Command<I, R> command, I input) {
+    return submit(Write.of(key, requestId, command, input), settings.requestTimeout());
+  }
+
+  @Override
+  public <R> CompletableFuture<WriteResult<R>> submit(Write<R> write, Duration timeout) {
+    return submitOne(Messages.encodeWrite(write), timeout, response -> decode(write, response));
+  }
+
+  @Override
+  public <R> void submitAll(
+      List<Write<R>> writes, Duration timeout, Executor executor, WriteListener<R> listener) {
+    if (writes.isEmpty()) {
+      return;
+    }
+    List<Write<R>> batch = List.copyOf(writes);
+    Request[] requests = new Request[batch.size()];
+    for (int index = 0; index < requests.length; index++) {
+      requests[index] = Messages.encodeWrite(batch.get(index));
+    }
+    enqueue(
+        requests,
+        timeout,
+        executor,
+        (index, response) -> listener.onResult(index, decode(batch.get(index), response)));
+  }
+
+  @Override
+  public <I, R> CompletableFuture<QueryResult<R>> query(String key, Query<I, R> query, I input) {
+    return query(key, query, input, settings.requestTimeout());
+  }
+
+  @Override
+  public <I, R> CompletableFuture<QueryResult<R>> query(
+      String key, Query<I, R> query, I input, Duration timeout) {
+    return submitOne(
+        Messages.encodeQuery(key, query, input),
+        timeout,
+        response -> Messages.decodeQueryResult(response, query.getResultCodec()));
+  }
+
+  @Override
+  public CompletableFuture<QueryResult<KeyExplanation>> explain(String key) {
+    long startNanos = System.nanoTime();
+    return submitOne(
+        Messages.encodeExplain(key),
+        settings.requestTimeout(),
+        response ->
+            Diagnostics.decodeExplanation(
+                response, Duration.ofNanos(System.nanoTime() - startNanos)));
+  }
+
+  @Override
+  public CompletableFuture<List<MemberInfo>> getMembers() {
+    return inspect(replica -> Diagnostics.convertMembers(replica.engine.getView()));
+  }
+
+  @Override
+  public CompletableFuture<SortedMap<String, Long>> getMetrics() {
+    return inspect(replica -> replica.metrics.getValues());
+  }
+
+  @Override
+  public CompletableFuture<List<Handoff>> getRecentHandoffs() {
+    return inspect(replica -> Diagnostics.convertHandoffs(replica.engine.getRecentHandoffs()));
+  }
+
+  @Override
+  public CompletableFuture<Map<String, Long>> getBusiestKeys() {
+    return inspect(replica -> replica.engine.getBusiestKeys());
+  }
+
+  @Override
+  public StoreReader getStoreReader() {
+    return getStarted().storeReader;
+  }
+
+  @Override
+  public void drain(Duration timeout) {
+    RunningReplica replica = running;
+    if (replica != null) {
+      replica.drain(limitTimeout(timeout));
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    if (!closed) {
+      drain(CLOSE_DRAIN_TIMEOUT);
+      abort();
+    }
+  }
+
+  /** Closes the replica without handing off its keys. */
+  public synchronized void abort() {
+    RunningReplica replica = running;
+    if (replica != null && !closed) {
+      replica.close();
+    }
+    closed = true;
+  }
+
+  private static <R> WriteResult<R> decode(Write<R> write, Response response) {
+    return Messages.decodeWriteResult(response, write.command().getResultCodec());
+  }
+
+  private <T> CompletableFuture<T> submitOne(
+      Request request, Duration timeout, Function<Response, T> decoder) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    // A task for each future, since a dependent action may wait for another future of its batch.
+    enqueue(
+        new Request[] {request},
+        timeout,
+        callbackExecutor,
+        (index, response) ->
+            callbackExecutor.execute(() -> future.complete(decoder.apply(response))));
+    return future;
+  }
+
+  private void enqueue(
+      Request[] requests, Duration timeout, Executor executor, ResponseBatcher.Receiver receiver) {
+    var submission = new Submission(requests, limitTimeout(timeout).toNanos(), executor, receiver);
+    RunningReplica replica = running;
+    if (replica == null) {
+      submission.refuseAsNotRunning();
+    } else {
+      replica.pump.submit(submission);
+    }
+  }
+
+  private <T> CompletableFuture<T> inspect(Function<RunningReplica, T> reader) {
+    RunningReplica replica = running;
+    return replica == null
+        ? CompletableFuture.failedFuture(createNotStartedException())
+        : replica.inspect(() -> reader.apply(replica));
+  }
+
+  private RunningReplica getStarted() {
+    RunningReplica replica = running;
+    if (replica == null) {
+      throw createNotStartedException();
+    }
+    return replica;
+  }
+
+  private OrgledgerException createNotStartedException() {
+    return new OrgledgerException(
+        Reason.STOPPED, "replica " + getName() + " has not started", null);
+  }
+
+  private static Duration limitTimeout(Duration timeout) {
+    return timeout.compareTo(MAX_TIMEOUT) > 0 ? MAX_TIMEOUT : timeout;
+  }
+}

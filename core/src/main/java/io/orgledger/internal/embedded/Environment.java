@@ -1,0 +1,32 @@
+package io.orgledger.internal.embedded;
+
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.engine.Engine;
+import io.orgledger.internal.network.Network;
+import io.orgledger.internal.runtime.EventLoop;
+import io.orgledger.internal.store.ObjectStore;
+import java.util.function.Consumer;
+
+/** The clock, store and network of a replica: real ones, or those of an in-memory cluster. */
+public interface Environment {
+  EventLoop createLoop(Consumer<Throwable> onFatalError);
+
+  /** Opens the adapters. Blocks, and runs before the first event of {@code loop}. */
+  Adapters openAdapters(EventLoop loop, Metrics metrics);
+
+  /**
+   * Open adapters.
+   *
+   * @param address the host:port that peers connect to
+   * @param serveClients lets remote clients submit to an engine
+   * @param closeNetwork flushes the last messages; blocks
+   */
+  record Adapters(
+      Scheduler scheduler,
+      ObjectStore store,
+      Network network,
+      String address,
+      Consumer<Engine> serveClients,
+      Runnable closeNetwork) {}
+}

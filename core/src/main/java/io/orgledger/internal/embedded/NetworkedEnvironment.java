@@ -1,0 +1,125 @@
+package io.orgledger.internal.embedded;
+
+import io.orgledger.api.Application;
+import io.orgledger.api.Command;
+import io.orgledger.api.StoreLocation;
+import io.orgledger.api.TlsSettings;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.runtime.Bucket;
+import io.orgledger.internal.runtime.ClientAccess;
+import io.orgledger.internal.runtime.EventLoop;
+import io.orgledger.internal.runtime.TcpNetwork;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** An S3 bucket and a TCP port. */
+public final class NetworkedEnvironment implements Environment {
+  private static final int MAX_PORT = 65_535;
+
+  private final StoreLocation location;
+  private final String listenAddress;
+  private final HostAndPort advertised;
+  private final @Nullable TlsSettings tls;
+  private final ClientAccess clientAccess;
+
+  private record HostAndPort(String host, int port) {}
+
+  /** Validates the addresses; an advertised port of 0 stands for the port that gets bound. */
+  public NetworkedEnvironment(
+      StoreLocation location,
+      String listenAddress,
+      @Nullable String advertisedAddress,
+      boolean singleHost,
+      @Nullable TlsSettings tls,
+      ClientAccess clientAccess) {
+    this.location = location;
+    this.listenAddress = listenAddress;
+    this.tls = tls;
+    this.clientAccess = clientAccess;
+    HostAndPort listening = parseAddress("listen address", listenAddress);
+    advertised =
+        advertisedAddress == null
+            ? listening
+            : parseAddress("advertised address", advertisedAddress);
+    checkReachable(singleHost || location.isLoopback());
+  }
+
+  /** Returns the access rules in which only registered, unrestricted operations are open to all. */
+  public static ClientAccess createClientAccess(
+      Application application, @Nullable String apiToken, @Nullable String adminToken) {
+    Map<String, ClientAccess.Level> levels = new HashMap<>();
+    for (Command<?, ?> command : application.getCommands()) {
+      if (command.isAdminOnly()) {
+        levels.put(command.getName(), ClientAccess.Level.ADMIN);
+      } else {
+        levels.putIfAbsent(command.getName(), ClientAccess.Level.API);
+      }
+    }
+    // A name that this replica lacks may be admin-only at the holder, which runs another release.
+    return new ClientAccess(
+        apiToken,
+        adminToken,
+        request ->
+            request.getKind() == Request.Kind.KIND_WRITE
+                ? levels.getOrDefault(request.getOperation(), ClientAccess.Level.INTERNAL)
+                : ClientAccess.Level.API);
+  }
+
+  @Override
+  public EventLoop createLoop(Consumer<Throwable> onFatalError) {
+    return new EventLoop(onFatalError);
+  }
+
+  @Override
+  public Adapters openAdapters(EventLoop loop, Metrics metrics) {
+    Bucket bucket = Bucket.open(loop, location, metrics);
+    TcpNetwork network = TcpNetwork.bind(loop, listenAddress, bucket.getPeerSecret(), tls, metrics);
+    int port = advertised.port() == 0 ? network.getPort() : advertised.port();
+    return new Adapters(
+        loop,
+        bucket.getStore(),
+        network,
+        advertised.host() + ":" + port,
+        engine -> network.serveClients(engine, clientAccess),
+        network::close);
+  }
+
+  private void checkReachable(boolean loopbackAllowed) {
+    InetAddress address;
+    try {
+      address = InetAddress.getByName(advertised.host());
+    } catch (UnknownHostException e) {
+      // A service name may get its DNS record only once the replica is ready.
+      return;
+    }
+    if (address.isAnyLocalAddress()) {
+      throw new IllegalArgumentException(
+          "peers cannot connect to the wildcard address "
+              + advertised.host()
+              + "; set the advertised address");
+    }
+    if (address.isLoopbackAddress() && !loopbackAllowed) {
+      throw new IllegalArgumentException(
+          "refusing to advertise the loopback address "
+              + advertised.host()
+              + " in "
+              + location
+              + ", since replicas on other hosts could not reach it; advertise a routable address,"
+              + " or enable the single-host setting if all replicas share this host");
+    }
+  }
+
+  private static HostAndPort parseAddress(String parameter, String address) {
+    int separatorIndex = address.lastIndexOf(':');
+    String port = address.substring(separatorIndex + 1);
+    if (separatorIndex < 1 || !port.matches("[0-9]{1,5}") || Integer.parseInt(port) > MAX_PORT) {
+      throw new IllegalArgumentException(parameter + " must be HOST:PORT, got " + address);
+    }
+    return new HostAndPort(address.substring(0, separatorIndex), Integer.parseInt(port));
+  }
+}

@@ -1,0 +1,25 @@
+package io.orgledger.internal.embedded;
+
+import io.orgledger.api.Application;
+import io.orgledger.api.OrgledgerException;
+import io.orgledger.api.OwnershipListener;
+import io.orgledger.internal.execution.ExecutionSettings;
+import io.orgledger.internal.state.StateSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What {@code ReplicaBuilder} has collected, apart from the {@link Environment}. */
+public record ReplicaSettings(
+    String name,
+    Application application,
+    @Nullable Executor callbackExecutor,
+    List<OwnershipListener> ownershipListeners,
+    Consumer<OrgledgerException> fatalErrorHandler,
+    Duration startTimeout,
+    Duration requestTimeout,
+    Duration maxViewDelay,
+    ExecutionSettings execution,
+    StateSettings state) {}

@@ -1,0 +1,75 @@
+package io.orgledger.internal.embedded;
+
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.runtime.Callbacks;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/**
+ * Collects the responses of one turn of the protocol thread, and hands them to each executor as one
+ * task. A commit answers thousands of writes, and a task for each would cost more than the write.
+ */
+final class ResponseBatcher {
+  private final Executor loop;
+  private final Runnable flush = this::flush;
+  private final IdentityHashMap<Executor, Batch> batchesByExecutor = new IdentityHashMap<>();
+  private List<Batch> batches = new ArrayList<>();
+
+  /** Receives the response to the request at {@code index} of a submission. */
+  interface Receiver {
+    void onResponse(int index, Response response);
+  }
+
+  private record Delivery(Receiver receiver, int index, Response response) implements Runnable {
+    @Override
+    public void run() {
+      receiver.onResponse(index, response);
+    }
+  }
+
+  /** The responses for one executor. */
+  static final class Batch {
+    private final Executor executor;
+    private final List<Delivery> deliveries = new ArrayList<>();
+
+    Batch(Executor executor) {
+      this.executor = executor;
+    }
+
+    void add(Receiver receiver, int index, Response response) {
+      deliveries.add(new Delivery(receiver, index, response));
+    }
+
+    void dispatch() {
+      Callbacks.execute(executor, () -> deliveries.forEach(Callbacks::run));
+    }
+  }
+
+  ResponseBatcher(Executor loop) {
+    this.loop = loop;
+  }
+
+  void add(Executor executor, Receiver receiver, int index, Response response) {
+    if (batches.isEmpty()) {
+      loop.execute(flush);
+    }
+    Batch batch = batchesByExecutor.get(executor);
+    if (batch == null) {
+      batch = new Batch(executor);
+      batchesByExecutor.put(executor, batch);
+      batches.add(batch);
+    }
+    batch.add(receiver, index, response);
+  }
+
+  void flush() {
+    List<Batch> ready = batches;
+    batches = new ArrayList<>();
+    for (Batch batch : ready) {
+      batchesByExecutor.remove(batch.executor);
+    }
+    ready.forEach(Batch::dispatch);
+  }
+}

@@ -1,0 +1,237 @@
+package io.orgledger.internal.embedded;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.orgledger.api.OrgledgerException;
+import io.orgledger.api.OrgledgerException.Reason;
+import io.orgledger.api.OwnershipListener;
+import io.orgledger.api.StoreAccessSettings;
+import io.orgledger.api.StoreReader;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.direct.DirectStoreReader;
+import io.orgledger.internal.direct.StoreWorker;
+import io.orgledger.internal.direct.StoreWorkers;
+import io.orgledger.internal.engine.Engine;
+import io.orgledger.internal.execution.ApplicationRunner;
+import io.orgledger.internal.runtime.Callbacks;
+import io.orgledger.internal.runtime.EventLoop;
+import io.orgledger.internal.runtime.PendingFutures;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An engine with its thread and adapters. It goes from starting to ready to draining, and from any
+ * of those to stopped: by {@link #close}, by the engine's fatal error, or by an exception on the
+ * protocol thread.
+ */
+final class RunningReplica implements Engine.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(RunningReplica.class);
+
+  /** How long past its own timeout the protocol thread is waited for. */
+  private static final Duration GRACE_PERIOD = Duration.ofSeconds(5);
+
+  private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(50);
+  private static final StoreAccessSettings READER_SETTINGS =
+      StoreAccessSettings.DEFAULT.withConcurrency(16);
+
+  final Metrics metrics = new Metrics();
+  final Environment.Adapters adapters;
+  final Engine engine;
+  final RequestPump pump;
+  final StoreReader storeReader;
+
+  private final ReplicaSettings settings;
+  private final Executor callbackExecutor;
+  private final EventLoop loop;
+  private final StoreWorker storeWorker;
+  private final CompletableFuture<Void> started = new CompletableFuture<>();
+  private final CompletableFuture<Void> drained = new CompletableFuture<>();
+  private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+  private final PendingFutures inspections;
+  private volatile boolean ready;
+  private volatile boolean draining;
+
+  // Confined to the protocol thread.
+  private CompletableFuture<?> lastNotification = CompletableFuture.completedFuture(null);
+
+  /** Opens the adapters, which blocks. */
+  RunningReplica(ReplicaSettings settings, Environment environment, Executor callbackExecutor) {
+    this.settings = settings;
+    this.callbackExecutor = callbackExecutor;
+    inspections = new PendingFutures(callbackExecutor);
+    loop = environment.createLoop(error -> fail("internal error: " + error, error));
+    try {
+      adapters = environment.openAdapters(loop, metrics);
+      var runner =
+          new ApplicationRunner(
+              settings.application(),
+              adapters.scheduler(),
+              metrics,
+              callbackExecutor,
+              settings.execution());
+      engine = EngineFactory.createEngine(settings, adapters, runner, metrics);
+      runner.setSubmitter(engine::submit);
+    } catch (RuntimeException e) {
+      loop.close();
+      throw e;
+    }
+    pump = new RequestPump(loop, engine);
+    storeWorker =
+        new StoreWorker(adapters.scheduler(), adapters.store(), callbackExecutor, READER_SETTINGS);
+    storeReader = new DirectStoreReader(new StoreWorkers(List.of(storeWorker), () -> {}));
+  }
+
+  /** Blocks until the engine serves. */
+  void start(Duration timeout) {
+    loop.execute(() -> engine.start(this));
+    if (!waitUntilDone(started, timeout)) {
+      throw new OrgledgerException(
+          Reason.TIMEOUT,
+          "replica " + settings.name() + " did not join within " + settings.startTimeout(),
+          null);
+    }
+    adapters.serveClients().accept(engine);
+  }
+
+  boolean isReady() {
+    return ready && !draining && !stopped.isDone();
+  }
+
+  void drain(Duration timeout) {
+    checkNotOnProtocolThread();
+    boolean first;
+    synchronized (drained) {
+      first = !draining;
+      draining = true;
+    }
+    if (first) {
+      loop.execute(() -> engine.drain(timeout.toNanos(), () -> drained.complete(null)));
+    }
+    if (!waitUntilDone(drained, timeout.plus(GRACE_PERIOD))) {
+      LOG.warn("replica {} did not drain within {}", settings.name(), timeout);
+    }
+  }
+
+  /** Stops without a drain, which the other replicas see as a crash. */
+  void close() {
+    checkNotOnProtocolThread();
+    try {
+      if (!loop.isStopped()) {
+        loop.execute(() -> stop(createStoppedException()));
+        waitUntilDone(stopped, GRACE_PERIOD);
+        adapters.closeNetwork().run();
+      }
+    } finally {
+      loop.close();
+    }
+  }
+
+  /** Reads protocol state on the protocol thread. The future fails if the replica has stopped. */
+  <T> CompletableFuture<T> inspect(Supplier<T> reader) {
+    CompletableFuture<T> future = inspections.createFuture();
+    loop.execute(
+        () -> {
+          T value = reader.get();
+          inspections.finish(future, () -> future.complete(value));
+        });
+    return future;
+  }
+
+  @Override
+  public void onReady() {
+    ready = true;
+    started.complete(null);
+    loop.schedule(READINESS_POLL_INTERVAL.toNanos(), this::pollReadiness);
+  }
+
+  @Override
+  public void onFatalError(String reason) {
+    fail(reason, null);
+  }
+
+  @Override
+  public void onKeyAcquired(String key, long round) {
+    notifyListeners(listener -> listener.onKeyAcquired(key, round));
+  }
+
+  @Override
+  public void onKeyLost(String key, long round) {
+    notifyListeners(listener -> listener.onKeyLost(key, round));
+  }
+
+  /** The engine is not ready between being fenced and rejoining, and has no event for that. */
+  private void pollReadiness() {
+    ready = engine.isReady();
+    loop.schedule(READINESS_POLL_INTERVAL.toNanos(), this::pollReadiness);
+  }
+
+  private void notifyListeners(Consumer<OwnershipListener> notification) {
+    for (OwnershipListener listener : settings.ownershipListeners()) {
+      lastNotification =
+          lastNotification.thenRunAsync(
+              () -> Callbacks.run(() -> notification.accept(listener)), callbackExecutor);
+    }
+  }
+
+  private void fail(String reason, @Nullable Throwable cause) {
+    if (stopped.isDone()) {
+      return;
+    }
+    var exception =
+        new OrgledgerException(
+            Reason.STOPPED, "replica " + settings.name() + " stopped: " + reason, cause);
+    boolean wasStarted = started.isDone();
+    stop(exception);
+    // Closing the port lets the peers seal this replica's log without waiting for a timeout.
+    loop.close();
+    if (wasStarted) {
+      LOG.error("replica {} stopped: {}", settings.name(), reason, cause);
+      callbackExecutor.execute(() -> settings.fatalErrorHandler().accept(exception));
+    }
+  }
+
+  private void stop(OrgledgerException cause) {
+    pump.stop();
+    storeWorker.stop(cause);
+    inspections.stop(cause);
+    stopped.complete(null);
+    started.completeExceptionally(cause);
+    drained.complete(null);
+  }
+
+  private OrgledgerException createStoppedException() {
+    return new OrgledgerException(
+        Reason.STOPPED, "replica " + settings.name() + " has stopped", null);
+  }
+
+  private void checkNotOnProtocolThread() {
+    if (loop.isProtocolThread()) {
+      throw new IllegalStateException(
+          "drain and close block, and cannot run on the protocol thread");
+    }
+  }
+
+  private static boolean waitUntilDone(CompletableFuture<Void> future, Duration timeout) {
+    try {
+      future.get(timeout.toNanos(), NANOSECONDS);
+      return true;
+    } catch (ExecutionException e) {
+      throw (OrgledgerException) requireNonNull(e.getCause());
+    } catch (TimeoutException e) {
+      return false;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+}
