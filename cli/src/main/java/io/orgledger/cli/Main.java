@@ -78,6 +78,7 @@ public final class Main implements Callable<Integer> {
     // One line per subcommand: subcommands.put("get", GetCommand.class);
     subcommands.put("store", StoreCommand.class);
     subcommands.put("fsck", FsckCommand.class);
+    subcommands.put("simulate", SimulateCommand.class);
     return subcommands;
   }
 

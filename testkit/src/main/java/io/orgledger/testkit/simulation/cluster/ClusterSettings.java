@@ -1,0 +1,49 @@
+package io.orgledger.testkit.simulation.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.engine.EngineSettings;
+import io.orgledger.internal.log.LogSettings;
+import io.orgledger.internal.membership.MembershipSettings;
+import io.orgledger.internal.ownership.OwnershipSettings;
+import io.orgledger.internal.state.StateSettings;
+import java.time.Duration;
+
+/** The settings that all replicas of a simulated cluster share. */
+public record ClusterSettings(EngineSettings engine, Duration listInterval, Duration maxViewDelay) {
+  /** The production defaults for a heap of 512 MB. */
+  public static final ClusterSettings DEFAULT =
+      new ClusterSettings(
+          new EngineSettings(
+              LogSettings.DEFAULT, OwnershipSettings.forHeap(512 << 20), StateSettings.DEFAULT),
+          Duration.ofNanos(MembershipSettings.of("name", "address").listIntervalNanos()),
+          Duration.ZERO);
+
+  /** Makes spills, merges, checkpoints and collections happen within a few writes. */
+  public static final ClusterSettings TINY =
+      new ClusterSettings(
+          new EngineSettings(
+              new LogSettings(MILLISECONDS.toNanos(10), 0.1, 400, 800, 1000, 0),
+              new OwnershipSettings(
+                  SECONDS.toNanos(2), 1500, 1 << 20, 1 << 20, 1000, SECONDS.toNanos(1), 500, true),
+              StateSettings.TINY),
+          DEFAULT.listInterval,
+          Duration.ZERO);
+
+  public ClusterSettings withMaxViewDelay(Duration delay) {
+    return new ClusterSettings(engine, listInterval, delay);
+  }
+
+  MembershipSettings createMembershipSettings(String name, String address) {
+    MembershipSettings defaults = MembershipSettings.of(name, address);
+    return new MembershipSettings(
+        name,
+        address,
+        defaults.pingIntervalNanos(),
+        defaults.suspicionTimeoutNanos(),
+        defaults.sealWaitNanos(),
+        listInterval.toNanos(),
+        maxViewDelay.toNanos());
+  }
+}

@@ -1,0 +1,152 @@
+package io.orgledger.testkit.simulation.cluster;
+
+import io.orgledger.internal.membership.Member;
+import io.orgledger.internal.membership.Membership;
+import io.orgledger.internal.membership.View;
+import io.orgledger.internal.proto.OwnershipMessage;
+import io.orgledger.internal.proto.Reachability;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Shows the engine a view in which a {@link ViewFilter} has altered or hidden other members. */
+final class FalsifiedMembership implements Membership {
+  private final Membership delegate;
+  private ViewFilter filter = ViewFilter.NONE;
+  private @Nullable Host host;
+  private @Nullable Member self;
+  private boolean notified;
+  private @Nullable View trueView;
+  private View falsifiedView = View.EMPTY;
+
+  FalsifiedMembership(Membership delegate) {
+    this.delegate = delegate;
+  }
+
+  void setFilter(ViewFilter newFilter) {
+    filter = newFilter;
+    trueView = null;
+    if (host != null && notified) {
+      host.onViewChanged(getView());
+    }
+  }
+
+  /** Returns the replica's latest log, or 0 before the first. */
+  long getLogId() {
+    return self == null ? 0 : self.logId();
+  }
+
+  @Override
+  public View getView() {
+    View view = delegate.getView();
+    if (filter == ViewFilter.NONE) {
+      return view;
+    }
+    if (view != trueView) {
+      trueView = view;
+      List<Member> members = new ArrayList<>();
+      for (Member member : view.getMembers()) {
+        boolean isOwn = self == null || member.address().equals(self.address());
+        Member shown = isOwn ? member : filter.falsifyMember(member);
+        if (shown != null) {
+          members.add(shown);
+        }
+      }
+      falsifiedView = new View(members);
+    }
+    return falsifiedView;
+  }
+
+  @Override
+  public void start(Host engine) {
+    host = new FilteringHost(engine);
+    delegate.start(host);
+  }
+
+  @Override
+  public void send(long logId, OwnershipMessage message) {
+    delegate.send(logId, message);
+  }
+
+  @Override
+  public void reportUnresponsive(long logId) {
+    delegate.reportUnresponsive(logId);
+  }
+
+  @Override
+  public void reportSealed(long logId) {
+    delegate.reportSealed(logId);
+  }
+
+  @Override
+  public void reportRetired(long logId) {
+    delegate.reportRetired(logId);
+  }
+
+  @Override
+  public void reportFenced() {
+    delegate.reportFenced();
+  }
+
+  @Override
+  public void startDrain() {
+    delegate.startDrain();
+  }
+
+  @Override
+  public void leave(Runnable onLeft) {
+    notified = false;
+    delegate.leave(onLeft);
+  }
+
+  private final class FilteringHost implements Host {
+    private final Host engine;
+
+    FilteringHost(Host engine) {
+      this.engine = engine;
+    }
+
+    @Override
+    public void openLog(Member member, Runnable onOpen) {
+      self = member;
+      trueView = null;
+      engine.openLog(member, onOpen);
+    }
+
+    @Override
+    public void onViewChanged(View view) {
+      notified = true;
+      engine.onViewChanged(getView());
+    }
+
+    @Override
+    public void commitRoot(Runnable onSaved) {
+      engine.commitRoot(onSaved);
+    }
+
+    @Override
+    public long getCommitStallNanos() {
+      return engine.getCommitStallNanos();
+    }
+
+    @Override
+    public void setReachability(Reachability reachability) {
+      engine.setReachability(reachability);
+    }
+
+    @Override
+    public void onMessage(long senderLogId, OwnershipMessage message) {
+      engine.onMessage(senderLogId, message);
+    }
+
+    @Override
+    public void onMessagesLost(long logId) {
+      engine.onMessagesLost(logId);
+    }
+
+    @Override
+    public void onFatalError(String reason) {
+      engine.onFatalError(reason);
+    }
+  }
+}

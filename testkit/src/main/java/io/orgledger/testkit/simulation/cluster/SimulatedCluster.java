@@ -1,0 +1,186 @@
+package io.orgledger.testkit.simulation.cluster;
+
+import static io.orgledger.testkit.simulation.model.Violation.check;
+
+import io.orgledger.api.Empty;
+import io.orgledger.api.Outbox;
+import io.orgledger.api.RequestId;
+import io.orgledger.internal.proto.LogState;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.PutCondition;
+import io.orgledger.testkit.simulation.SimulatedProcess;
+import io.orgledger.testkit.simulation.SimulatedWorld;
+import io.orgledger.testkit.simulation.model.Action;
+import io.orgledger.testkit.simulation.model.ReferenceModel;
+import io.orgledger.testkit.simulation.model.SimulatedApplication;
+import io.orgledger.testkit.simulation.model.StoreAudit;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
+
+/**
+ * The replicas, clients and checkers of one simulation. Every response, store read, delivery and
+ * accepted put is checked as it happens, and a violation ends the run with an exception.
+ */
+public final class SimulatedCluster {
+  /** The address of the process that does store reads. */
+  public static final String READER_ADDRESS = "reader";
+
+  private final SimulatedWorld world;
+  private final ClusterSettings settings;
+  private final StoreAudit audit;
+  private final ReferenceModel model;
+  private final SimulatedApplication application;
+  private final SimulatedProcess readerProcess;
+  private final SimulatedReader reader;
+  private final List<SimulatedReplica> replicas = new ArrayList<>();
+  private double deliveryFailureProbability;
+  private boolean damageAllowed;
+  private long nextActionId = 1;
+  private long nextAttemptId = 1;
+
+  /** A write that can be submitted any number of times. */
+  public record ClientWrite(String key, RequestId requestId, Action action) {}
+
+  public SimulatedCluster(SimulatedWorld world, ClusterSettings settings) {
+    this.world = world;
+    this.settings = settings;
+    audit = new StoreAudit(world.getStore().getObjects());
+    world.getStore().addObserver(audit);
+    model = new ReferenceModel(audit);
+    application = new SimulatedApplication(model);
+    readerProcess = world.startProcess(READER_ADDRESS);
+    reader =
+        new SimulatedReader(
+            readerProcess, audit, application.createDefinitions(this::deliverMessage));
+  }
+
+  public SimulatedWorld getWorld() {
+    return world;
+  }
+
+  public StoreAudit getAudit() {
+    return audit;
+  }
+
+  public ReferenceModel getModel() {
+    return model;
+  }
+
+  public SimulatedProcess getReaderProcess() {
+    return readerProcess;
+  }
+
+  public SimulatedReplica startReplica(String name, String address) {
+    SimulatedReplica replica =
+        new SimulatedReplica(
+            world,
+            name,
+            world.startProcess(address),
+            settings,
+            application.createDefinitions(this::deliverMessage));
+    replicas.add(replica);
+    return replica;
+  }
+
+  /** Returns every replica that was ever started. */
+  public List<SimulatedReplica> getAllReplicas() {
+    return List.copyOf(replicas);
+  }
+
+  /** Returns the replicas whose processes are running or paused. */
+  public List<SimulatedReplica> getLiveReplicas() {
+    return replicas.stream().filter(replica -> replica.getProcess().isAlive()).toList();
+  }
+
+  /** Returns a write with a new id, whose timestamp is the true time if it has one. */
+  public ClientWrite createWrite(
+      String key, Action.Kind kind, int index, int amount, boolean timestamped) {
+    long id = nextActionId++;
+    RequestId requestId =
+        timestamped
+            ? RequestId.of("id-" + id, readerProcess.getWallMillis())
+            : RequestId.of("id-" + id);
+    return new ClientWrite(key, requestId, new Action(kind, id, 0, index, amount));
+  }
+
+  public Call submitWrite(SimulatedReplica replica, ClientWrite write, Duration timeout) {
+    Action action = write.action().withAttemptId(nextAttemptId++);
+    Call call =
+        new Call(
+            world,
+            action + " of " + write.key() + " via " + replica.getAddress(),
+            model.startWrite(write.key(), action));
+    replica.submit(application.encodeWrite(write.key(), write.requestId(), action), timeout, call);
+    return call;
+  }
+
+  public Call submitRead(SimulatedReplica replica, String key, Duration timeout) {
+    Call call =
+        new Call(world, "read of " + key + " via " + replica.getAddress(), model.startRead(key));
+    replica.submit(application.encodeRead(key), timeout, call);
+    return call;
+  }
+
+  public Call submitStoreRead(String key) {
+    Consumer<Response> damageCheck =
+        response ->
+            check(
+                damageAllowed || response.getStatus() == Response.Status.STATUS_READ,
+                "promise 4: key=%s: a store read failed: %s",
+                key,
+                response.getErrorMessage());
+    Call call = new Call(world, "store read of " + key, damageCheck.andThen(model.startRead(key)));
+    reader.read(application.encodeRead(key), call);
+    return call;
+  }
+
+  /** Lets store reads fail, for tests that damage an object. */
+  public void allowDamage() {
+    damageAllowed = true;
+  }
+
+  /** Sets the share of outbox deliveries that fail or get no answer. */
+  public void setDeliveryFailureProbability(double probability) {
+    deliveryFailureProbability = probability;
+  }
+
+  /** Sends one seal for the log's current root, as a replica with a false suspicion would. */
+  public void sendSeal(long logId) {
+    String name = ObjectNames.getRootName(logId);
+    Found stored = world.getStore().getObjects().get(name);
+    Root root = audit.getRoot(logId);
+    if (stored != null && root.getState() == LogState.LOG_STATE_OPEN) {
+      Root sealed = root.toBuilder().setState(LogState.LOG_STATE_SEALED).build();
+      readerProcess
+          .getStore()
+          .put(
+              name,
+              ObjectFormat.ROOT.encode(sealed),
+              PutCondition.replacing(stored.etag()),
+              result -> {});
+    }
+  }
+
+  private CompletionStage<Empty> deliverMessage(
+      Outbox.Delivery<SimulatedApplication.Message> delivery) {
+    // The runner would take a violation that is thrown here for a failed delivery.
+    world.schedule(0, () -> model.checkDelivery(delivery.key(), delivery.message()));
+    CompletableFuture<Empty> answer = new CompletableFuture<>();
+    long delayNanos = world.getRandom().nextLong(Duration.ofMillis(200).toNanos());
+    if (world.getRandom().nextDouble() >= deliveryFailureProbability) {
+      world.schedule(delayNanos, () -> answer.complete(Empty.INSTANCE));
+    } else if (world.getRandom().nextBoolean()) {
+      world.schedule(delayNanos, () -> answer.completeExceptionally(new IOException("refused")));
+    }
+    return answer;
+  }
+}

@@ -1,0 +1,106 @@
+package io.orgledger.testkit.simulation.cluster;
+
+import io.orgledger.api.Application;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.execution.ApplicationRunner;
+import io.orgledger.internal.execution.ExecutionSettings;
+import io.orgledger.internal.execution.Messages;
+import io.orgledger.internal.execution.OperationRunner;
+import io.orgledger.internal.log.StoredKeyLoader;
+import io.orgledger.internal.proto.Head;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.proto.Snapshot;
+import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.state.PagePins;
+import io.orgledger.internal.state.PagedStateStore;
+import io.orgledger.internal.state.StateSettings;
+import io.orgledger.internal.state.StateStore;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.StoreClient;
+import io.orgledger.testkit.simulation.SimulatedProcess;
+import io.orgledger.testkit.simulation.model.StoreAudit;
+
+/** A process that answers queries from the store alone. It reports damage as unavailable. */
+final class SimulatedReader {
+  private final StoreAudit audit;
+  private final StateStore states;
+  private final StoredKeyLoader loader;
+  private final OperationRunner runner;
+
+  SimulatedReader(SimulatedProcess process, StoreAudit audit, Application application) {
+    this.audit = audit;
+    Metrics metrics = new Metrics();
+    StoreClient store = new StoreClient(process.getStore(), process, () -> true);
+    // Without a cache, every read proves that all of its pages exist.
+    states =
+        new PagedStateStore(
+            process, store, store, metrics, StateSettings.DEFAULT.withCacheBytes(0));
+    loader = new StoredKeyLoader(store, states);
+    runner =
+        new ApplicationRunner(
+            application, process, metrics, process::execute, ExecutionSettings.DEFAULT);
+  }
+
+  void read(Request query, Call call) {
+    new Read(query, call, audit.getHead(query.getKey())).start();
+  }
+
+  private final class Read {
+    private final Request query;
+    private final Call call;
+    private final Head headAtStart;
+    private final PagePins pins = new PagePins();
+
+    Read(Request query, Call call, Head headAtStart) {
+      this.query = query;
+      this.call = call;
+      this.headAtStart = headAtStart;
+    }
+
+    void start() {
+      loader.load(
+          query.getKey(),
+          result -> {
+            if (result instanceof StoredKeyLoader.Loaded loaded) {
+              runQuery(loaded.state(), loaded.round());
+            } else if (result instanceof StoredKeyLoader.Corrupt corrupt) {
+              reportDamage(corrupt.reason());
+            } else {
+              runQueryOnEmptyState();
+            }
+          });
+    }
+
+    private void runQueryOnEmptyState() {
+      try {
+        runQuery(states.openState(query.getKey(), Snapshot.getDefaultInstance()), 0);
+      } catch (CorruptObjectException e) {
+        throw new AssertionError("the empty snapshot is corrupt", e);
+      }
+    }
+
+    private void runQuery(KeyState state, long round) {
+      if (runner.runRequest(query.getKey(), round, state, query, pins)
+          instanceof OperationRunner.Completed completed) {
+        call.complete(completed.response());
+        return;
+      }
+      state.loadPages(
+          pins,
+          result -> {
+            if (!(result instanceof KeyState.PageFailure failure)) {
+              runQuery(state, round);
+            } else if (failure.absent() && !audit.getHead(query.getKey()).equals(headAtStart)) {
+              read(query, call);
+            } else {
+              reportDamage(failure.reason());
+            }
+          });
+    }
+
+    private void reportDamage(String reason) {
+      call.complete(Messages.createError(Response.Status.STATUS_UNAVAILABLE, "damaged", reason));
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package io.orgledger.testkit.simulation.cluster;
+
+import io.orgledger.api.Application;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.engine.Engine;
+import io.orgledger.internal.engine.LogEngine;
+import io.orgledger.internal.execution.ApplicationRunner;
+import io.orgledger.internal.execution.ExecutionSettings;
+import io.orgledger.internal.membership.GossipMembership;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.testkit.simulation.SimulatedProcess;
+import io.orgledger.testkit.simulation.SimulatedWorld;
+import io.orgledger.testkit.simulation.model.Violation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One process that runs the production engine, membership, state and application runner. */
+public final class SimulatedReplica {
+  private final SimulatedWorld world;
+  private final String name;
+  private final SimulatedProcess process;
+  private final Metrics metrics = new Metrics();
+  private final FalsifiedMembership membership;
+  private final Engine engine;
+  private final Map<String, Long> heldRounds = new HashMap<>();
+  private final List<Call> calls = new ArrayList<>();
+  private boolean draining;
+  private boolean fatalErrorAllowed;
+  private @Nullable String fatalError;
+
+  SimulatedReplica(
+      SimulatedWorld world,
+      String name,
+      SimulatedProcess process,
+      ClusterSettings settings,
+      Application application) {
+    this.world = world;
+    this.name = name;
+    this.process = process;
+    ApplicationRunner runner =
+        new ApplicationRunner(
+            application, process, metrics, process::execute, ExecutionSettings.DEFAULT);
+    membership =
+        new FalsifiedMembership(
+            new GossipMembership(
+                process,
+                process.getNetwork(),
+                process.getStore(),
+                metrics,
+                settings.createMembershipSettings(name, process.getAddress())));
+    engine =
+        new LogEngine(process, process.getStore(), membership, runner, metrics, settings.engine());
+    runner.setSubmitter(engine::submit);
+    process.execute(() -> engine.start(new Listener()));
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public String getAddress() {
+    return process.getAddress();
+  }
+
+  public SimulatedProcess getProcess() {
+    return process;
+  }
+
+  public Engine getEngine() {
+    return engine;
+  }
+
+  /** Returns the replica's latest log, or 0 before the first. */
+  public long getLogId() {
+    return membership.getLogId();
+  }
+
+  /** Returns the sum of the metric series whose names start with {@code prefix}. */
+  public long getMetric(String prefix) {
+    return metrics.getValues().subMap(prefix, prefix + Character.MAX_VALUE).values().stream()
+        .mapToLong(Long::longValue)
+        .sum();
+  }
+
+  public Map<String, Long> getMetrics() {
+    return metrics.getValues();
+  }
+
+  public boolean isReady() {
+    return process.isAlive() && engine.isReady();
+  }
+
+  public boolean isDraining() {
+    return draining;
+  }
+
+  /** Returns whether the replica's ownership listener believes that it holds {@code key}. */
+  public boolean holdsKey(String key) {
+    return process.isAlive() && heldRounds.containsKey(key);
+  }
+
+  public void setViewFilter(ViewFilter filter) {
+    process.execute(() -> membership.setFilter(filter));
+  }
+
+  /** Like SIGTERM: the replica drains for up to {@code timeout}, and its process exits. */
+  public void drain(Duration timeout) {
+    world.traceEvent(() -> getAddress() + " drains");
+    draining = true;
+    process.execute(() -> engine.drain(timeout.toNanos(), this::exitProcess));
+  }
+
+  /** Makes a fatal error end the process, where it would otherwise fail the run. */
+  public void allowFatalError() {
+    fatalErrorAllowed = true;
+  }
+
+  public @Nullable String getFatalError() {
+    return fatalError;
+  }
+
+  /** Checks that no request that this replica has received is still without a response. */
+  public void checkCallsAnswered() {
+    for (Call call : calls) {
+      Violation.check(call.isDone(), "%s never answered %s", getAddress(), call);
+    }
+  }
+
+  void submit(Request request, Duration timeout, Call call) {
+    process.execute(
+        () -> {
+          calls.add(call);
+          engine.submit(request, timeout.toNanos(), call::complete);
+        });
+  }
+
+  private void exitProcess() {
+    checkCallsAnswered();
+    process.crash();
+  }
+
+  private final class Listener implements Engine.Listener {
+    @Override
+    public void onReady() {
+      world.traceEvent(() -> "%s is ready with log %016x".formatted(getAddress(), getLogId()));
+    }
+
+    @Override
+    public void onFatalError(String reason) {
+      Violation.check(fatalErrorAllowed, "%s stopped: %s", getAddress(), reason);
+      fatalError = reason;
+      exitProcess();
+    }
+
+    @Override
+    public void onKeyAcquired(String key, long round) {
+      world.traceEvent(() -> getAddress() + " acquired " + key + " at round " + round);
+      Long previous = heldRounds.put(key, round);
+      Violation.check(
+          previous == null,
+          "%s acquired key=%s at round %d without losing round %s",
+          getAddress(),
+          key,
+          round,
+          previous);
+    }
+
+    @Override
+    public void onKeyLost(String key, long round) {
+      world.traceEvent(() -> getAddress() + " lost " + key + " at round " + round);
+      Violation.check(
+          heldRounds.remove(key, round),
+          "%s lost key=%s at round %d, which it had not acquired",
+          getAddress(),
+          key,
+          round);
+    }
+  }
+}

@@ -1,0 +1,12 @@
+package io.orgledger.testkit.simulation.cluster;
+
+import io.orgledger.internal.membership.Member;
+import org.jspecify.annotations.Nullable;
+
+/** Falsifies one replica's view of the other members. */
+public interface ViewFilter {
+  ViewFilter NONE = member -> member;
+
+  /** Returns the member as the replica should see it, or null to hide it. */
+  @Nullable Member falsifyMember(Member member);
+}

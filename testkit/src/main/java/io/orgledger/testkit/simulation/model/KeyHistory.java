@@ -1,0 +1,155 @@
+package io.orgledger.testkit.simulation.model;
+
+import static io.orgledger.testkit.simulation.model.Violation.check;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All executions of actions on one key, saved or not, as a tree whose nodes are named by their hash
+ * chain. An observation by a client proves that a node is saved, and all saved nodes must lie on
+ * one path. So writes with an unknown outcome need no search: a later observation places them.
+ */
+final class KeyHistory {
+  private final String key;
+  private final Map<Long, Execution> executionsByDigest = new HashMap<>();
+  private final Map<Long, Execution> savedRequestsById = new HashMap<>();
+  private final Set<Long> refusedAttemptIds = new HashSet<>();
+  private Execution lastSaved;
+
+  /** One run of the command; the root of the tree has no action. */
+  static final class Execution {
+    final @Nullable Execution parent;
+    final @Nullable Action action;
+    final long version;
+
+    /** Null if the model does not allow this execution. */
+    final @Nullable ModelState state;
+
+    /** The library's own writes, such as delivery attempts, take versions between two actions. */
+    long maxObservedVersion;
+
+    @Nullable Execution savedChild;
+
+    Execution(
+        @Nullable Execution parent,
+        @Nullable Action action,
+        long version,
+        @Nullable ModelState state) {
+      this.parent = parent;
+      this.action = action;
+      this.version = version;
+      this.state = state;
+      maxObservedVersion = version;
+    }
+  }
+
+  KeyHistory(String key) {
+    this.key = key;
+    lastSaved = new Execution(null, null, 0, ModelState.EMPTY);
+    executionsByDigest.put(0L, lastSaved);
+  }
+
+  void addExecution(long parentDigest, long digest, long version, Action action) {
+    Execution parent = executionsByDigest.get(parentDigest);
+    if (parent != null && !executionsByDigest.containsKey(digest)) {
+      ModelState state = parent.state == null ? null : parent.state.apply(action);
+      executionsByDigest.put(digest, new Execution(parent, action, version, state));
+    }
+  }
+
+  /** Checks something that left a replica or the store, and returns the execution it shows. */
+  Execution observe(Observation observation) {
+    Execution seen = executionsByDigest.get(observation.digest());
+    if (seen == null) {
+      throw new Violation("key=" + key + ": no execution produced " + observation);
+    }
+    if (seen.savedChild == null && seen != lastSaved) {
+      extendSavedPath(seen);
+    }
+    Execution next = seen.savedChild;
+    check(
+        seen.version <= observation.version()
+            && (next == null || next.version > observation.version()),
+        "promise 3: key=%s: version %d shows the state of version %d",
+        key,
+        observation.version(),
+        seen.version);
+    seen.maxObservedVersion = Math.max(seen.maxObservedVersion, observation.version());
+    check(
+        observation.checksum() == 0
+            || (seen.state != null && observation.checksum() == seen.state.computeChecksum()),
+        "promise 1: key=%s: the contents at version %d differ from the model's %s",
+        key,
+        observation.version(),
+        seen.state);
+    return seen;
+  }
+
+  /** Notes an attempt that was answered as not applied. */
+  void addRefusal(Action action) {
+    refusedAttemptIds.add(action.attemptId());
+    Execution saved = savedRequestsById.get(action.id());
+    if (saved != null && saved.action != null) {
+      checkNotRefused(saved.action, saved.version);
+    }
+  }
+
+  boolean hasPendingJobs() {
+    return lastSaved.state != null && lastSaved.state.hasPendingJobs();
+  }
+
+  private void extendSavedPath(Execution target) {
+    Deque<Execution> path = new ArrayDeque<>();
+    for (Execution node = target; node != lastSaved; node = node.parent) {
+      if (node == null) {
+        throw new Violation(
+            "promises 1 and 3: key=%s: version %d does not descend from saved version %d (%s)"
+                .formatted(key, target.version, lastSaved.version, lastSaved.action));
+      }
+      path.push(node);
+    }
+    for (Execution node : path) {
+      checkExecution(node);
+      lastSaved.savedChild = node;
+      lastSaved = node;
+    }
+  }
+
+  private void checkExecution(Execution node) {
+    Action action = node.action;
+    check(
+        node.version > lastSaved.maxObservedVersion,
+        "promise 3: key=%s: version %d is used twice",
+        key,
+        node.version);
+    if (action == null || node.state == null) {
+      throw new Violation(
+          "promise 7: key=%s: version %d applies %s, which the model's %s does not allow"
+              .formatted(key, node.version, action, lastSaved.state));
+    }
+    if (action.kind() != Action.Kind.FIRE_TIMER && action.kind() != Action.Kind.COMPLETE_DELIVERY) {
+      check(
+          savedRequestsById.put(action.id(), node) == null,
+          "promise 6: key=%s: version %d applies %s a second time",
+          key,
+          node.version,
+          action);
+      checkNotRefused(action, node.version);
+    }
+  }
+
+  private void checkNotRefused(Action action, long version) {
+    check(
+        !refusedAttemptIds.contains(action.attemptId()),
+        "rule 5: key=%s: version %d applies %s, which was answered as not applied",
+        key,
+        version,
+        action);
+  }
+}

@@ -1,0 +1,139 @@
+package io.orgledger.testkit.simulation.model;
+
+import static io.orgledger.testkit.simulation.model.Violation.check;
+
+import io.orgledger.api.ErrorCodes;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.proto.Response.Status;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Checks every answer, store read and external effect against the promises, as it happens. */
+public final class ReferenceModel {
+  private final StoreAudit audit;
+  private final Map<String, KeyHistory> histories = new HashMap<>();
+
+  public ReferenceModel(StoreAudit audit) {
+    this.audit = audit;
+  }
+
+  /** Notes the start of a write attempt, and returns the checker of its response. */
+  public Consumer<Response> startWrite(String key, Action action) {
+    long minVersion = audit.getSavedVersion(key);
+    return response -> {
+      switch (response.getStatus()) {
+        case STATUS_SAVED, STATUS_DUPLICATE -> checkSavedWrite(key, action, response);
+        case STATUS_REJECTED -> checkRejection(key, action, response, minVersion);
+        case STATUS_UNAVAILABLE -> getHistory(key).addRefusal(action);
+        case STATUS_UNKNOWN -> {}
+        default -> throw new Violation("key=" + key + ": a write got " + response);
+      }
+    };
+  }
+
+  /** Notes the start of an owner read or store read, and returns the checker of its response. */
+  public Consumer<Response> startRead(String key) {
+    long minVersion = audit.getSavedVersion(key);
+    return response -> {
+      if (response.getStatus() == Status.STATUS_READ) {
+        checkRead(key, decodeResult(key, response), minVersion);
+      } else {
+        check(
+            response.getStatus() == Status.STATUS_UNAVAILABLE
+                || response.getStatus() == Status.STATUS_UNKNOWN,
+            "key=%s: a read got %s",
+            key,
+            response);
+      }
+    };
+  }
+
+  /** Checks that an outbox message leaves only after the write that enqueued it is saved. */
+  public void checkDelivery(String key, SimulatedApplication.Message message) {
+    observeSaved(key, message.enqueuedAt());
+  }
+
+  /** Returns whether the latest observed state has a timer or an outbox entry. */
+  public boolean hasPendingJobs(String key) {
+    return getHistory(key).hasPendingJobs();
+  }
+
+  KeyHistory getHistory(String key) {
+    return histories.computeIfAbsent(key, KeyHistory::new);
+  }
+
+  private void checkSavedWrite(String key, Action action, Response response) {
+    Observation observation = decodeResult(key, response);
+    Action applied = observeSaved(key, observation).action;
+    boolean isDuplicate = response.getStatus() == Status.STATUS_DUPLICATE;
+    check(
+        applied != null
+            && applied.equals(isDuplicate ? action.withAttemptId(applied.attemptId()) : action),
+        "promise 6: key=%s: %s got %s with the result of %s",
+        key,
+        action,
+        response.getStatus(),
+        applied);
+    long savedRound = audit.getSavedRound(key, observation.version());
+    check(
+        isDuplicate ? response.getRound() >= savedRound : response.getRound() == savedRound,
+        "promise 1: key=%s: version %d landed at round %d, but is answered with round %d",
+        key,
+        observation.version(),
+        savedRound,
+        response.getRound());
+  }
+
+  private void checkRejection(String key, Action action, Response response, long minVersion) {
+    getHistory(key).addRefusal(action);
+    if (response.getErrorCode().equals(ErrorCodes.OUTSIDE_WINDOW)) {
+      return;
+    }
+    check(
+        response.getErrorCode().equals(SimulatedApplication.NEGATIVE_BALANCE),
+        "key=%s: %s got %s",
+        key,
+        action,
+        response);
+    Observation observation = Observation.parseHex(response.getErrorMessage());
+    ModelState state = checkRead(key, observation, minVersion).state;
+    check(
+        state != null && state.apply(action) == null,
+        "key=%s: %s is rejected, but the model's %s allows it",
+        key,
+        action,
+        state);
+  }
+
+  private KeyHistory.Execution checkRead(String key, Observation observation, long minVersion) {
+    check(
+        observation.version() >= minVersion,
+        "promises 4 and 6: key=%s: stale read of version %d, begun after version %d was saved",
+        key,
+        observation.version(),
+        minVersion);
+    return observeSaved(key, observation);
+  }
+
+  private KeyHistory.Execution observeSaved(String key, Observation observation) {
+    check(
+        observation.version() <= audit.getSavedVersion(key),
+        "promise 1: key=%s: version %d has left the replica, but the store has only version %d",
+        key,
+        observation.version(),
+        audit.getSavedVersion(key));
+    return getHistory(key).observe(observation);
+  }
+
+  private static Observation decodeResult(String key, Response response) {
+    Observation observation = Observation.CODEC.decode(response.getResult().toByteArray());
+    check(
+        observation.version() == response.getVersion(),
+        "key=%s: the response has version %d, and its result version %d",
+        key,
+        response.getVersion(),
+        observation.version());
+    return observation;
+  }
+}

@@ -1,0 +1,308 @@
+package io.orgledger.testkit.simulation.model;
+
+import static io.orgledger.testkit.simulation.model.Violation.check;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.orgledger.internal.proto.Head;
+import io.orgledger.internal.proto.Listing;
+import io.orgledger.internal.proto.LogState;
+import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.testkit.simulation.SimulatedStore;
+import io.orgledger.testkit.simulation.StoreRequest;
+import io.orgledger.testkit.simulation.model.LogContents.Range;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows every accepted put and every deletion, so it knows when each write landed, and checks the
+ * safety rules that are visible in the bucket at the moment that they break.
+ */
+public final class StoreAudit implements SimulatedStore.Observer {
+  private final NavigableMap<String, Found> objects;
+  private final Map<String, AuditedKey> keys = new TreeMap<>();
+  private final Map<Long, LogContents> logs = new TreeMap<>();
+  private final Map<Long, Set<String>> heldKeysByLogId = new HashMap<>();
+  private final Set<String> mutableObjectVersions = new HashSet<>();
+  private final Set<String> lateRunNames = new HashSet<>();
+
+  private static final class AuditedKey {
+    /** Element {@code r - 1} is the version that round {@code r} started from. */
+    final List<Long> roundBaseVersions = new ArrayList<>();
+
+    Head head = Head.getDefaultInstance();
+    long savedVersion;
+    long savedDueMillis;
+    long highestListedRound;
+    boolean released;
+  }
+
+  public StoreAudit(NavigableMap<String, Found> objects) {
+    this.objects = objects;
+  }
+
+  /** Returns the highest version that has landed. */
+  public long getSavedVersion(String key) {
+    return getKey(key).savedVersion;
+  }
+
+  /** Returns the next due time of the saved state in epoch milliseconds, or 0 if there is none. */
+  public long getSavedDueMillis(String key) {
+    return getKey(key).savedDueMillis;
+  }
+
+  /** Returns the stored head; round 0 if there is none. */
+  public Head getHead(String key) {
+    return getKey(key).head;
+  }
+
+  /** Returns the roots of all logs, by log id. */
+  public List<Root> getRoots() {
+    return logs.values().stream().map(LogContents::getRoot).toList();
+  }
+
+  /** Returns the stored root of a log; an open one at sequence 0 if there is none. */
+  public Root getRoot(long logId) {
+    return getLog(logId).getRoot();
+  }
+
+  /** Returns whether the log has custody of {@code key}. */
+  public boolean isListed(long logId, String key) {
+    return getLog(logId).getListedRound(key) > 0;
+  }
+
+  /**
+   * Returns the stored runs of a log that its root does not reference, except for those that landed
+   * after its retirement, which no recoverer could have listed.
+   */
+  public List<String> findUnreferencedRuns(long logId) {
+    String prefix = ObjectNames.getRunPrefix(logId);
+    return objects.subMap(prefix, prefix + Character.MAX_VALUE).keySet().stream()
+        .filter(name -> !getLog(logId).referencesRun(name) && !lateRunNames.contains(name))
+        .toList();
+  }
+
+  /** Returns the round at which the saved {@code version} landed. */
+  long getSavedRound(String key, long version) {
+    List<Long> baseVersions = getKey(key).roundBaseVersions;
+    int round = baseVersions.size();
+    while (round > 1 && baseVersions.get(round - 1) >= version) {
+      round--;
+    }
+    return round;
+  }
+
+  @Override
+  public void onPutAccepted(StoreRequest request, @Nullable Found previous, Found current) {
+    String name = request.name();
+    try {
+      if (name.startsWith(ObjectNames.HEAD_PREFIX)) {
+        checkEtagIsNew(name, current);
+        auditHead(ObjectFormat.HEAD.decode(name, current.body(), Head.parser()));
+      } else if (isRootName(name)) {
+        checkEtagIsNew(name, current);
+        auditRoot(ObjectFormat.ROOT.decode(name, current.body(), Root.parser()));
+      } else if (name.startsWith(ObjectNames.PAGE_PREFIX)
+          || name.startsWith(ObjectNames.LOG_PREFIX)) {
+        check(
+            previous == null || previous.body().equals(current.body()),
+            "the immutable object %s is overwritten",
+            name);
+        if (name.startsWith(ObjectNames.LOG_PREFIX)
+            && getRoot(parseLogId(name)).getState() == LogState.LOG_STATE_RETIRED) {
+          lateRunNames.add(name);
+        }
+      }
+    } catch (CorruptObjectException | InvalidProtocolBufferException e) {
+      throw new Violation(request + " wrote a damaged object: " + e.getMessage());
+    }
+  }
+
+  @Override
+  public void onDeleted(String clientAddress, String name) {
+    check(
+        !name.startsWith(ObjectNames.HEAD_PREFIX) && !isRootName(name),
+        "rule 11: %s deleted %s",
+        clientAddress,
+        name);
+    if (name.startsWith(ObjectNames.LOG_PREFIX)) {
+      check(
+          !getLog(parseLogId(name)).referencesRun(name),
+          "rule 12: %s deleted %s, which its root references",
+          clientAddress,
+          name);
+    }
+  }
+
+  private static long parseLogId(String name) {
+    int start = ObjectNames.LOG_PREFIX.length();
+    return Long.parseUnsignedLong(name, start, name.indexOf('/', start), 16);
+  }
+
+  private static boolean isRootName(String name) {
+    return name.startsWith(ObjectNames.LOG_PREFIX) && name.endsWith("/root");
+  }
+
+  private void checkEtagIsNew(String name, Found current) {
+    check(mutableObjectVersions.add(name + current.etag()), "rule 11: %s repeats an ETag", name);
+  }
+
+  private void auditHead(Head head) {
+    String key = head.getKey();
+    AuditedKey audited = getKey(key);
+    Head previous = audited.head;
+    if (head.getRound() == previous.getRound()) {
+      check(
+          head.getLogId() == previous.getLogId()
+              && getBaseVersion(head) >= getBaseVersion(previous)
+              && getBaseVersion(head) <= audited.savedVersion,
+          "rule 6: key=%s round=%d: checkpoint at version %d, expected the same log and [%d, %d]",
+          key,
+          head.getRound(),
+          getBaseVersion(head),
+          getBaseVersion(previous),
+          audited.savedVersion);
+    } else {
+      auditTakeover(audited, head);
+      getHeldKeys(previous.getLogId()).remove(key);
+      getHeldKeys(head.getLogId()).add(key);
+      audited.roundBaseVersions.add(getBaseVersion(head));
+      audited.released = false;
+    }
+    audited.head = head;
+  }
+
+  private void auditTakeover(AuditedKey audited, Head head) {
+    Head previous = audited.head;
+    check(
+        head.getRound() == previous.getRound() + 1,
+        "promise 2: key=%s: round %d replaces round %d",
+        head.getKey(),
+        head.getRound(),
+        previous.getRound());
+    check(
+        previous.getRound() == 0 || audited.released || !getLog(previous.getLogId()).isOpen(),
+        "rule 2: key=%s: round %d starts, but the round before is neither released nor sealed",
+        head.getKey(),
+        head.getRound());
+    check(
+        getBaseVersion(head) == audited.savedVersion,
+        "rule 3: key=%s: round %d starts at version %d, but the saved version is %d",
+        head.getKey(),
+        head.getRound(),
+        getBaseVersion(head),
+        audited.savedVersion);
+  }
+
+  private void auditRoot(Root root) throws CorruptObjectException, InvalidProtocolBufferException {
+    long logId = root.getLogId();
+    LogContents previous = getLog(logId);
+    auditTransition(previous.getRoot(), root);
+    LogContents current = previous.decodeSuccessor(root, objects);
+    logs.put(logId, current);
+    current.getRangesByKey().forEach((key, ranges) -> auditRecords(logId, getKey(key), ranges));
+    for (String key : previous.getRangesByKey().keySet()) {
+      long round = previous.getListedRound(key);
+      check(
+          current.getListedRound(key) >= round || getKey(key).highestListedRound > round,
+          "rule 9: key=%s: log %016x drops round %d, but no log has listed a higher one",
+          key,
+          logId,
+          round);
+    }
+    for (String key : getHeldKeys(logId)) {
+      AuditedKey audited = getKey(key);
+      long reachableVersion =
+          current.getReachableVersion(key, audited.head.getRound(), getBaseVersion(audited.head));
+      check(
+          reachableVersion == audited.savedVersion,
+          "rule 6: key=%s: its head and log %016x reach version %d, but version %d is saved",
+          key,
+          logId,
+          reachableVersion,
+          audited.savedVersion);
+    }
+  }
+
+  private static void auditTransition(Root previous, Root root) {
+    boolean allowed =
+        switch (root.getState()) {
+          case LOG_STATE_OPEN ->
+              previous.getState() == LogState.LOG_STATE_OPEN
+                  && root.getSequence() > previous.getSequence();
+          case LOG_STATE_SEALED ->
+              previous.getState() == LogState.LOG_STATE_OPEN
+                  && root.getSequence() == previous.getSequence()
+                  && root.getRunsList().equals(previous.getRunsList())
+                  && root.getBatchesList().equals(previous.getBatchesList());
+          case LOG_STATE_RETIRED -> previous.getState() == LogState.LOG_STATE_SEALED;
+          case UNRECOGNIZED -> false;
+        };
+    check(
+        allowed,
+        "rule 2: log %016x goes from %s at sequence %d to %s at %d, or a seal changes its records",
+        root.getLogId(),
+        previous.getState(),
+        previous.getSequence(),
+        root.getState(),
+        root.getSequence());
+  }
+
+  private static void auditRecords(long logId, AuditedKey audited, List<Range> ranges) {
+    long headRound = audited.head.getRound();
+    boolean releases = false;
+    for (Range range : ranges) {
+      check(
+          range.round() < headRound
+              || (range.round() == headRound && audited.head.getLogId() == logId),
+          "promise 3: log %016x has %s, but the head is at round %d in log %016x",
+          logId,
+          range,
+          headRound,
+          audited.head.getLogId());
+      audited.highestListedRound = Math.max(audited.highestListedRound, range.round());
+      if (range.round() < headRound) {
+        check(
+            range.lastVersion() <= audited.roundBaseVersions.get((int) range.round()),
+            "promise 2: %s lands after round %d",
+            range,
+            headRound);
+        continue;
+      }
+      if (range.lastVersion() > audited.savedVersion) {
+        check(!audited.released, "rule 1: %s lands after the release of its round", range);
+        audited.savedVersion = range.lastVersion();
+        audited.savedDueMillis = range.nextDueMillis();
+      }
+      releases |= range.listing() != Listing.LISTING_ACQUIRED;
+    }
+    audited.released |= releases;
+  }
+
+  private static long getBaseVersion(Head head) {
+    return head.getSnapshot().getBuffer().getLastVersion();
+  }
+
+  private AuditedKey getKey(String key) {
+    return keys.computeIfAbsent(key, unused -> new AuditedKey());
+  }
+
+  private LogContents getLog(long logId) {
+    return logs.getOrDefault(logId, LogContents.EMPTY);
+  }
+
+  private Set<String> getHeldKeys(long logId) {
+    return heldKeysByLogId.computeIfAbsent(logId, unused -> new TreeSet<>());
+  }
+}

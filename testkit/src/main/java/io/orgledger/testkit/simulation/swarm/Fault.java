@@ -1,0 +1,33 @@
+package io.orgledger.testkit.simulation.swarm;
+
+/** The kinds of fault, of which each run enables a random subset. */
+enum Fault {
+  CRASH,
+  POWER_LOSS,
+  /** Most or all replicas die at once. */
+  MASS_FAILURE,
+  PAUSE,
+  /** The replica that next puts a head or a root dies or pauses before it sees the response. */
+  STOP_AT_PUT,
+  DRAIN,
+  JOIN,
+  /** A second process starts with the name of one that still runs. */
+  DUPLICATE_NAME,
+  CLOCK_JUMP,
+  /** A jump of days, beyond the deduplication windows. */
+  LARGE_CLOCK_JUMP,
+  PARTITION,
+  ONE_WAY_PARTITION,
+  /** Each directed link is cut or not by itself, which includes bridges. */
+  RANDOM_LINK_CUTS,
+  /** One replica loses its peers and the store. */
+  ISOLATION,
+  MESSAGE_FAULTS,
+  STORE_DISCONNECT,
+  STORE_OUTAGE,
+  STORE_FAULTS,
+  HELD_REQUEST,
+  READER_PAUSE,
+  FALSE_VIEW,
+  FALSE_SEAL
+}

@@ -1,0 +1,261 @@
+package io.orgledger.testkit.simulation.swarm;
+
+import io.orgledger.internal.membership.Member;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.testkit.simulation.HeldRequest;
+import io.orgledger.testkit.simulation.SimulatedNetwork;
+import io.orgledger.testkit.simulation.SimulatedProcess;
+import io.orgledger.testkit.simulation.SimulatedStore;
+import io.orgledger.testkit.simulation.SimulatedWorld;
+import io.orgledger.testkit.simulation.StoreFault;
+import io.orgledger.testkit.simulation.StoreRequest;
+import io.orgledger.testkit.simulation.cluster.SimulatedCluster;
+import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
+import io.orgledger.testkit.simulation.cluster.ViewFilter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Injects overlapping faults at random times, and undoes each after a random duration. */
+final class FaultInjector {
+  /** The longest time by which a message or store request is late. */
+  static final Duration MAX_DELAY = Duration.ofSeconds(3);
+
+  private static final List<String> OBJECT_PREFIXES =
+      List.of(ObjectNames.HEAD_PREFIX, ObjectNames.LOG_PREFIX, ObjectNames.PAGE_PREFIX, "");
+
+  private final SimulatedCluster cluster;
+  private final SimulatedWorld world;
+  private final SimulatedStore store;
+  private final SimulatedNetwork network;
+  private final Sampler sampler;
+  private final ProcessFaults processes;
+  private final List<Fault> faults;
+  private final Duration meanGap;
+  private final List<Runnable> pendingUndos = new ArrayList<>();
+  private @Nullable String stopAtPutPrefix;
+  private boolean stopped;
+
+  FaultInjector(SimulatedCluster cluster, Sampler sampler, ProcessFaults processes) {
+    this.cluster = cluster;
+    this.sampler = sampler;
+    this.processes = processes;
+    world = cluster.getWorld();
+    store = world.getStore();
+    network = world.getNetwork();
+    faults =
+        sampler.sampleSubset(
+            List.of(Fault.values()), sampler.sampleElement(List.of(0.1, 0.25, 0.5, 0.9)));
+    meanGap = sampler.sampleMillis(200, 2500);
+    store.setMaxDelay(MAX_DELAY);
+    store.addObserver((request, previous, current) -> stopAtPut(request));
+  }
+
+  /** Returns whether a job may have been scheduled by a clock that is days ahead. */
+  boolean mayPostponeJobs() {
+    return faults.contains(Fault.LARGE_CLOCK_JUMP);
+  }
+
+  void start() {
+    world.traceEvent(() -> "faults: mean gap " + meanGap + ", kinds " + faults);
+    if (!faults.isEmpty()) {
+      scheduleFault();
+    }
+  }
+
+  /** Undoes all faults; requests and messages that are already late still arrive. */
+  void stop() {
+    stopped = true;
+    processes.stop();
+    store.heal();
+    pendingUndos.forEach(Runnable::run);
+    pendingUndos.clear();
+  }
+
+  private void scheduleFault() {
+    world.schedule(
+        sampler.sampleGapNanos(meanGap),
+        () -> {
+          if (stopped) {
+            return;
+          }
+          List<SimulatedReplica> replicas = cluster.getLiveReplicas();
+          if (replicas.isEmpty()) {
+            processes.startNewReplica();
+          } else {
+            injectFault(sampler.sampleElement(faults), sampler.sampleElement(replicas));
+          }
+          scheduleFault();
+        });
+  }
+
+  private void injectFault(Fault fault, SimulatedReplica target) {
+    world.traceEvent(() -> "fault " + fault + " at " + target.getAddress());
+    switch (fault) {
+      case CRASH -> processes.crashReplica(target);
+      case POWER_LOSS -> processes.powerOffReplica(target);
+      case MASS_FAILURE ->
+          sampler.sampleSubset(cluster.getLiveReplicas(), 0.8).forEach(processes::killReplica);
+      case PAUSE -> pauseProcess(target.getProcess());
+      case STOP_AT_PUT -> stopAtPutPrefix = sampler.sampleElement(OBJECT_PREFIXES);
+      case DRAIN -> processes.drainReplica(target);
+      case JOIN -> processes.startNewReplica();
+      case DUPLICATE_NAME -> processes.startDuplicate(target);
+      case CLOCK_JUMP -> jumpClock(target.getProcess(), sampler.sampleMillis(10, 5000));
+      case LARGE_CLOCK_JUMP ->
+          jumpClock(target.getProcess(), Duration.ofHours(sampler.sampleMagnitude(1, 2000)));
+      case PARTITION, ONE_WAY_PARTITION, RANDOM_LINK_CUTS -> cutLinks(fault);
+      case ISOLATION -> isolateReplica(target);
+      case MESSAGE_FAULTS -> injectMessageFaults();
+      case STORE_DISCONNECT -> disconnectStore(target);
+      case STORE_OUTAGE -> injectStoreFaults(1, List.of(sampleStoreFault()));
+      case STORE_FAULTS ->
+          injectStoreFaults(
+              sampler.sampleElement(List.of(0.03, 0.15, 0.5)),
+              List.of(sampleStoreFault(), sampleStoreFault(), sampleStoreFault()));
+      case HELD_REQUEST -> holdRequest();
+      case READER_PAUSE -> pauseProcess(cluster.getReaderProcess());
+      case FALSE_VIEW -> falsifyView(target);
+      case FALSE_SEAL -> cluster.sendSeal(target.getLogId());
+    }
+  }
+
+  private void scheduleUndo(Runnable undo) {
+    pendingUndos.add(undo);
+    world.schedule(
+        sampler.sampleMillis(100, 8000).toNanos(),
+        () -> {
+          if (pendingUndos.remove(undo)) {
+            undo.run();
+          }
+        });
+  }
+
+  private void pauseProcess(SimulatedProcess process) {
+    process.pause();
+    scheduleUndo(process::resume);
+  }
+
+  private void stopAtPut(StoreRequest request) {
+    if (stopped || stopAtPutPrefix == null || !request.isPut(stopAtPutPrefix)) {
+      return;
+    }
+    stopAtPutPrefix = null;
+    for (SimulatedReplica replica : cluster.getLiveReplicas()) {
+      if (replica.getAddress().equals(request.clientAddress())) {
+        if (sampler.sampleBoolean(0.5)) {
+          pauseProcess(replica.getProcess());
+        } else {
+          processes.killReplica(replica);
+        }
+      }
+    }
+  }
+
+  private void jumpClock(SimulatedProcess process, Duration size) {
+    Duration offset = sampler.sampleBoolean(0.5) ? size : size.negated();
+    process.jumpClock(offset);
+    scheduleUndo(() -> process.jumpClock(offset.negated()));
+  }
+
+  private List<String> getAddresses() {
+    return cluster.getLiveReplicas().stream().map(SimulatedReplica::getAddress).toList();
+  }
+
+  private void cutLinks(Fault fault) {
+    List<String> addresses = getAddresses();
+    List<String> side = sampler.sampleSubset(addresses, 0.5);
+    List<String> otherSide = addresses.stream().filter(address -> !side.contains(address)).toList();
+    switch (fault) {
+      case PARTITION -> network.partition(side, otherSide);
+      case ONE_WAY_PARTITION -> network.partitionOneWay(side, otherSide);
+      default ->
+          addresses.forEach(
+              source ->
+                  network.partitionOneWay(List.of(source), sampler.sampleSubset(addresses, 0.4)));
+    }
+    scheduleUndo(network::heal);
+  }
+
+  private void isolateReplica(SimulatedReplica replica) {
+    network.partition(List.of(replica.getAddress()), getAddresses());
+    scheduleUndo(network::heal);
+    disconnectStore(replica);
+  }
+
+  private void disconnectStore(SimulatedReplica replica) {
+    store.disconnectClient(replica.getAddress());
+    scheduleUndo(() -> store.reconnectClient(replica.getAddress()));
+  }
+
+  private void injectMessageFaults() {
+    List<Double> probabilities = List.of(0.0, 0.03, 0.3, 0.6);
+    network.setFaults(
+        new SimulatedNetwork.Faults(
+            sampler.sampleElement(probabilities),
+            sampler.sampleElement(probabilities),
+            sampler.sampleElement(probabilities),
+            sampler.sampleMillis(10, (int) MAX_DELAY.toMillis())));
+    scheduleUndo(() -> network.setFaults(SimulatedNetwork.Faults.NONE));
+  }
+
+  private StoreFault sampleStoreFault() {
+    List<StoreFault> all = List.of(StoreFault.values());
+    return sampler.sampleElement(all.subList(1, all.size()));
+  }
+
+  private void injectStoreFaults(double totalProbability, List<StoreFault> kinds) {
+    Map<StoreFault, Double> probabilities = new EnumMap<>(StoreFault.class);
+    kinds.forEach(kind -> probabilities.merge(kind, totalProbability / kinds.size(), Double::sum));
+    store.setFaultProbabilities(probabilities);
+    scheduleUndo(() -> store.setFaultProbabilities(Map.of()));
+  }
+
+  private void holdRequest() {
+    String prefix = sampler.sampleElement(OBJECT_PREFIXES);
+    StoreRequest.Method method =
+        sampler.sampleBoolean(0.6)
+            ? StoreRequest.Method.PUT
+            : sampler.sampleElement(List.of(StoreRequest.Method.values()));
+    boolean[] expired = {false};
+    HeldRequest hold =
+        store.holdNext(
+            request ->
+                !expired[0] && request.method() == method && request.name().startsWith(prefix));
+    scheduleUndo(
+        () -> {
+          expired[0] = true;
+          if (hold.isCaptured()) {
+            hold.release();
+          }
+        });
+  }
+
+  private void falsifyView(SimulatedReplica replica) {
+    long salt = sampler.random().nextLong();
+    replica.setViewFilter(member -> falsifyMember(member, salt));
+    scheduleUndo(() -> replica.setViewFilter(ViewFilter.NONE));
+  }
+
+  /** Never invents a seal, which a view may claim only as a fact about the store. */
+  private static @Nullable Member falsifyMember(Member member, long salt) {
+    return switch (new SplittableRandom(member.logId() ^ salt).nextInt(6)) {
+      case 0, 1 -> null;
+      case 2 -> member.withState(Member.State.JOINED);
+      case 3 -> member.withState(Member.State.DRAINING);
+      case 4 ->
+          // Another name gives the member an unrelated set of keys.
+          new Member(
+              member.logId(),
+              member.name() + salt,
+              member.generation(),
+              member.address(),
+              member.state());
+      default -> member;
+    };
+  }
+}

@@ -1,0 +1,159 @@
+package io.orgledger.testkit.simulation.swarm;
+
+import static io.orgledger.testkit.simulation.model.Violation.check;
+
+import io.orgledger.internal.membership.Member;
+import io.orgledger.internal.membership.View;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.testkit.simulation.SimulatedWorld;
+import io.orgledger.testkit.simulation.cluster.Call;
+import io.orgledger.testkit.simulation.cluster.GarbageCheck;
+import io.orgledger.testkit.simulation.cluster.SimulatedCluster;
+import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
+import io.orgledger.testkit.simulation.model.Action;
+import io.orgledger.testkit.simulation.model.StoreAudit;
+import io.orgledger.testkit.simulation.model.Violation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The phase after all faults have ended, in which the cluster must recover unaided. */
+final class LivenessCheck {
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration STABLE_PERIOD = Duration.ofSeconds(10);
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration JOB_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration CLEANUP_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+  private final SimulatedCluster cluster;
+  private final SimulatedWorld world;
+  private final StoreAudit audit;
+  private final Sampler sampler;
+  private final List<String> keys;
+
+  LivenessCheck(SimulatedCluster cluster, Sampler sampler, List<String> keys) {
+    this.cluster = cluster;
+    this.sampler = sampler;
+    this.keys = keys;
+    world = cluster.getWorld();
+    audit = cluster.getAudit();
+  }
+
+  void run(ProcessFaults processes, boolean jobsMustRun) {
+    waitUntilResolved(this::findExitingReplica, EXIT_TIMEOUT);
+    if (cluster.getLiveReplicas().isEmpty()) {
+      processes.startNewReplica();
+    }
+    world.runFor(STABLE_PERIOD);
+    for (SimulatedReplica replica : cluster.getLiveReplicas()) {
+      check(replica.isReady(), "promise 5: %s is not ready", replica.getAddress());
+      replica.checkCallsAnswered();
+    }
+    // A write would wake a key whose timer is orphaned, so keys with jobs get theirs afterwards.
+    List<String> keysWithJobs = keys.stream().filter(this::hasJobs).toList();
+    checkWrites(keys.stream().filter(key -> !keysWithJobs.contains(key)).toList());
+    if (jobsMustRun) {
+      waitUntilResolved(this::findKeyWithJobs, JOB_TIMEOUT);
+    }
+    checkWrites(keysWithJobs);
+    checkReads();
+    for (String key : keys) {
+      check(
+          !jobsMustRun || !cluster.getModel().hasPendingJobs(key),
+          "promise 7: key=%s has a job, but no due time in the store",
+          key);
+    }
+    waitUntilResolved(this::findMisplacedKey, CLEANUP_TIMEOUT);
+    GarbageCheck garbage = new GarbageCheck(cluster);
+    waitUntilResolved(garbage::findLogGarbage, CLEANUP_TIMEOUT);
+    waitUntilResolved(() -> garbage.findPageGarbage(keys), CLEANUP_TIMEOUT);
+  }
+
+  /** Polls {@code findProblem}, which returns null once there is none. */
+  private void waitUntilResolved(Supplier<@Nullable String> findProblem, Duration timeout) {
+    long deadlineNanos = world.getNanos() + timeout.toNanos();
+    for (String problem = findProblem.get(); problem != null; problem = findProblem.get()) {
+      if (world.getNanos() >= deadlineNanos) {
+        throw new Violation(problem + " after " + timeout);
+      }
+      world.runFor(POLL_INTERVAL);
+    }
+  }
+
+  private @Nullable String findExitingReplica() {
+    List<String> names = new ArrayList<>();
+    for (SimulatedReplica replica : cluster.getLiveReplicas()) {
+      if (replica.isDraining()) {
+        return replica.getAddress() + " is still draining";
+      }
+      if (names.contains(replica.getName())) {
+        return "two processes still have the name " + replica.getName();
+      }
+      names.add(replica.getName());
+    }
+    return null;
+  }
+
+  private boolean hasJobs(String key) {
+    return audit.getSavedDueMillis(key) != 0;
+  }
+
+  private @Nullable String findKeyWithJobs() {
+    return keys.stream()
+        .filter(this::hasJobs)
+        .map(key -> "promise 7: key=" + key + " still has a job")
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void checkWrites(List<String> targetKeys) {
+    List<Call> calls = new ArrayList<>();
+    for (String key : targetKeys) {
+      var write = cluster.createWrite(key, Action.Kind.ADD, 0, 1, /* timestamped= */ false);
+      calls.add(cluster.submitWrite(sampleReplica(), write, WRITE_TIMEOUT));
+    }
+    waitForResponses(calls);
+    calls.forEach(call -> check(call.isAcknowledged(), "promise 5: %s", call));
+  }
+
+  private void checkReads() {
+    List<Call> calls = new ArrayList<>();
+    for (String key : keys) {
+      calls.add(cluster.submitStoreRead(key));
+      calls.add(cluster.submitRead(sampleReplica(), key, WRITE_TIMEOUT));
+    }
+    waitForResponses(calls);
+    for (Call call : calls) {
+      check(call.getStatus() == Response.Status.STATUS_READ, "promise 5: %s", call);
+    }
+  }
+
+  private SimulatedReplica sampleReplica() {
+    return sampler.sampleElement(cluster.getLiveReplicas());
+  }
+
+  private void waitForResponses(List<Call> calls) {
+    calls.forEach(call -> world.runUntil(call::isDone, WRITE_TIMEOUT.multipliedBy(2)));
+  }
+
+  private @Nullable String findMisplacedKey() {
+    for (String key : keys) {
+      long holderLogId = audit.getHead(key).getLogId();
+      for (SimulatedReplica replica : cluster.getLiveReplicas()) {
+        Member preferred = replica.getEngine().getView().findPreferredOwner(View.hashText(key));
+        boolean isHolder = replica.getLogId() == holderLogId;
+        if (preferred == null
+            || preferred.logId() != holderLogId
+            || replica.holdsKey(key) != isHolder
+            || audit.isListed(replica.getLogId(), key) != isHolder) {
+          return "promise 5: key=%s: %s holds, lists or places it differently from its head"
+              .formatted(key, replica.getAddress());
+        }
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,42 @@
+package io.orgledger.testkit.simulation.swarm;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** The distributions that a swarm run draws from. */
+record Sampler(RandomGenerator random) {
+  boolean sampleBoolean(double probability) {
+    return random.nextDouble() < probability;
+  }
+
+  <T> T sampleElement(List<T> values) {
+    return values.get(random.nextInt(values.size()));
+  }
+
+  /** Returns a log-uniform value from {@code min} to {@code max}, so every magnitude is tried. */
+  int sampleMagnitude(int min, int max) {
+    return (int) (min * StrictMath.pow((max + 1.0) / min, random.nextDouble()));
+  }
+
+  Duration sampleMillis(int min, int max) {
+    return Duration.ofMillis(sampleMagnitude(min, max));
+  }
+
+  /** Returns the time to the next event of a Poisson process. */
+  long sampleGapNanos(Duration mean) {
+    return (long) (mean.toNanos() * random.nextExponential());
+  }
+
+  /** Keeps each value with {@code probability}. */
+  <T> List<T> sampleSubset(List<T> values, double probability) {
+    List<T> subset = new ArrayList<>();
+    for (T value : values) {
+      if (sampleBoolean(probability)) {
+        subset.add(value);
+      }
+    }
+    return subset;
+  }
+}

@@ -1,0 +1,83 @@
+package io.orgledger.testkit.simulation.swarm;
+
+import io.orgledger.internal.engine.EngineSettings;
+import io.orgledger.internal.log.LogSettings;
+import io.orgledger.internal.ownership.OwnershipSettings;
+import io.orgledger.internal.state.StateSettings;
+import io.orgledger.testkit.simulation.LatencyModel;
+import io.orgledger.testkit.simulation.SimulatedWorld;
+import io.orgledger.testkit.simulation.StoreLatency;
+import io.orgledger.testkit.simulation.cluster.ClusterSettings;
+import io.orgledger.testkit.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.List;
+
+/** Draws the latencies and limits of a run, most of them small enough to be reached constantly. */
+final class SwarmSettings {
+  /** A request that is sent later often completes first. */
+  private static final StoreLatency LONG_TAIL =
+      new StoreLatency(new LatencyModel(10, 150), new LatencyModel(6, 150), 12.5);
+
+  private SwarmSettings() {}
+
+  static SimulatedCluster createCluster(SimulatedWorld world, Sampler sampler) {
+    StoreLatency latency =
+        sampler.sampleElement(
+            List.of(StoreLatency.S3_STANDARD, StoreLatency.S3_EXPRESS, LONG_TAIL));
+    world.getStore().setLatency(latency);
+    world.getStore().setListPageSize(sampler.sampleElement(List.of(2, 5, 1000)));
+    world.getStore().setRequestTimeout(sampler.sampleMillis(500, 2000));
+    world
+        .getNetwork()
+        .setLatency(
+            sampler.sampleElement(List.of(new LatencyModel(0.3, 2), new LatencyModel(3, 40))));
+    EngineSettings engine =
+        sampler.sampleBoolean(0.1)
+            ? ClusterSettings.DEFAULT.engine()
+            : new EngineSettings(
+                sampleLog(sampler), sampleOwnership(sampler), sampleState(sampler));
+    ClusterSettings settings =
+        new ClusterSettings(
+            engine,
+            sampler.sampleBoolean(0.5)
+                ? ClusterSettings.DEFAULT.listInterval()
+                : sampler.sampleMillis(1000, 10_000),
+            sampler.sampleBoolean(0.7) ? Duration.ZERO : sampler.sampleMillis(100, 5000));
+    world.traceEvent(() -> settings + " " + latency);
+    return new SimulatedCluster(world, settings);
+  }
+
+  private static LogSettings sampleLog(Sampler sampler) {
+    return new LogSettings(
+        /* commitIntervalNanos= */ sampler.sampleMillis(1, 100).toNanos(),
+        /* hedgeFraction= */ sampler.sampleElement(List.of(0.0, 0.1, 0.6)),
+        /* spillBytes= */ sampler.sampleMagnitude(20, 4000),
+        /* maxAbsorbedBytes= */ sampler.sampleMagnitude(20, 16_000),
+        /* maxRootRecordBytes= */ sampler.sampleMagnitude(50, 16_000),
+        /* mergeIntervalNanos= */ sampler.sampleMillis(1, 1000).toNanos());
+  }
+
+  private static OwnershipSettings sampleOwnership(Sampler sampler) {
+    return new OwnershipSettings(
+        /* checkpointPeriodNanos= */ sampler.sampleMillis(50, 60_000).toNanos(),
+        /* checkpointBytes= */ sampler.sampleMagnitude(50, 50_000),
+        /* maxLogBytes= */ sampler.sampleMagnitude(200, 1 << 20),
+        /* maxMemoryBytes= */ sampler.sampleMagnitude(1000, 1 << 22),
+        /* maxPendingRequests= */ sampler.sampleMagnitude(100, 2000),
+        /* settleNanos= */ sampler.sampleMillis(10, 1000).toNanos(),
+        /* recoveryKeysPerSecond= */ sampler.sampleMagnitude(5, 500),
+        /* recovererSendsRecords= */ sampler.sampleBoolean(0.6));
+  }
+
+  private static StateSettings sampleState(Sampler sampler) {
+    int idBlockCount = sampler.sampleMagnitude(1, 8);
+    return new StateSettings(
+        /* cacheBytes= */ sampler.sampleMagnitude(100, 1 << 22),
+        /* headBufferBytes= */ sampler.sampleMagnitude(10, 4000),
+        /* pageBytes= */ sampler.sampleMagnitude(100, 4000),
+        idBlockCount,
+        /* idPageCount= */ idBlockCount * sampler.sampleMagnitude(2, 16),
+        StateSettings.DEFAULT.maxStateBytes(),
+        /* collectionPeriod= */ sampler.sampleMagnitude(1, 4));
+  }
+}
