@@ -5,13 +5,11 @@ import io.orgledger.emulator.storage.DataDirectory.FileType;
 import io.orgledger.emulator.storage.Mutation.Outcome;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +34,9 @@ final class Committer implements Runnable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Committer.class);
   private static final int MAX_BATCH_BYTES = 8 << 20;
   private static final int MAX_BATCH_SIZE = 8192;
+  // Puts stop early, because deletes and compaction need space in order to free space.
   private static final int RESERVED_SEGMENT_COUNT = 4;
+  private static final Duration LOW_SPACE_TIMEOUT = Duration.ofSeconds(10);
 
   private static final class PendingWrite {
     final Mutation mutation;
@@ -55,11 +55,10 @@ final class Committer implements Runnable {
   private final DataDirectory directory;
   private final ObjectIndex index;
   private final Consumer<SegmentLog> fullSegmentConsumer;
-  private final BlockingQueue<Mutation> queue = new LinkedBlockingQueue<>();
+  private final CommitQueue queue;
   private final List<PendingWrite> batch = new ArrayList<>();
   private final Map<String, Entry> uncommittedEntries = new HashMap<>();
   private SegmentLog log;
-  private boolean diskLow;
   private boolean failed;
   private volatile boolean stopping;
   private volatile long meanCommitNanos;
@@ -75,11 +74,13 @@ final class Committer implements Runnable {
     this.directory = directory;
     this.index = index;
     this.fullSegmentConsumer = fullSegmentConsumer;
+    long reservedBytes = (long) RESERVED_SEGMENT_COUNT * options.segmentBytes();
+    queue = new CommitQueue(() -> directory.getUsableBytes() < reservedBytes, LOW_SPACE_TIMEOUT);
     log = createSegment(segmentId);
   }
 
   void submit(Mutation mutation) {
-    queue.add(mutation);
+    queue.submit(mutation);
   }
 
   /** Makes {@link #run} return once the queue is empty. */
@@ -95,7 +96,7 @@ final class Committer implements Runnable {
   public void run() {
     try {
       while (!stopping || !queue.isEmpty()) {
-        Mutation first = queue.poll(20, TimeUnit.MILLISECONDS);
+        Mutation first = queue.awaitFirst();
         if (first != null) {
           commitBatch(first);
         }
@@ -134,15 +135,13 @@ final class Committer implements Runnable {
       SegmentLog fullLog = log;
       log = createSegment(fullLog.id() + 1);
       fullSegmentConsumer.accept(fullLog);
-    } else if (diskLow) {
-      diskLow = isDiskLow();
     }
     long timeMillis = System.currentTimeMillis();
     long endPosition =
         log.writer().getPosition() + Math.min(MAX_BATCH_BYTES, options.segmentBytes());
     appendWrite(batch.get(0), timeMillis);
     while (batch.size() < MAX_BATCH_SIZE && log.writer().getPosition() < endPosition) {
-      Mutation mutation = queue.poll();
+      Mutation mutation = queue.pollNext();
       if (mutation == null) {
         break;
       }
@@ -238,7 +237,7 @@ final class Committer implements Runnable {
       return evaluateIfMatch(delete.ifMatch(), current, isConcurrent);
     }
     Mutation.Put put = (Mutation.Put) mutation;
-    if (diskLow) {
+    if (queue.isDiskFull()) {
       return Outcome.DISK_FULL;
     }
     if (put.ifAbsent() && current != null) {
@@ -286,13 +285,7 @@ final class Committer implements Runnable {
     RecordWriter writer = new RecordWriter(directory.getPath(FileType.SEGMENT, id));
     DataDirectory.syncPath(directory.root());
     index.addSegment(new Segment(id, directory.getPath(FileType.SEGMENT, id)));
-    diskLow = isDiskLow();
     return new SegmentLog(
         id, writer, new AuditWriter(directory.getPath(FileType.AUDIT, id)), new ArrayList<>());
-  }
-
-  /** Puts stop early, because deletes and compaction need space in order to free space. */
-  private boolean isDiskLow() {
-    return directory.getUsableBytes() < (long) RESERVED_SEGMENT_COUNT * options.segmentBytes();
   }
 }
