@@ -75,10 +75,12 @@ public final class Main implements Callable<Integer> {
   /** Returns the subcommands by name, in the order of the help text. */
   static Map<String, Class<?>> getSubcommands() {
     Map<String, Class<?>> subcommands = new LinkedHashMap<>();
-    // One line per subcommand: subcommands.put("get", GetCommand.class);
+
     subcommands.put("store", StoreCommand.class);
     subcommands.put("fsck", FsckCommand.class);
     subcommands.put("simulate", SimulateCommand.class);
+    subcommands.put("replica", ReplicaCommand.class);
+    subcommands.put("get", GetCommand.class);
     return subcommands;
   }
 

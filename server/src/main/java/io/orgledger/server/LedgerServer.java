@@ -61,8 +61,13 @@ public final class LedgerServer implements AutoCloseable {
     return server;
   }
 
-  public int getPort() {
-    return listeners.get(0).actualPort();
+  /** Returns the base URL, with the port that was bound. */
+  public String getUrl() {
+    String host = settings.address().getAddress().getHostAddress();
+    return (settings.certificateChain() == null ? "http://" : "https://")
+        + (host.contains(":") ? "[" + host + "]" : host)
+        + ":"
+        + listeners.get(0).actualPort();
   }
 
   /** Stops accepting connections, lets the requests in flight finish, and releases the threads. */

@@ -1,6 +1,7 @@
 package io.orgledger.ledger.entry;
 
 import io.orgledger.api.Codec;
+import io.orgledger.api.Empty;
 import io.orgledger.api.Entry;
 import io.orgledger.api.NameRange;
 import io.orgledger.api.Query;
@@ -23,6 +24,10 @@ public final class Entries {
   /** Lists the entries with a prefix, in code point order. */
   public static final Query<PageRequest, Page> LIST =
       Query.of("entry.list", 1, Codecs.PAGE_REQUEST, Codecs.PAGE, Entries::listEntries);
+
+  /** Returns all entries of one version. For a store read: it has no limit on the size. */
+  public static final Query<Empty, Page> READ_ALL =
+      Query.of("entry.all", 1, Codec.EMPTY, Codecs.PAGE, (view, none) -> readAllEntries(view));
 
   private Entries() {}
 
@@ -57,11 +62,23 @@ public final class Entries {
             .readPage(
                 NameRange.ofPrefix(EntryNames.ofApplicationEntry(request.getPrefix())),
                 request,
-                entry ->
-                    Codecs.APPLICATION_ENTRY.decode(entry.value()).toBuilder()
-                        .setName(entry.name().substring(EntryNames.APPLICATION_PREFIX.length()))
-                        .build(),
+                Entries::decodeEntry,
                 (ApplicationEntry entry) -> page.addEntries(entry));
     return page.setNextCursor(cursor).build();
+  }
+
+  private static Page readAllEntries(StateView view) {
+    Page.Builder page = Page.newBuilder();
+    for (Entry entry :
+        view.scan(NameRange.ofPrefix(EntryNames.APPLICATION_PREFIX), Integer.MAX_VALUE)) {
+      page.addEntries(decodeEntry(entry));
+    }
+    return page.build();
+  }
+
+  private static ApplicationEntry decodeEntry(Entry entry) {
+    return Codecs.APPLICATION_ENTRY.decode(entry.value()).toBuilder()
+        .setName(entry.name().substring(EntryNames.APPLICATION_PREFIX.length()))
+        .build();
   }
 }

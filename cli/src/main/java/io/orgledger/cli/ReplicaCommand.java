@@ -1,0 +1,125 @@
+package io.orgledger.cli;
+
+import io.orgledger.api.Replica;
+import io.orgledger.api.ReplicaBuilder;
+import io.orgledger.ledger.Ledger;
+import io.orgledger.ledger.webhook.WebhookHandler;
+import io.orgledger.server.LedgerServer;
+import io.orgledger.server.ServerSettings;
+import io.orgledger.server.webhook.WebhookSender;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** {@code orgledger replica}. */
+@Command(
+    name = "replica",
+    description = "Run one replica with the HTTP API. SIGTERM hands off its keys and exits with 0.",
+    footer = {
+      "",
+      "Example:",
+      "  orgledger replica --store s3://billing --endpoint http://127.0.0.1:9000 \\",
+      "    --name a --listen 127.0.0.1:7001 --http 127.0.0.1:8001"
+    })
+final class ReplicaCommand implements Callable<Integer> {
+  @Mixin StoreOptions store;
+  @Mixin ReplicaOptions options;
+
+  @Option(
+      names = "--webhook-url",
+      paramLabel = "URL",
+      description = "Where invoice collections and webhook jobs are posted.")
+  @Nullable URI webhookUrl;
+
+  @Option(
+      names = "--webhook-secret",
+      split = ",",
+      paramLabel = "whsec_BASE64",
+      description = "Signs webhooks. Required with --webhook-url. List two during a rotation.")
+  List<String> webhookSecrets = new ArrayList<>();
+
+  @Option(
+      names = "--drain-timeout",
+      defaultValue = "20",
+      paramLabel = "SECONDS",
+      description = "How long to hand off keys after SIGTERM. Default: ${DEFAULT-VALUE}.")
+  int drainTimeoutSeconds;
+
+  @Spec CommandSpec spec;
+
+  /** Completes on a signal, and fails when the replica stops by itself. */
+  private final CompletableFuture<Void> stopRequest = new CompletableFuture<>();
+
+  private final CompletableFuture<Integer> exitCode = new CompletableFuture<>();
+
+  @Override
+  public Integer call() {
+    Replica replica;
+    ServerSettings serverSettings;
+    WebhookSender webhooks;
+    try {
+      if (drainTimeoutSeconds < 1) {
+        throw new IllegalArgumentException(
+            "--drain-timeout must be positive, got " + drainTimeoutSeconds);
+      }
+      serverSettings = options.getServerSettings();
+      ReplicaBuilder builder = options.newReplicaBuilder().setStore(store.getLocation());
+      webhooks = webhookUrl == null ? null : new WebhookSender(webhookUrl, webhookSecrets);
+      replica =
+          builder
+              .addApplication(
+                  Ledger.newApplication(webhooks == null ? WebhookHandler.UNCONFIGURED : webhooks))
+              .setFatalErrorHandler(stopRequest::completeExceptionally)
+              .build();
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(spec.commandLine(), String.valueOf(e.getMessage()), e);
+    }
+    try {
+      // The port is bound first: joining fences a running replica of the same name, which a process
+      // that then fails on its port must not do.
+      try (webhooks;
+          replica;
+          LedgerServer server = LedgerServer.start(replica, serverSettings)) {
+        serveUntilStopped(replica, server);
+      }
+      exitCode.complete(ExitCode.OK);
+      return ExitCode.OK;
+    } finally {
+      exitCode.complete(ExitCode.SOFTWARE);
+    }
+  }
+
+  private void serveUntilStopped(Replica replica, LedgerServer server) {
+    replica.start();
+    Runtime.getRuntime().addShutdownHook(new Thread(this::stopOnSignal, "orgledger-shutdown"));
+    spec.commandLine()
+        .getOut()
+        .println(
+            "replica "
+                + replica.getName()
+                + " is ready: "
+                + server.getUrl()
+                + ", peers "
+                + replica.getAddress());
+    stopRequest.join();
+    // HTTP stays open during the handoff, and its requests are forwarded to the new owners.
+    replica.drain(Duration.ofSeconds(drainTimeoutSeconds));
+  }
+
+  private void stopOnSignal() {
+    stopRequest.complete(null);
+    // Only halt replaces the exit code 143 that the JVM reports after SIGTERM.
+    Runtime.getRuntime().halt(exitCode.join());
+  }
+}

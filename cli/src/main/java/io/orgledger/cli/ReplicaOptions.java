@@ -1,0 +1,135 @@
+package io.orgledger.cli;
+
+import io.orgledger.api.Replica;
+import io.orgledger.api.ReplicaBuilder;
+import io.orgledger.api.TlsSettings;
+import io.orgledger.server.ServerSettings;
+import io.vertx.core.net.HostAndPort;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The flags of a replica's identity, ports and credentials, for use as a {@code @Mixin}. */
+final class ReplicaOptions {
+  @Option(
+      names = "--name",
+      required = true,
+      paramLabel = "NAME",
+      description = "Decides which keys it owns. A second process with the name stops the first.")
+  String name;
+
+  @Option(
+      names = "--listen",
+      defaultValue = "127.0.0.1:0",
+      paramLabel = "HOST:PORT",
+      description = "The address for peers and Java clients. Default: a free port on loopback.")
+  String listenAddress;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST:PORT",
+      description = "The address that peers connect to. Default: --listen.")
+  @Nullable String advertisedAddress;
+
+  @Option(
+      names = "--single-host",
+      description = "All replicas run on this host, so a loopback address may be advertised.")
+  boolean singleHost;
+
+  @Option(
+      names = "--http",
+      defaultValue = "127.0.0.1:8080",
+      paramLabel = "HOST:PORT",
+      description = "The address of the HTTP API. Default: ${DEFAULT-VALUE}.")
+  String httpAddress;
+
+  @Option(
+      names = "--http-threads",
+      paramLabel = "N",
+      description = "Event loops for HTTP. Default: a quarter of the cores, from 1 to 4.")
+  int httpThreadCount = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
+
+  @Option(
+      names = "--api-token",
+      paramLabel = "TOKEN",
+      description = "The bearer token of clients. Required unless --http is loopback.")
+  @Nullable String apiToken;
+
+  @Option(
+      names = "--admin-token",
+      paramLabel = "TOKEN",
+      description = "The bearer token for erasing an organization. Default: erasing is disabled.")
+  @Nullable String adminToken;
+
+  @Option(
+      names = "--tls-cert",
+      paramLabel = "PEM",
+      description = "A certificate chain. Turns on TLS on both ports.")
+  @Nullable Path certificateChain;
+
+  @Option(names = "--tls-key", paramLabel = "PEM", description = "The certificate's private key.")
+  @Nullable Path privateKey;
+
+  @Option(
+      names = "--tls-ca",
+      paramLabel = "PEM",
+      description = "The authorities of the peers' certificates. Default: the JVM's trust store.")
+  @Nullable Path trustedCertificates;
+
+  @Option(
+      names = "--tls-server-name",
+      paramLabel = "NAME",
+      description = "A name in every peer's certificate. Default: the peer's advertised host.")
+  @Nullable String serverName;
+
+  @Option(
+      names = "--max-view-delay-ms",
+      paramLabel = "MS",
+      description = "For fault tests: delay membership news by a random time up to this.")
+  long maxViewDelayMillis;
+
+  ReplicaBuilder newReplicaBuilder() {
+    ReplicaBuilder builder =
+        Replica.newBuilder()
+            .setName(name)
+            .setListenAddress(listenAddress)
+            .setSingleHost(singleHost)
+            .setMaxViewDelay(Duration.ofMillis(maxViewDelayMillis));
+    if (advertisedAddress != null) {
+      builder.setAdvertisedAddress(advertisedAddress);
+    }
+    if (apiToken != null) {
+      builder.setApiToken(apiToken);
+    }
+    if (adminToken != null) {
+      builder.setAdminToken(adminToken);
+    }
+    if (certificateChain != null && privateKey != null) {
+      builder.setTls(
+          new TlsSettings(certificateChain, privateKey, trustedCertificates, serverName));
+    } else if (certificateChain != null
+        || privateKey != null
+        || trustedCertificates != null
+        || serverName != null) {
+      throw new IllegalArgumentException("TLS needs both --tls-cert and --tls-key");
+    }
+    return builder;
+  }
+
+  ServerSettings getServerSettings() {
+    HostAndPort address = HostAndPort.parseAuthority(httpAddress, -1);
+    if (address == null || address.host().isEmpty() || address.port() < 0) {
+      throw new IllegalArgumentException("--http must be HOST:PORT, got " + httpAddress);
+    }
+    return new ServerSettings(
+        new InetSocketAddress(address.host(), address.port()),
+        apiToken,
+        adminToken,
+        certificateChain,
+        privateKey,
+        httpThreadCount,
+        ServerSettings.DEFAULT_MAX_IN_FLIGHT_BYTES);
+  }
+}
