@@ -247,6 +247,7 @@ public final class GossipMembership implements Membership {
     }
     table.merge(self, MemberTable.Source.LISTING);
     context.setSelf(self);
+    table.getMembers().forEach(publisher::publish);
     // The log may have been sealed or the replica told to drain in the meantime.
     onMemberChanged(recordState(self.logId(), draining ? Member.State.DRAINING : self.state()));
     if (isJoining(self.logId())) {

@@ -1,0 +1,177 @@
+package io.orgledger.testkit.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.membership.Member;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.testkit.membership.Seeds.SeededTest;
+import io.orgledger.testkit.simulation.LatencyModel;
+import io.orgledger.testkit.simulation.StoreFault;
+import io.orgledger.testkit.simulation.StoreLatency;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/** Dead replicas are sealed, and working ones are not. All times are simulated. */
+class FailureDetectionTest {
+  @SeededTest
+  void sealsKilledReplicaAfterShortWait(long seed) {
+    Fleet fleet = Fleet.start(seed, 2 + (int) (seed % 15));
+    fleet.get(0).process.crash();
+
+    long millis = fleet.waitUntilSealed(fleet.get(0).getLogId(), fleet.getRunningReplicas());
+
+    assertThat(millis).isLessThan(700);
+    fleet.runForMillis(500);
+    assertThat(fleet.getSealCount("refused")).isPositive().isEqualTo(fleet.getSealCount());
+  }
+
+  @SeededTest
+  void sealsPausedReplicaWhichRejoinsWithNewLog(long seed) {
+    Fleet fleet = Fleet.start(seed, 2 + (int) (seed % 15));
+    FakeReplica paused = fleet.get(0);
+    long logId = paused.getLogId();
+    paused.process.pause();
+
+    assertThat(fleet.waitUntilSealed(logId, fleet.getRunningReplicas())).isLessThan(2000);
+    fleet.runForMillis(60_000);
+    paused.process.resume();
+    fleet.waitUntilConverged();
+
+    assertThat(paused.getLogId()).isNotEqualTo(logId);
+    assertThat(fleet.sumMetrics("fences_total")).isEqualTo(1);
+  }
+
+  @SeededTest
+  void sealsReplicaThatReachesPeersButNotStore(long seed) {
+    Fleet fleet = Fleet.start(seed, 5);
+    FakeReplica cut = fleet.get(0);
+    fleet.world.getStore().disconnectClient(cut.getAddress());
+
+    fleet.waitUntilSealed(cut.getLogId(), fleet.replicas);
+    fleet.runForMillis(5000);
+    assertThat(Fleet.isConverged(fleet.replicas.subList(1, 5))).isTrue();
+    assertThat(fleet.getSealCount("store_unreachable")).isPositive();
+    fleet.world.getStore().heal();
+    fleet.waitUntilConverged();
+  }
+
+  @SeededTest
+  void sealsMostOfFleetAfterPowerLoss(long seed) {
+    Fleet fleet = Fleet.start(seed, 60);
+    fleet.replicas.subList(2, 60).forEach(replica -> replica.process.powerOff());
+
+    fleet.waitUntilConverged();
+
+    assertThat(fleet.sumMetrics("fences_total")).isZero();
+  }
+
+  @SeededTest
+  void sealsNobodyDuringPausesOfOneSecond(long seed) {
+    Fleet fleet = Fleet.start(seed, 8);
+    for (int round = 0; round < 40; round++) {
+      List<FakeReplica> paused =
+          fleet.replicas.stream().filter(replica -> fleet.world.getRandom().nextBoolean()).toList();
+      paused.forEach(replica -> replica.process.pause());
+      fleet.runForMillis(fleet.world.getRandom().nextInt(300, 1000));
+      paused.forEach(replica -> replica.process.resume());
+      fleet.runForMillis(fleet.world.getRandom().nextInt(20, 500));
+    }
+
+    assertThat(fleet.sumMetrics("suspicions_total")).isPositive();
+    assertThat(fleet.getSealCount()).isZero();
+  }
+
+  @SeededTest
+  void sealsNobodyWhenWholeFleetPauses(long seed) {
+    Fleet fleet = Fleet.start(seed, 8);
+    fleet.replicas.forEach(replica -> replica.process.pause());
+    fleet.runForMillis(30_000);
+    fleet.replicas.forEach(replica -> replica.process.resume());
+    fleet.runForMillis(5000);
+
+    assertThat(fleet.getSealCount()).isZero();
+  }
+
+  /** Fault case 15. */
+  @SeededTest
+  void sealsNobodyDuringOrAfterStoreOutage(long seed) {
+    Fleet fleet = Fleet.start(seed, 16);
+    fleet.world.getStore().setRequestTimeout(Duration.ofSeconds(5));
+    for (StoreFault fault : List.of(StoreFault.FAIL, StoreFault.TIME_OUT)) {
+      for (long outageMillis : List.of(1000L, 5000L, 15_000L)) {
+        fleet.world.getStore().setFaultSelector(request -> fault);
+        fleet.runForMillis(outageMillis);
+        fleet.world.getStore().heal();
+        fleet.runForMillis(17_000);
+      }
+    }
+
+    assertThat(fleet.getSealCount()).isZero();
+    fleet.waitUntilConverged();
+  }
+
+  @SeededTest
+  void sealsNobodyWhileStoreThrottles(long seed) {
+    Fleet fleet = Fleet.start(seed, 16);
+    for (double probability : List.of(0.1, 0.3, 0.5, 0.7, 0.9)) {
+      fleet.world.getStore().setFaultProbabilities(Map.of(StoreFault.THROTTLE, probability));
+      fleet.runForMillis(15_000);
+    }
+    fleet.world.getStore().heal();
+    fleet.runForMillis(10_000);
+
+    assertThat(fleet.getSealCount()).isZero();
+  }
+
+  @SeededTest
+  void sealsOnlyDeadReplicaWhileStoreIsSlow(long seed) {
+    Fleet fleet = Fleet.start(seed, 8);
+    LatencyModel slow = new LatencyModel(600, 1500);
+    fleet.world.getStore().setLatency(new StoreLatency(slow, slow, 0));
+    fleet.runForMillis(10_000);
+    fleet.get(0).process.powerOff();
+
+    fleet.waitUntil(() -> Fleet.isConverged(fleet.getRunningReplicas()), Duration.ofSeconds(15));
+
+    assertThat(fleet.sumMetrics("fences_total")).isZero();
+  }
+
+  @SeededTest
+  void sealsNobodyWhenFirstPacketsTakeSeconds(long seed) {
+    Fleet fleet = new Fleet(seed);
+    fleet.delayFirstPackets(Duration.ofSeconds(3));
+    fleet.startReplicas(40);
+    fleet.runForMillis(10_000);
+    for (int index = 0; index < 5; index++) {
+      fleet.startReplicas(1);
+      fleet.runForMillis(4000);
+    }
+    fleet.runForMillis(10_000);
+
+    fleet.waitUntilConverged();
+    assertThat(fleet.getSealCount()).isZero();
+  }
+
+  @SeededTest
+  void leavesUnreadableRootUntouchedAndPlacesNoKeysOnIt(long seed) {
+    Fleet fleet = Fleet.start(seed, 4);
+    FakeReplica dead = fleet.get(0);
+    String rootName = ObjectNames.getRootName(dead.getLogId());
+    byte[] body = fleet.world.getStore().getObjects().get(rootName).body().toByteArray();
+    // Byte 4 is the format version.
+    body[seed % 4 < 2 ? 4 : body.length - 1]++;
+    Found damaged = new Found(ByteString.copyFrom(body), "damaged");
+    fleet.world.getStore().getObjects().put(rootName, damaged);
+    dead.process.crash();
+
+    fleet.waitUntilConverged();
+    fleet.runForMillis(30_000);
+
+    assertThat(fleet.world.getStore().getObjects().get(rootName)).isEqualTo(damaged);
+    assertThat(fleet.get(1).findState(dead.getLogId())).isEqualTo(Member.State.DRAINING);
+    assertThat(fleet.sumMetrics("unreadable_roots_total")).isPositive();
+  }
+}

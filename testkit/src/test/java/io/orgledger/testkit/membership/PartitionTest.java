@@ -1,0 +1,164 @@
+package io.orgledger.testkit.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.testkit.membership.Seeds.SeededTest;
+import io.orgledger.testkit.simulation.SimulatedNetwork;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+
+/** Cut links are relayed, and one side of a partition stays. All times are simulated. */
+class PartitionTest {
+  private static final Duration RELAY_TIMEOUT = Duration.ofSeconds(3);
+
+  @SeededTest
+  void relaysAroundOneWayAndTwoWayCuts(long seed) {
+    Fleet fleet = Fleet.start(seed, 12);
+    fleet.world.getNetwork().partition(fleet.getAddresses(0, 1), fleet.getAddresses(1, 5));
+    fleet.world.getNetwork().partitionOneWay(fleet.getAddresses(5, 8), fleet.getAddresses(8, 12));
+
+    fleet.waitUntilAllPairsDeliver(fleet.replicas, RELAY_TIMEOUT);
+    fleet.runForMillis(45_000);
+    fleet.waitUntilAllPairsDeliver(fleet.replicas, RELAY_TIMEOUT);
+
+    assertThat(fleet.getSealCount()).isZero();
+    assertThat(fleet.get(0).lostLogIds).contains(fleet.get(1).getLogId());
+  }
+
+  @SeededTest
+  void relaysThroughBridgeAndReturnsToDirectPath(long seed) {
+    Fleet fleet = Fleet.start(seed, 7);
+    fleet.world.getNetwork().partition(fleet.getAddresses(0, 3), fleet.getAddresses(4, 7));
+    fleet.runForMillis(10_000);
+    fleet.waitUntilAllPairsDeliver(fleet.replicas, RELAY_TIMEOUT);
+    fleet.world.getNetwork().heal();
+    fleet.runForMillis(3000);
+    long relayedCount = fleet.sumMetrics("peer_messages_relayed_total");
+    fleet.waitUntilAllPairsDeliver(fleet.replicas, RELAY_TIMEOUT);
+
+    assertThat(fleet.sumMetrics("peer_messages_relayed_total"))
+        .isPositive()
+        .isEqualTo(relayedCount);
+    assertThat(fleet.getSealCount()).isZero();
+  }
+
+  @SeededTest
+  void isolatedReplicaSealsItselfAndStaysOutUntilHealed(long seed) {
+    Fleet fleet = Fleet.start(seed, 8);
+    List<FakeReplica> majority = fleet.replicas.subList(1, 8);
+    fleet.world.getNetwork().partition(fleet.getAddresses(0, 1), fleet.getAddresses(1, 8));
+
+    assertThat(fleet.waitUntilSealed(fleet.get(0).getLogId(), majority)).isLessThan(2000);
+    fleet.runForMillis(60_000);
+
+    assertThat(Fleet.isConverged(majority)).isTrue();
+    assertThat(fleet.getSealCount("partition")).isEqualTo(fleet.getSealCount()).isEqualTo(1);
+    fleet.world.getNetwork().heal();
+    fleet.waitUntilConverged();
+  }
+
+  @SeededTest
+  void keepsLargerSide(long seed) {
+    Fleet fleet = Fleet.start(seed, 31);
+    List<FakeReplica> majority = fleet.replicas.subList(15, 31);
+    fleet.world.getNetwork().partition(fleet.getAddresses(0, 15), fleet.getAddresses(15, 31));
+
+    fleet.waitUntil(() -> Fleet.isConverged(majority), Fleet.RECOVERY_TIMEOUT);
+    fleet.runForMillis(20_000);
+
+    assertThat(fleet.getServingReplicas()).isEqualTo(majority);
+    assertThat(fleet.getSealCount()).isEqualTo(15);
+  }
+
+  @SeededTest
+  void keepsSideWithLowestLogIdOfEqualSides(long seed) {
+    int sideSize = 1 + (int) (seed % 5);
+    Fleet fleet = Fleet.start(seed, 2 * sideSize);
+    FakeReplica lowest =
+        fleet.replicas.stream().min(Comparator.comparingLong(FakeReplica::getLogId)).orElseThrow();
+    fleet
+        .world
+        .getNetwork()
+        .partition(fleet.getAddresses(0, sideSize), fleet.getAddresses(sideSize, 2 * sideSize));
+    fleet.runForMillis(20_000);
+
+    assertThat(fleet.getServingReplicas()).hasSize(sideSize).contains(lowest);
+    assertThat(fleet.getSealCount()).isEqualTo(sideSize);
+  }
+
+  @SeededTest
+  void losingSideRejoinsWhenWinningSideDies(long seed) {
+    Fleet fleet = Fleet.start(seed, 5);
+    fleet.world.getNetwork().partition(fleet.getAddresses(0, 2), fleet.getAddresses(2, 5));
+    fleet.runForMillis(10_000);
+    fleet.replicas.subList(2, 5).forEach(replica -> replica.process.powerOff());
+
+    fleet.waitUntilConverged();
+  }
+
+  @SeededTest
+  void replicaThatStartsBehindFirewallSealsOnlyItself(long seed) {
+    Fleet fleet = Fleet.start(seed, 8);
+    fleet.world.getNetwork().partition(List.of("firewalled:7000"), fleet.getAddresses(0, 8));
+    FakeReplica firewalled = fleet.startReplica("firewalled", "firewalled:7000");
+    fleet.runForMillis(10_000);
+
+    assertThat(firewalled.isServing()).isFalse();
+    assertThat(Fleet.isConverged(fleet.replicas.subList(0, 8))).isTrue();
+    fleet.runForMillis(30_000);
+    assertThat(fleet.getSealCount("partition")).isEqualTo(fleet.getSealCount()).isEqualTo(1);
+  }
+
+  /** Fault case 14. */
+  @SeededTest
+  void recoversFromRepeatedPartitionsOfEveryKind(long seed) {
+    Fleet fleet = Fleet.start(seed, 9);
+    SimulatedNetwork network = fleet.world.getNetwork();
+    for (int round = 0; round < 18; round++) {
+      int split = fleet.world.getRandom().nextInt(1, 8);
+      List<String> side = fleet.getAddresses(0, split);
+      switch (round % 6) {
+        case 0 -> network.partition(side, fleet.getAddresses(split, 9));
+        case 1 -> network.partitionOneWay(side, fleet.getAddresses(split, 9));
+        case 2 -> network.partition(side, fleet.getAddresses(split + 1, 9));
+        case 3 -> side.forEach(fleet.world.getStore()::disconnectClient);
+        case 4 -> {
+          network.partition(side, fleet.getAddresses(split, 9));
+          side.forEach(fleet.world.getStore()::disconnectClient);
+        }
+        default -> cutRandomLinks(fleet);
+      }
+      fleet.runForMillis(fleet.world.getRandom().nextInt(200, 12_000));
+      network.heal();
+      fleet.world.getStore().heal();
+      boolean waitsForRecovery = fleet.world.getRandom().nextBoolean();
+      fleet.runForMillis(waitsForRecovery ? 10_000 : 300);
+      if (waitsForRecovery) {
+        assertThat(Fleet.isConverged(fleet.replicas)).as("round %d", round).isTrue();
+        fleet.waitUntilAllPairsDeliver(fleet.replicas, Duration.ofMillis(50));
+      }
+    }
+  }
+
+  @SeededTest
+  void keepsConnectedSideWhenRandomLinksStayCut(long seed) {
+    Fleet fleet = Fleet.start(seed, 9);
+    cutRandomLinks(fleet);
+
+    for (int second = 0; second < 30; second++) {
+      fleet.runForMillis(1000);
+      assertThat(fleet.getServingReplicas()).isNotEmpty();
+    }
+  }
+
+  private static void cutRandomLinks(Fleet fleet) {
+    for (FakeReplica source : fleet.replicas) {
+      for (FakeReplica target : fleet.replicas) {
+        if (fleet.world.getRandom().nextBoolean()) {
+          fleet.world.getNetwork().cutLink(source.getAddress(), target.getAddress());
+        }
+      }
+    }
+  }
+}
