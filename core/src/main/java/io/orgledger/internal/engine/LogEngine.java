@@ -233,7 +233,6 @@ public final class LogEngine implements Engine {
         return;
       }
       closeLog();
-      router.setOwner(null);
       LogWriter writer =
           new LogWriter(
               self.logId(), scheduler, context.stores(), settings.log(), context.metrics(), this);
@@ -260,6 +259,12 @@ public final class LogEngine implements Engine {
         hasServed = true;
         requireNonNull(listener).onReady();
       }
+    }
+
+    @Override
+    public void closeLog() {
+      LogEngine.this.closeLog();
+      router.setOwner(null);
     }
 
     @Override

@@ -86,6 +86,7 @@ final class FailureDetector {
 
   /** Starts the short wait for a ring neighbor whose process seems to be gone. */
   void onRefused(long logId) {
+    refusalAckCounts.remove(logId);
     int rank = findNeighborRank(logId);
     if (rank < 0) {
       return;

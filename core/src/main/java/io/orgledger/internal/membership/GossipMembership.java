@@ -7,34 +7,32 @@ import static java.util.Objects.requireNonNull;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.network.Network;
-import io.orgledger.internal.proto.Ack;
 import io.orgledger.internal.proto.OwnershipMessage;
-import io.orgledger.internal.proto.PeerMessage;
 import io.orgledger.internal.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Membership by gossip, ring monitors and seals in the store. This class has the life cycle of the
- * replica's logs, and dispatches messages. The phases and their transitions are:
+ * replica's logs. The phases and their transitions are:
  *
  * <ul>
  *   <li>{@code Joining} to {@code Serving}: the host has opened the log.
- *   <li>{@code Joining} or {@code Serving} to {@code Fenced}: the log is sealed.
+ *   <li>{@code Serving} to {@code SelfSealing}: it loses a partition, or peers cannot read its
+ *       root.
+ *   <li>{@code Joining}, {@code Serving} or {@code SelfSealing} to {@code Fenced}: the log is
+ *       sealed.
  *   <li>{@code Fenced} to {@code Joining}: the {@link RejoinGate} opens, unless draining.
  *   <li>Any phase to {@code Inactive}: {@link #leave}, a fatal error, or a fence while draining.
  * </ul>
  */
 public final class GossipMembership implements Membership {
   private static final Logger LOGGER = LoggerFactory.getLogger(GossipMembership.class);
-  private static final int MAX_EARLY_MESSAGE_COUNT = 1024;
-  private static final int MAX_OWN_LOG_COUNT = 1024;
+
   private static final int MIN_BACKOFF_TICKS = 2;
   private static final int MAX_BACKOFF_TICKS = 32;
   private static final int BACKOFF_RESET_TICKS = 300;
@@ -43,11 +41,12 @@ public final class GossipMembership implements Membership {
 
   private record Inactive() implements Phase {}
 
-  /** Peers that list the members can send {@code earlyMessages} before the log is open. */
-  private record Joining(long logId, List<PeerMessage> earlyMessages) implements Phase {}
+  private record Joining(long logId) implements Phase {}
 
   private record Serving(StoreHealth health, FailureDetector detector, PartitionRule partitionRule)
       implements Phase {}
+
+  private record SelfSealing(long winnerLogId) implements Phase {}
 
   private record Fenced(RejoinGate gate) implements Phase {}
 
@@ -60,16 +59,14 @@ public final class GossipMembership implements Membership {
   private final LogSealer sealer;
   private final MemberDirectory directory;
   private final MembershipParts parts;
-  private final DuplicateFilter duplicateFilter = new DuplicateFilter();
-  private final Set<Long> ownLogIds = new LinkedHashSet<>();
+  private final MessageReceiver receiver;
   private final List<Runnable> stopCallbacks = new ArrayList<>();
 
   private @Nullable Host host;
   private Phase phase = new Inactive();
   private boolean hasOpenedLog;
   private boolean draining;
-  private boolean sealingOwnLog;
-  private long winnerLogId;
+
   private long backoffTicks;
   private long lastFenceTick = NEVER;
 
@@ -90,6 +87,14 @@ public final class GossipMembership implements Membership {
     directory = new MemberDirectory(context, sealer, this::fail);
     LivenessChallenge challenge = new LivenessChallenge(context, this::onChallenger);
     parts = new MembershipParts(context, overlay, links, sealer, directory, challenge);
+    receiver =
+        new MessageReceiver(
+            context,
+            links,
+            gossip,
+            publisher,
+            () -> phase instanceof Serving serving && serving.health().isCommitStalled(),
+            message -> getHost().onMessage(message.getSender().getLogId(), message.getOwnership()));
     table.addListener((member, source) -> onMemberChanged(member));
     metrics.setGauge("live_members", () -> table.getRing().size());
   }
@@ -97,22 +102,7 @@ public final class GossipMembership implements Membership {
   @Override
   public void start(Host host) {
     this.host = host;
-    network.setListener(
-        new Network.Listener() {
-          @Override
-          public void onMessage(PeerMessage message) {
-            if (!context.stopped) {
-              dispatchMessage(message);
-            }
-          }
-
-          @Override
-          public void onConnectionFailure(String address, boolean refused) {
-            if (!context.stopped) {
-              links.onConnectionFailure(address, refused);
-            }
-          }
-        });
+    network.setListener(receiver);
     context.schedule(context.tickNanos, this::runTick);
     directory.scheduleListing();
     join();
@@ -120,13 +110,13 @@ public final class GossipMembership implements Membership {
 
   @Override
   public View getView() {
-    return publisher.getView();
+    return hasOwnLog() ? publisher.getView() : View.EMPTY;
   }
 
   @Override
   public void send(long logId, OwnershipMessage message) {
     Member target = table.findMember(logId);
-    if (ownLogIds.contains(logId)) {
+    if (receiver.isOwnLog(logId)) {
       long senderLogId = context.getSelf().logId();
       context.schedule(0, () -> getHost().onMessage(senderLogId, message));
     } else if (target != null) {
@@ -148,7 +138,7 @@ public final class GossipMembership implements Membership {
       return;
     }
     publisher.publish(member);
-    if (member.isLive() && !ownLogIds.contains(logId)) {
+    if (member.isLive() && !receiver.isOwnLog(logId)) {
       links.probe(links.getLink(member));
     }
   }
@@ -185,6 +175,11 @@ public final class GossipMembership implements Membership {
     stopAfterSeal(LogSealer.Reason.LEFT, onLeft);
   }
 
+  /** Before its first log the replica cannot be answered, so it must forward nothing. */
+  private boolean hasOwnLog() {
+    return context.getSelf().logId() != 0;
+  }
+
   private Host getHost() {
     return requireNonNull(host, "start has not been called");
   }
@@ -205,13 +200,8 @@ public final class GossipMembership implements Membership {
 
   private void join() {
     long logId = context.scheduler.getRandom().nextLong(1, Long.MAX_VALUE);
-    ownLogIds.add(logId);
-    if (ownLogIds.size() > MAX_OWN_LOG_COUNT) {
-      ownLogIds.remove(ownLogIds.iterator().next());
-    }
-    sealingOwnLog = false;
-    winnerLogId = 0;
-    setPhase(new Joining(logId, new ArrayList<>()));
+    receiver.addOwnLog(logId);
+    setPhase(new Joining(logId));
     // Of two processes that each put their member object before listing, at least one lists the
     // other. So of two with the same name, the earlier is sealed or stops.
     directory.takeGeneration(
@@ -256,7 +246,7 @@ public final class GossipMembership implements Membership {
   }
 
   private void onLogOpened(long logId) {
-    if (!(phase instanceof Joining joining) || joining.logId() != logId) {
+    if (!isJoining(logId)) {
       return;
     }
     StoreHealth health = new StoreHealth(context, getHost());
@@ -275,7 +265,7 @@ public final class GossipMembership implements Membership {
         0,
         () -> {
           notifyViewChange();
-          joining.earlyMessages().forEach(this::deliverMessage);
+          receiver.onLogOpened(logId);
         });
   }
 
@@ -287,11 +277,9 @@ public final class GossipMembership implements Membership {
       parts.challenge().pollIfDue(serving.health());
       serving.detector().onTick();
       Link winner = serving.partitionRule().findWinner();
-      if (winner != null && !sealingOwnLog) {
-        winnerLogId = winner.logId;
-        sealOwnLog(LogSealer.Reason.PARTITION);
-      }
-      if (!sealingOwnLog) {
+      if (winner != null) {
+        sealOwnLog(LogSealer.Reason.PARTITION, winner.logId);
+      } else {
         serving.health().endTick();
       }
     } else if (phase instanceof Fenced fenced && fenced.gate().pollReadiness()) {
@@ -300,8 +288,10 @@ public final class GossipMembership implements Membership {
     links.onTick();
   }
 
-  private void sealOwnLog(LogSealer.Reason reason) {
-    sealingOwnLog = true;
+  private void sealOwnLog(LogSealer.Reason reason, long winnerLogId) {
+    setPhase(new SelfSealing(winnerLogId));
+    // Otherwise the seal would compete with this replica's own commits.
+    getHost().closeLog();
     sealer.seal(context.getSelf().logId(), reason, () -> {});
   }
 
@@ -320,18 +310,18 @@ public final class GossipMembership implements Membership {
       return;
     }
     if (self.isLive()) {
-      if (self.state() == Member.State.DRAINING && !draining && !sealingOwnLog) {
-        sealOwnLog(LogSealer.Reason.UNREADABLE_ROOT);
+      if (self.state() == Member.State.DRAINING && !draining && !(phase instanceof SelfSealing)) {
+        sealOwnLog(LogSealer.Reason.UNREADABLE_ROOT, 0);
       }
       return;
     }
-    context.metrics.getCounter("fences_total").increment();
-    LOGGER.warn("replica {} is fenced: log {} is sealed", self.name(), formatLogId(self.logId()));
+
     backoffTicks =
         context.getTicksSince(lastFenceTick) > BACKOFF_RESET_TICKS
             ? MIN_BACKOFF_TICKS
             : Math.min(MAX_BACKOFF_TICKS, 2 * backoffTicks);
     lastFenceTick = context.tick;
+    long winnerLogId = phase instanceof SelfSealing sealing ? sealing.winnerLogId() : 0;
     long delayTicks = context.scheduler.getRandom().nextLong(backoffTicks / 2, backoffTicks) + 1;
     setPhase(
         draining ? new Inactive() : new Fenced(new RejoinGate(parts, winnerLogId, delayTicks)));
@@ -362,7 +352,7 @@ public final class GossipMembership implements Membership {
   }
 
   private void onLogSealed(Member member) {
-    if (!ownLogIds.contains(member.logId())) {
+    if (!receiver.isOwnLog(member.logId())) {
       gossip.notifySealedMember(member);
     }
   }
@@ -388,69 +378,5 @@ public final class GossipMembership implements Membership {
 
   private void notifyMessageLoss(long logId) {
     context.schedule(0, () -> getHost().onMessagesLost(logId));
-  }
-
-  private void dispatchMessage(PeerMessage message) {
-    if (!message.getDestinationAddress().isEmpty()) {
-      links.relay(message);
-      return;
-    }
-    Member sender = mergeSender(MemberCodec.fromRecord(message.getSender()));
-    switch (message.getBodyCase()) {
-      case OWNERSHIP -> receiveOwnershipMessage(sender, message);
-      case PING -> links.answerPing(message, sender, buildAck(message.getTargetLogId()));
-      case ACK -> {
-        Ack ack = message.getAck();
-        links.onAck(ack, message.getRelayed());
-        if (sender.isLive() && sender.logId() == ack.getLogId()) {
-          gossip.compareDigest(sender, ack.getTableDigest());
-        }
-      }
-      case UPDATES -> gossip.onUpdates(sender, message.getUpdates());
-      // A later release may add bodies, which this one ignores.
-      case BODY_NOT_SET -> {}
-    }
-  }
-
-  /** Returns the sender in its latest known state, and tells it if that state is news to it. */
-  private Member mergeSender(Member claimed) {
-    if (claimed.logId() == 0) {
-      return claimed;
-    }
-    table.merge(claimed, MemberTable.Source.PEER);
-    Member known = requireNonNull(table.findMember(claimed.logId()));
-    if (claimed.isLive() && !known.isLive()) {
-      gossip.notifySealedMember(known);
-    }
-    return known;
-  }
-
-  private Ack.Builder buildAck(long targetLogId) {
-    return Ack.newBuilder()
-        .setWrongProcess(!ownLogIds.contains(targetLogId))
-        .setCommitStalled(phase instanceof Serving serving && serving.health().isCommitStalled())
-        .setTableDigest(table.getDigest());
-  }
-
-  private void receiveOwnershipMessage(Member sender, PeerMessage message) {
-    long targetLogId = message.getTargetLogId();
-    if (!ownLogIds.contains(targetLogId)
-        || !duplicateFilter.acceptMessage(sender.logId(), targetLogId, message.getSequence())) {
-      return;
-    }
-    if (sender.logId() != 0) {
-      publisher.publish(sender);
-    }
-    if (phase instanceof Joining joining && joining.logId() == targetLogId) {
-      if (joining.earlyMessages().size() < MAX_EARLY_MESSAGE_COUNT) {
-        joining.earlyMessages().add(message);
-      }
-    } else if (hasOpenedLog) {
-      deliverMessage(message);
-    }
-  }
-
-  private void deliverMessage(PeerMessage message) {
-    getHost().onMessage(message.getSender().getLogId(), message.getOwnership());
   }
 }

@@ -55,6 +55,9 @@ public interface Membership {
      */
     void commitRoot(Runnable onSaved);
 
+    /** Stops committing and acts as if fenced, because membership is about to seal the log. */
+    void closeLog();
+
     /** Returns for how long the root put in flight has had no outcome; 0 if none is in flight. */
     long getCommitStallNanos();
 

@@ -32,6 +32,8 @@ final class PeerLinks {
   /** A member that was only paused answers on all paths at about the same time. */
   private static final int ROUTE_SWITCH_TICKS = 2;
 
+  static final int RECENT_ACK_TICKS = 5;
+
   private static final int MAX_IMMEDIATE_PING_COUNT = 3;
   private static final int IDLE_LINK_TICKS = 300;
 
@@ -117,7 +119,7 @@ final class PeerLinks {
     if (message.getPing().getFromNeighbor()) {
       link.lastNeighborPingTick = context.tick;
     }
-    if (message.getRelayed() && context.getTicksSince(link.lastAckTick) > SLOW_INTERVAL_TICKS) {
+    if (message.getRelayed()) {
       // The sender may be using a relay because the direct path from here to it is cut.
       probe(link);
     }
@@ -144,6 +146,10 @@ final class PeerLinks {
 
   /** Monitors {@code link} until it answers directly or its log is sealed. Cheap to repeat. */
   void probe(Link link) {
+    if (context.getTicksSince(link.lastAckTick) < RECENT_ACK_TICKS) {
+      // Under overload every member is reported many times a second.
+      return;
+    }
     if (probedLinks.add(link) && link.routeSilenceStartTick == NEVER) {
       pingRoutes(link, /* isNeighbor= */ false);
     }
@@ -177,6 +183,7 @@ final class PeerLinks {
     link.lastAckTick = context.tick;
     link.lastAckNumber = ++ackCount;
     link.silenceStartTick = NEVER;
+    boolean wasRefused = link.refused;
     link.refused = false;
     link.commitStalled = ack.getCommitStalled();
     String route = ack.getRelayAddress();
@@ -189,7 +196,7 @@ final class PeerLinks {
         // Only the way back is cut, so the answers to earlier messages are lost.
         reportLoss(link);
       }
-    } else if (route.equals(link.relayAddress)) {
+    } else if (route.equals(link.relayAddress) || wasRefused) {
       switchRoute(link, route);
     } else if (link.routeSilenceStartTick != NEVER && link.alternativeRoute == null) {
       link.alternativeRoute = route;

@@ -11,7 +11,6 @@ import java.util.List;
  * running. A replica that rejoined earlier would attract keys that nobody can forward to it.
  */
 final class RejoinGate {
-  private static final int RECENT_ACK_TICKS = 5;
 
   private final MembershipContext context;
   private final Overlay overlay;
@@ -54,7 +53,7 @@ final class RejoinGate {
       links.monitor(link, PING_INTERVAL_TICKS, /* isNeighbor= */ false);
       reached |=
           link.lastAckNumber > ackCountAtFence
-              && context.getTicksSince(link.lastAckTick) <= RECENT_ACK_TICKS;
+              && context.getTicksSince(link.lastAckTick) <= PeerLinks.RECENT_ACK_TICKS;
     }
     if (context.tick < earliestTick) {
       return false;

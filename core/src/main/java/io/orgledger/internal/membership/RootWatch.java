@@ -98,9 +98,9 @@ final class RootWatch {
     if (unreadable) {
       return !requestInFlight && ageTicks >= UNREADABLE_POLL_TICKS;
     }
-    return !requestInFlight
-        && (ageTicks >= (isMutual || isAdvancing() ? FAST_POLL_TICKS : SLOW_POLL_TICKS)
-            || policy.findSealReason(this) != null);
+    // In a partition, writes wait until one side has read the other's count, and then its seal.
+    int intervalTicks = isMutual ? (isAdvancing() ? 1 : FAST_POLL_TICKS) : SLOW_POLL_TICKS;
+    return !requestInFlight && (ageTicks >= intervalTicks || policy.findSealReason(this) != null);
   }
 
   /** Reads the root now, or after the request in flight. */

@@ -10,6 +10,7 @@ import io.orgledger.internal.membership.Member;
 import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.membership.MembershipSettings;
 import io.orgledger.internal.membership.View;
+import io.orgledger.internal.network.Network;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.Reachability;
@@ -44,13 +45,13 @@ final class FakeReplica implements Membership.Host {
   private final Set<Long> recoveredLogIds = new HashSet<>();
   private Log log;
 
-  FakeReplica(SimulatedProcess process, MembershipSettings settings, boolean loaded) {
+  FakeReplica(
+      SimulatedProcess process, Network network, MembershipSettings settings, boolean loaded) {
     this.process = process;
     this.loaded = loaded;
     name = settings.name();
     storeClient = new StoreClient(process.getStore(), process, () -> true);
-    membership =
-        new GossipMembership(process, process.getNetwork(), process.getStore(), metrics, settings);
+    membership = new GossipMembership(process, network, process.getStore(), metrics, settings);
     membership.start(this);
   }
 
@@ -89,6 +90,14 @@ final class FakeReplica implements Membership.Host {
   }
 
   @Override
+  public void closeLog() {
+    if (!log.fenced) {
+      log.fenced = true;
+      metrics.getCounter("fences_total").increment();
+    }
+  }
+
+  @Override
   public long getCommitStallNanos() {
     return log.putInFlight ? process.getNanos() - log.putStartNanos : 0;
   }
@@ -101,7 +110,9 @@ final class FakeReplica implements Membership.Host {
   @Override
   public void onViewChanged(View view) {
     Member self = view.findMember(getLogId());
-    log.fenced |= self != null && !self.isLive();
+    if (self != null && !self.isLive()) {
+      closeLog();
+    }
     for (Member member : view.getMembers()) {
       if (member.state() == Member.State.SEALED
           && view.getRank(member.logId(), name) == 0
@@ -170,7 +181,7 @@ final class FakeReplica implements Membership.Host {
               process.schedule(
                   putStartNanos + COMMIT_INTERVAL_NANOS - process.getNanos(), this::commitIfNeeded);
             } else if (!fenced) {
-              fenced = true;
+              closeLog();
               membership.reportFenced();
             }
           });

@@ -1,10 +1,13 @@
 package io.orgledger.testkit.membership;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.internal.membership.Member;
 import io.orgledger.internal.membership.MembershipSettings;
+import io.orgledger.internal.network.Network;
 import io.orgledger.internal.proto.OwnershipMessage;
+import io.orgledger.internal.proto.PeerMessage;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedWorld;
@@ -13,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 
 /** Fake replicas with production membership in one simulated world. */
@@ -24,6 +28,9 @@ final class Fleet {
 
   /** Every process that was started, including dead ones. */
   final List<FakeReplica> replicas = new ArrayList<>();
+
+  /** Selects the pairs of source and target address whose connections a firewall refuses. */
+  BiPredicate<String, String> refusedLinks = (source, target) -> false;
 
   boolean loaded;
   long maxViewDelayNanos;
@@ -46,14 +53,16 @@ final class Fleet {
   void startReplicas(int count) {
     for (int index = 0; index < count; index++) {
       startReplica("replica-" + replicas.size(), "host-" + replicas.size() + ":7000");
-      world.runFor(Duration.ofMillis(1000).dividedBy(Math.max(count, 30)));
+      world.runFor(Duration.ofSeconds(1).dividedBy(Math.max(count, 30)));
     }
   }
 
   FakeReplica startReplica(String name, String address) {
     MembershipSettings settings =
         MembershipSettings.of(name, address).withMaxViewDelayNanos(maxViewDelayNanos);
-    FakeReplica replica = new FakeReplica(world.startProcess(address), settings, loaded);
+    SimulatedProcess process = world.startProcess(address);
+    FakeReplica replica =
+        new FakeReplica(process, new FirewalledNetwork(process), settings, loaded);
     replicas.add(replica);
     return replica;
   }
@@ -164,7 +173,10 @@ final class Fleet {
         .toList();
   }
 
-  /** Holds back the packets to each peer that a process has not contacted before. */
+  /**
+   * Drops, for up to {@code maxDelay}, the packets to each peer that a process has not contacted
+   * before.
+   */
   void delayFirstPackets(Duration maxDelay) {
     Map<List<String>, Long> usableNanos = new HashMap<>();
     world
@@ -175,5 +187,31 @@ final class Fleet {
                     < usableNanos.computeIfAbsent(
                         List.of(source, target),
                         link -> world.getNanos() + world.getRandom().nextLong(maxDelay.toNanos())));
+  }
+
+  private final class FirewalledNetwork implements Network {
+    private final SimulatedProcess process;
+    private Listener listener;
+
+    FirewalledNetwork(SimulatedProcess process) {
+      this.process = process;
+    }
+
+    @Override
+    public void setListener(Listener listener) {
+      this.listener = listener;
+      process.getNetwork().setListener(listener);
+    }
+
+    @Override
+    public void send(String address, PeerMessage message) {
+      if (refusedLinks.test(process.getAddress(), address)) {
+        process.schedule(
+            MILLISECONDS.toNanos(1),
+            () -> listener.onConnectionFailure(address, /* refused= */ true));
+      } else {
+        process.getNetwork().send(address, message);
+      }
+    }
   }
 }

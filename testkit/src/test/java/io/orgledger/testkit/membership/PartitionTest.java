@@ -110,6 +110,30 @@ class PartitionTest {
     assertThat(fleet.getSealCount("partition")).isEqualTo(fleet.getSealCount()).isEqualTo(1);
   }
 
+  @SeededTest
+  void replicaThatEveryPeerRefusesSealsNobodyElse(long seed) {
+    Fleet fleet = Fleet.start(seed, 8);
+    List<FakeReplica> majority = fleet.replicas.subList(1, 8);
+    String address = fleet.get(0).getAddress();
+    fleet.refusedLinks = (source, target) -> source.equals(address) || target.equals(address);
+    fleet.runForMillis(20_000);
+
+    assertThat(Fleet.isConverged(majority)).isTrue();
+    assertThat(fleet.sumMetrics("fences_total")).isEqualTo(1);
+  }
+
+  @SeededTest
+  void relaysAroundRefusedLinks(long seed) {
+    Fleet fleet = Fleet.start(seed, 4);
+    List<String> pair = fleet.getAddresses(0, 2);
+    fleet.refusedLinks = (source, target) -> pair.contains(source) && pair.contains(target);
+
+    fleet.waitUntilAllPairsDeliver(fleet.replicas, RELAY_TIMEOUT);
+    fleet.runForMillis(10_000);
+
+    assertThat(fleet.getSealCount()).isZero();
+  }
+
   /** Fault case 14. */
   @SeededTest
   void recoversFromRepeatedPartitionsOfEveryKind(long seed) {

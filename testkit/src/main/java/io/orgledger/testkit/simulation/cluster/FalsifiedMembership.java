@@ -125,6 +125,11 @@ final class FalsifiedMembership implements Membership {
     }
 
     @Override
+    public void closeLog() {
+      engine.closeLog();
+    }
+
+    @Override
     public long getCommitStallNanos() {
       return engine.getCommitStallNanos();
     }

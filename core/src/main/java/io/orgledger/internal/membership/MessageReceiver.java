@@ -1,0 +1,140 @@
+package io.orgledger.internal.membership;
+
+import static java.util.Objects.requireNonNull;
+
+import io.orgledger.internal.network.Network;
+import io.orgledger.internal.proto.Ack;
+import io.orgledger.internal.proto.PeerMessage;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** Dispatches the messages that arrive from peers. */
+final class MessageReceiver implements Network.Listener {
+  private static final int MAX_EARLY_MESSAGE_COUNT = 1024;
+  private static final int MAX_OWN_LOG_COUNT = 1024;
+
+  private final MembershipContext context;
+  private final PeerLinks links;
+  private final Gossip gossip;
+  private final ViewPublisher publisher;
+  private final BooleanSupplier isCommitStalled;
+  private final Consumer<PeerMessage> onOwnershipMessage;
+  private final DuplicateFilter duplicateFilter = new DuplicateFilter();
+  private final Set<Long> ownLogIds = new LinkedHashSet<>();
+
+  /** Peers that list the members can send to a log before it is open. */
+  private final List<PeerMessage> earlyMessages = new ArrayList<>();
+
+  private long openingLogId;
+
+  MessageReceiver(
+      MembershipContext context,
+      PeerLinks links,
+      Gossip gossip,
+      ViewPublisher publisher,
+      BooleanSupplier isCommitStalled,
+      Consumer<PeerMessage> onOwnershipMessage) {
+    this.context = context;
+    this.links = links;
+    this.gossip = gossip;
+    this.publisher = publisher;
+    this.isCommitStalled = isCommitStalled;
+    this.onOwnershipMessage = onOwnershipMessage;
+  }
+
+  /** Returns whether this process writes, or wrote, the log. */
+  boolean isOwnLog(long logId) {
+    return ownLogIds.contains(logId);
+  }
+
+  /** Answers pings for {@code logId}, and queues its messages until {@link #onLogOpened}. */
+  void addOwnLog(long logId) {
+    ownLogIds.add(logId);
+    if (ownLogIds.size() > MAX_OWN_LOG_COUNT) {
+      ownLogIds.remove(ownLogIds.iterator().next());
+    }
+    openingLogId = logId;
+    earlyMessages.clear();
+  }
+
+  void onLogOpened(long logId) {
+    if (logId == openingLogId) {
+      openingLogId = 0;
+      earlyMessages.forEach(onOwnershipMessage);
+      earlyMessages.clear();
+    }
+  }
+
+  @Override
+  public void onConnectionFailure(String address, boolean refused) {
+    if (!context.stopped) {
+      links.onConnectionFailure(address, refused);
+    }
+  }
+
+  @Override
+  public void onMessage(PeerMessage message) {
+    if (context.stopped) {
+      return;
+    }
+    if (!message.getDestinationAddress().isEmpty()) {
+      links.relay(message);
+      return;
+    }
+    Member sender = mergeSender(MemberCodec.fromRecord(message.getSender()));
+    switch (message.getBodyCase()) {
+      case OWNERSHIP -> receiveOwnershipMessage(sender, message);
+      case PING -> links.answerPing(message, sender, buildAck(message.getTargetLogId()));
+      case ACK -> {
+        Ack ack = message.getAck();
+        links.onAck(ack, message.getRelayed());
+        if (sender.isLive() && sender.logId() == ack.getLogId()) {
+          gossip.compareDigest(sender, ack.getTableDigest());
+        }
+      }
+      case UPDATES -> gossip.onUpdates(sender, message.getUpdates());
+      // A later release may add bodies, which this one ignores.
+      case BODY_NOT_SET -> {}
+    }
+  }
+
+  /** Returns the sender in its latest known state, and tells it if it is sealed unknowingly. */
+  private Member mergeSender(Member claimed) {
+    if (claimed.logId() == 0) {
+      return claimed;
+    }
+    context.table.merge(claimed, MemberTable.Source.PEER);
+    Member known = requireNonNull(context.table.findMember(claimed.logId()));
+    if (claimed.isLive() && !known.isLive()) {
+      gossip.notifySealedMember(known);
+    }
+    return known;
+  }
+
+  private Ack.Builder buildAck(long targetLogId) {
+    return Ack.newBuilder()
+        .setWrongProcess(!isOwnLog(targetLogId))
+        .setCommitStalled(isCommitStalled.getAsBoolean())
+        .setTableDigest(context.table.getDigest());
+  }
+
+  private void receiveOwnershipMessage(Member sender, PeerMessage message) {
+    long targetLogId = message.getTargetLogId();
+    // A sender without a log cannot be answered, and its sequence numbers are not its own.
+    if (sender.logId() == 0
+        || !isOwnLog(targetLogId)
+        || !duplicateFilter.acceptMessage(sender.logId(), targetLogId, message.getSequence())) {
+      return;
+    }
+    publisher.publish(sender);
+    if (targetLogId != openingLogId) {
+      onOwnershipMessage.accept(message);
+    } else if (earlyMessages.size() < MAX_EARLY_MESSAGE_COUNT) {
+      earlyMessages.add(message);
+    }
+  }
+}

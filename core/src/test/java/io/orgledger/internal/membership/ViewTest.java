@@ -1,0 +1,86 @@
+package io.orgledger.internal.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ViewTest {
+  /**
+   * Replicas and clients of different releases must agree on placement. The vectors come from the
+   * reference C implementation of XXH3 and a separate implementation of the score.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "org-1, 121c1b1fdbce3332, 2, 14, 206",
+    "org-42, 5334ba6518342864, 1, 11, 62",
+    "acme, 44ad98655d8858e1, 0, 14, 267",
+    "Zürich/組織, cfbd2b6c4b4444bc, 2, 7, 166",
+  })
+  void matchesPinnedVectors(String key, String hash, int ownerOf3, int ownerOf16, int ownerOf400) {
+    assertThat(View.hashText(key)).isEqualTo(Long.parseUnsignedLong(hash, 16));
+    assertThat(findOwnerName(new View(createMembers(3)), key)).isEqualTo("replica-" + ownerOf3);
+    assertThat(findOwnerName(new View(createMembers(16)), key)).isEqualTo("replica-" + ownerOf16);
+    assertThat(findOwnerName(new View(createMembers(400)), key)).isEqualTo("replica-" + ownerOf400);
+  }
+
+  @Test
+  void balancesTwoMillionKeysOverFourHundredMembersWithinSixPercent() {
+    View view = new View(createMembers(400));
+    int[] keyCounts = new int[400];
+    for (int index = 0; index < 2_000_000; index++) {
+      keyCounts[(int) view.findPreferredOwner(View.hashText("org-" + index)).logId() - 1]++;
+    }
+
+    assertThat(Arrays.stream(keyCounts).boxed()).allMatch(count -> Math.abs(count - 5000) <= 300);
+  }
+
+  @Test
+  void movesOnlyKeysOfDrainingMemberAndSpreadsThemByRank() {
+    List<Member> members = createMembers(16);
+    View before = new View(members);
+    members.set(0, members.get(0).withState(Member.State.DRAINING));
+    View after = new View(members);
+    Set<String> successors = new HashSet<>();
+
+    for (int index = 0; index < 10_000; index++) {
+      String key = "org-" + index;
+      String owner = findOwnerName(after, key);
+      if (findOwnerName(before, key).equals("replica-0")) {
+        successors.add(owner);
+        assertThat(before.getRank(View.hashText(key), owner)).isEqualTo(1);
+      } else {
+        assertThat(owner).isEqualTo(findOwnerName(before, key));
+      }
+    }
+
+    assertThat(successors).hasSize(15).doesNotContain("replica-0");
+  }
+
+  @Test
+  void prefersNewestGenerationOfName() {
+    Member older = new Member(1, "a", 1, "host:1", Member.State.JOINED);
+    Member newer = new Member(2, "a", 2, "host:2", Member.State.JOINED);
+
+    assertThat(new View(List.of(older, newer)).findPreferredOwner(7)).isEqualTo(newer);
+    assertThat(View.EMPTY.findPreferredOwner(7)).isNull();
+  }
+
+  private static String findOwnerName(View view, String key) {
+    return view.findPreferredOwner(View.hashText(key)).name();
+  }
+
+  private static List<Member> createMembers(int count) {
+    List<Member> members = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      members.add(new Member(index + 1, "replica-" + index, 1, "host:1", Member.State.JOINED));
+    }
+    return members;
+  }
+}
