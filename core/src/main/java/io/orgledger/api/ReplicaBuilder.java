@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicaBuilder {
   private static final int MAX_REPLICA_NAME_BYTES = 255;
-  private static final int PAGE_CACHE_HEAP_DIVISOR = 4;
+
+  /** With 512 MB, the request-id filters of 5,000 keys at 375 writes/s need more than a quarter. */
+  private static final int PAGE_CACHE_HEAP_DIVISOR = 3;
 
   private final Application.Builder application = Application.newBuilder();
   private final List<OwnershipListener> ownershipListeners = new ArrayList<>();
@@ -178,7 +180,7 @@ public final class ReplicaBuilder {
     return this;
   }
 
-  /** Sets the heap for cached pages. Default: a quarter of the maximum heap. */
+  /** Sets the heap for cached pages. Default: a third of the maximum heap. */
   public ReplicaBuilder setPageCacheBytes(long pageCacheBytes) {
     this.pageCacheBytes = Arguments.checkPositive("pageCacheBytes", pageCacheBytes);
     return this;

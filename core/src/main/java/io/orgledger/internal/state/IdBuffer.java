@@ -8,7 +8,10 @@ final class IdBuffer {
 
   private IdRecords records;
 
-  /** Open addressing with linear probing. A slot holds a record's index plus 1, or 0. */
+  /**
+   * Open addressing with linear probing. A slot is 0, or holds a record's index plus 1 below the
+   * high bits of its hash, which spare a collision the cache miss of reading the record.
+   */
   private int[] slots = new int[0];
 
   /** The size of the records up to the base version. */
@@ -51,21 +54,30 @@ final class IdBuffer {
   }
 
   private void indexRecord(int index) {
-    slots[findSlot(records.getIdHigh(index), records.getIdLow(index))] = index + 1;
+    int hash = (int) records.getSortKey(index);
+    slots[findSlot(hash, records.getIdHigh(index), records.getIdLow(index))] =
+        (hash & ~getMask()) | (index + 1);
   }
 
-  private int findSlot(long idHigh, int idLow) {
-    int mask = slots.length - 1;
-    int slot = (int) IdRecords.computeSortKey(idHigh, idLow) & mask;
-    while (slots[slot] != 0 && !records.hasId(slots[slot] - 1, idHigh, idLow)) {
+  private int getMask() {
+    return slots.length - 1;
+  }
+
+  private int findSlot(int hash, long idHigh, int idLow) {
+    int mask = getMask();
+    int slot = hash & mask;
+    for (int entry = slots[slot]; entry != 0; entry = slots[slot]) {
+      if (((entry ^ hash) & ~mask) == 0 && records.hasId((entry & mask) - 1, idHigh, idLow)) {
+        break;
+      }
       slot = (slot + 1) & mask;
     }
     return slot;
   }
 
   IdRecords.@Nullable Match find(long idHigh, int idLow) {
-    int entry = slots[findSlot(idHigh, idLow)];
-    return entry == 0 ? null : records.get(entry - 1);
+    int entry = slots[findSlot((int) IdRecords.computeSortKey(idHigh, idLow), idHigh, idLow)];
+    return entry == 0 ? null : records.get((entry & getMask()) - 1);
   }
 
   /** Returns the index of the first record after {@code version}. */

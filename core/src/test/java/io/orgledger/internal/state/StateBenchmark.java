@@ -76,7 +76,7 @@ public final class StateBenchmark {
     deltaBytes += state.encodeDelta(state.getVersion() - 1).getSerializedSize();
   }
 
-  /** Models 50,000 writes/s, 60 ms for each store request, and a checkpoint every 2 MB. */
+  /** Models 50,000 writes/s, 60 ms for each store request, and a checkpoint every 512 KB. */
   private void runHotKey(long idCount) {
     KeyState state = fixture.open(Snapshot.getDefaultInstance());
     List<CheckpointResult> results = new ArrayList<>();
@@ -99,7 +99,7 @@ public final class StateBenchmark {
         snapshot = checkpoint.snapshot();
         maxRunCount = Math.max(maxRunCount, snapshot.getIdRunsCount());
         checkpointing = false;
-      } else if (!checkpointing && state.getLogBytes() > 2_000_000) {
+      } else if (!checkpointing && state.getLogBytes() > 512 << 10) {
         state.prepareCheckpoint(1, results::add);
         checkpointing = true;
       }

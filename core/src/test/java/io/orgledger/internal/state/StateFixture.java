@@ -19,6 +19,7 @@ import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.StoreClient;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -96,14 +97,15 @@ final class StateFixture implements Scheduler {
     return true;
   }
 
-  /** Completes the requests that are pending now, and reports the duration of each task. */
+  /** Completes the requests that are pending now, and reports the CPU time of each task. */
   void runPendingRequests(Consumer<Long> onTaskNanos) {
     requests.forEach(Runnable::run);
     requests.clear();
     while (!tasks.isEmpty()) {
-      long startNanos = System.nanoTime();
+      long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
       tasks.remove().run();
-      onTaskNanos.accept(System.nanoTime() - startNanos);
+      onTaskNanos.accept(
+          ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos);
     }
   }
 

@@ -32,7 +32,7 @@ public final class SimulatedReplica {
   private boolean fatalErrorAllowed;
   private @Nullable String fatalError;
 
-  SimulatedReplica(
+  public SimulatedReplica(
       SimulatedWorld world,
       String name,
       SimulatedProcess process,
