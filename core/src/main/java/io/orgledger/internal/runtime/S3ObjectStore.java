@@ -202,6 +202,10 @@ final class S3ObjectStore implements ObjectStore {
     if (hasExpectedBytes && reply.etag() != null) {
       return new Found(reply.body(), reply.etag());
     }
+    if (reply.status() == 416 && request.length() > 0) {
+      // The range starts past the end. The caller reports the short read; a retry cannot help.
+      return new Found(ByteString.EMPTY, "");
+    }
     if (reply.status() == 304 && request.ifNoneMatch() != null) {
       return new NotModified();
     }

@@ -1,0 +1,97 @@
+package io.orgledger.client;
+
+import io.orgledger.api.ErrorCodes;
+import io.orgledger.internal.execution.Messages;
+import io.orgledger.internal.membership.View;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.proto.Response.Status;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One request, and what its attempts have shown so far. */
+final class Call {
+  static final long NO_ATTEMPT = 0;
+  private static final int OVERHEAD_BYTES = 400;
+
+  final Request request;
+  final long keyHash;
+  final int requestBytes;
+  final long deadlineNanos;
+  final Executor executor;
+  final Consumer<Response> callback;
+
+  /** The position in the table of pending calls. */
+  int tableIndex;
+
+  /** The attempt whose failure causes a retry. Earlier attempts can still bring a result. */
+  long currentAttemptId = NO_ATTEMPT;
+
+  int failureCount;
+  @Nullable Response result;
+
+  private int openAttemptCount;
+  private boolean hasUnknownAttempt;
+  private @Nullable Response lastError;
+
+  Call(Request request, long deadlineNanos, Executor executor, Consumer<Response> callback) {
+    this.request = request;
+    this.deadlineNanos = deadlineNanos;
+    this.executor = executor;
+    this.callback = callback;
+    keyHash = View.hashText(request.getKey());
+    requestBytes = request.getSerializedSize();
+  }
+
+  long getHeapBytes() {
+    return (long) requestBytes + OVERHEAD_BYTES;
+  }
+
+  void startAttempt(long attemptId) {
+    currentAttemptId = attemptId;
+    openAttemptCount++;
+  }
+
+  /** Records the end of an attempt, and returns whether {@code response} is definitive. */
+  boolean finishAttempt(Response response) {
+    openAttemptCount--;
+    return switch (response.getStatus()) {
+      case STATUS_SAVED, STATUS_DUPLICATE, STATUS_READ -> true;
+      case STATUS_REJECTED -> {
+        lastError = response;
+        // After a conflict the id is taken for good. Any other rejection says nothing about an
+        // attempt that is still on its way.
+        yield !mayBeApplied() || response.getErrorCode().equals(ErrorCodes.ID_CONFLICT);
+      }
+      case STATUS_UNAVAILABLE -> {
+        lastError = response;
+        yield false;
+      }
+      case STATUS_UNKNOWN, UNRECOGNIZED -> {
+        lastError = response;
+        hasUnknownAttempt = true;
+        yield false;
+      }
+    };
+  }
+
+  /** Returns the result of a call that ends without a definitive response. */
+  Response createFailure(String code, String message) {
+    String detail =
+        lastError == null
+            ? ""
+            : "; last attempt: " + lastError.getErrorCode() + ": " + lastError.getErrorMessage();
+    if (mayBeApplied()) {
+      return Messages.createError(Status.STATUS_UNKNOWN, ErrorCodes.UNKNOWN, message + detail);
+    }
+    return lastError != null && lastError.getStatus() == Status.STATUS_UNAVAILABLE
+        ? lastError
+        : Messages.createError(Status.STATUS_UNAVAILABLE, code, message + detail);
+  }
+
+  private boolean mayBeApplied() {
+    return request.getKind() == Request.Kind.KIND_WRITE
+        && (hasUnknownAttempt || openAttemptCount > 0);
+  }
+}

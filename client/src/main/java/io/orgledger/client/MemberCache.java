@@ -1,0 +1,36 @@
+package io.orgledger.client;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.membership.Member;
+import io.orgledger.internal.membership.View;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The union of the views that replicas have reported. A member's state only advances, so a replica
+ * with an old view can neither revive a member that has left nor hide one that has joined.
+ */
+final class MemberCache {
+  /** A member that no view has listed for this long is forgotten when the next view arrives. */
+  private static final long RETENTION_NANOS = SECONDS.toNanos(30);
+
+  private final Map<Long, Entry> entriesByLogId = new HashMap<>();
+
+  private record Entry(Member member, long listedNanos) {}
+
+  /** Returns the merged view. */
+  View mergeMembers(List<Member> members, long nowNanos) {
+    for (Member member : members) {
+      Entry known = entriesByLogId.get(member.logId());
+      Member later =
+          known != null && known.member().state().compareTo(member.state()) > 0
+              ? known.member()
+              : member;
+      entriesByLogId.put(member.logId(), new Entry(later, nowNanos));
+    }
+    entriesByLogId.values().removeIf(entry -> nowNanos - entry.listedNanos() > RETENTION_NANOS);
+    return new View(entriesByLogId.values().stream().map(Entry::member).toList());
+  }
+}

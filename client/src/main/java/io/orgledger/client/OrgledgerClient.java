@@ -1,0 +1,228 @@
+package io.orgledger.client;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.api.Codec;
+import io.orgledger.api.Command;
+import io.orgledger.api.Query;
+import io.orgledger.api.QueryResult;
+import io.orgledger.api.RequestId;
+import io.orgledger.api.TlsSettings;
+import io.orgledger.api.Write;
+import io.orgledger.api.WriteListener;
+import io.orgledger.api.WriteResult;
+import io.orgledger.internal.execution.Messages;
+import io.orgledger.internal.runtime.EventLoop;
+import io.orgledger.internal.runtime.Transport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Submits writes and queries to a cluster. Thread-safe; use one client for a whole process, since
+ * concurrent requests to one replica share a frame.
+ *
+ * <pre>{@code
+ * try (OrgledgerClient client = OrgledgerClient.newBuilder().addSeed("10.0.0.5:7400").build()) {
+ *   WriteResult<Long> result = client.submit("acme", RequestId.of("order-17"), CHARGE, 500L).join();
+ * }
+ * }</pre>
+ *
+ * <p>A request is resent with the same id until it has a definitive result or its timeout expires.
+ * {@code REJECTED} and {@code UNAVAILABLE} mean that no attempt was applied, or ever will be.
+ * {@code DUPLICATE} may refer to an earlier attempt of the same call, so test {@link
+ * WriteResult#isSaved}. Futures always complete normally.
+ */
+public final class OrgledgerClient implements AutoCloseable {
+  /** Unavailable: every seed refused the client's token. */
+  public static final String UNAUTHENTICATED = "unauthenticated";
+
+  /** Unavailable: the client's pending requests have reached their size limit. */
+  public static final String OVERLOADED = "overloaded";
+
+  private static final Duration MAX_TIMEOUT = Duration.ofDays(1);
+
+  private final EventLoop loop;
+  private final CallTable calls;
+  private final Router router;
+  private final Duration requestTimeout;
+  private final Executor callbackExecutor;
+
+  private OrgledgerClient(Builder builder) {
+    requestTimeout = builder.requestTimeout;
+    callbackExecutor = builder.callbackExecutor;
+    loop = new EventLoop(this::handleFatalError);
+    calls = new CallTable(loop, builder.maxPendingBytes);
+    Transport transport =
+        new Transport(loop, true, ByteString.copyFromUtf8(builder.token), builder.tls);
+    router = new Router(loop, transport, calls, builder.seeds);
+    loop.execute(router::runTick);
+  }
+
+  public static Builder newBuilder() {
+    return new Builder();
+  }
+
+  /** Submits {@code Write.of(key, requestId, command, input)} with the default request timeout. */
+  public <I, R> CompletableFuture<WriteResult<R>> submit(
+      String key, RequestId requestId, Command<I, R> command, I input) {
+    return submit(Write.of(key, requestId, command, input), requestTimeout);
+  }
+
+  /** Submits a write. Concurrent writes are applied in no particular order. */
+  public <R> CompletableFuture<WriteResult<R>> submit(Write<R> write, Duration timeout) {
+    CompletableFuture<WriteResult<R>> future = new CompletableFuture<>();
+    submitAll(
+        List.of(write), timeout, callbackExecutor, (index, result) -> future.complete(result));
+    return future;
+  }
+
+  /**
+   * Submits independent writes, of any keys, with one thread hop and no futures. {@code listener}
+   * runs on {@code executor}, for each write as soon as its result is known. With {@code
+   * Runnable::run} it runs on the client's event loop, and must not block.
+   */
+  public <R> void submitAll(
+      List<Write<R>> writes, Duration timeout, Executor executor, WriteListener<R> listener) {
+    long deadlineNanos = computeDeadline(timeout);
+    List<Call> newCalls = new ArrayList<>(writes.size());
+    for (Write<R> write : writes) {
+      int index = newCalls.size();
+      Codec<R> codec = write.command().getResultCodec();
+      newCalls.add(
+          new Call(
+              Messages.encodeWrite(write),
+              deadlineNanos,
+              executor,
+              response -> listener.onResult(index, Messages.decodeWriteResult(response, codec))));
+    }
+    calls.submitCalls(newCalls, router);
+  }
+
+  /** Runs a linearizable query at the key's holder, with the default request timeout. */
+  public <I, R> CompletableFuture<QueryResult<R>> query(String key, Query<I, R> query, I input) {
+    return query(key, query, input, requestTimeout);
+  }
+
+  /**
+   * Runs a linearizable query at the key's holder.
+   *
+   * @throws IllegalArgumentException if {@code key} is empty, too long, or not well-formed Unicode
+   */
+  public <I, R> CompletableFuture<QueryResult<R>> query(
+      String key, Query<I, R> query, I input, Duration timeout) {
+    CompletableFuture<QueryResult<R>> future = new CompletableFuture<>();
+    Call call =
+        new Call(
+            Messages.encodeQuery(key, query, input),
+            computeDeadline(timeout),
+            callbackExecutor,
+            response ->
+                future.complete(Messages.decodeQueryResult(response, query.getResultCodec())));
+    calls.submitCalls(List.of(call), router);
+    return future;
+  }
+
+  /**
+   * Waits until every pending request has a result or has timed out, then releases threads and
+   * sockets. Later requests are {@code UNAVAILABLE}.
+   *
+   * @throws IllegalStateException if called by a listener on the client's event loop
+   */
+  @Override
+  public void close() {
+    if (loop.isProtocolThread()) {
+      throw new IllegalStateException("close would block the client's event loop");
+    }
+    calls.stopAdmission().join();
+    loop.close();
+  }
+
+  private long computeDeadline(Duration timeout) {
+    return loop.getNanos() + checkTimeout(timeout).toNanos();
+  }
+
+  private static Duration checkTimeout(Duration timeout) {
+    if (timeout.isNegative() || timeout.isZero() || timeout.compareTo(MAX_TIMEOUT) > 0) {
+      throw new IllegalArgumentException(
+          "timeout must be positive and at most one day, got " + timeout);
+    }
+    return timeout;
+  }
+
+  private void handleFatalError(Throwable error) {
+    LoggerFactory.getLogger(OrgledgerClient.class).error("the client has stopped", error);
+    calls.abortCalls();
+  }
+
+  /** Collects the settings. Invalid values throw {@link IllegalArgumentException}. */
+  public static final class Builder {
+    private final List<String> seeds = new ArrayList<>();
+    private String token = "";
+    private @Nullable TlsSettings tls;
+    private Duration requestTimeout = Duration.ofSeconds(10);
+    private Executor callbackExecutor = ForkJoinPool.commonPool();
+    private long maxPendingBytes = 128 << 20;
+
+    private Builder() {}
+
+    /**
+     * Adds the peer address ({@code HOST:PORT}) of a replica, or of a load balancer in front of the
+     * replicas. Seeds are used whenever the client reaches no replica that it knows.
+     */
+    public Builder addSeed(String address) {
+      Transport.parseAddress(address);
+      seeds.add(address);
+      return this;
+    }
+
+    /** Sets the replicas' API token, or their admin token. Default: none, for loopback only. */
+    public Builder setToken(String token) {
+      this.token = token;
+      return this;
+    }
+
+    /** Default: no TLS. */
+    public Builder setTls(TlsSettings tls) {
+      this.tls = tls;
+      return this;
+    }
+
+    /** Sets the time for all attempts of a request. Default: 10 seconds. */
+    public Builder setRequestTimeout(Duration requestTimeout) {
+      this.requestTimeout = checkTimeout(requestTimeout);
+      return this;
+    }
+
+    /** Sets where futures complete. Default: the common fork-join pool. */
+    public Builder setCallbackExecutor(Executor callbackExecutor) {
+      this.callbackExecutor = callbackExecutor;
+      return this;
+    }
+
+    /**
+     * Limits the heap of pending requests, each counted as its size plus 400 bytes. Past it, new
+     * requests are {@code UNAVAILABLE} at once. Default: 128 MiB.
+     */
+    public Builder setMaxPendingBytes(long maxPendingBytes) {
+      if (maxPendingBytes <= 0) {
+        throw new IllegalArgumentException(
+            "maxPendingBytes must be positive, got " + maxPendingBytes);
+      }
+      this.maxPendingBytes = maxPendingBytes;
+      return this;
+    }
+
+    /** Returns a client, which connects in the background. */
+    public OrgledgerClient build() {
+      if (seeds.isEmpty()) {
+        throw new IllegalArgumentException("a client needs at least one seed address");
+      }
+      return new OrgledgerClient(this);
+    }
+  }
+}

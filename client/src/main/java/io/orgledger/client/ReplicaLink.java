@@ -1,0 +1,280 @@
+package io.orgledger.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.orgledger.api.ErrorCodes;
+import io.orgledger.internal.execution.Messages;
+import io.orgledger.internal.proto.ClientFrame;
+import io.orgledger.internal.proto.ReplicaFrame;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.runtime.ClientProtocol;
+import io.orgledger.internal.runtime.Connection;
+import io.orgledger.internal.runtime.Connection.CloseCause;
+import io.orgledger.internal.runtime.EventLoop;
+import io.orgledger.internal.runtime.Transport;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connection to one replica, and the attempts that it has not answered. Event loop only.
+ *
+ * <pre>
+ * CONNECTING -> READY     the first frame arrives
+ * CONNECTING -> SUSPECT   no frame in time, or the connection fails
+ * READY      -> SUSPECT   a ping gets no answer in time, or the connection closes
+ * SUSPECT    -> READY     any frame arrives, on this connection or a new one
+ * </pre>
+ *
+ * Requests are sent only while READY, so a replica that was never reached leaves no doubt about
+ * whether a write was applied.
+ */
+final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
+  private static final int PING_TICK_COUNT = 2;
+  private static final int SILENCE_TICK_COUNT = 8;
+  private static final int RECONNECT_TICK_COUNT = 5;
+
+  /** A ping waits behind earlier requests, so each 500 KB of them allows one more tick. */
+  private static final int BYTES_PER_TICK = 500_000;
+
+  /** A replica that is cut off from its peers answers pings, but may hold requests. */
+  private static final long MAX_ATTEMPT_NANOS = MILLISECONDS.toNanos(3_000);
+
+  /** Lets the replica's "not applied" arrive before the deadline makes the result unknown. */
+  private static final long RESPONSE_MARGIN_NANOS = MILLISECONDS.toNanos(100);
+
+  private enum State {
+    CONNECTING,
+    READY,
+    SUSPECT
+  }
+
+  private final String address;
+  private final EventLoop loop;
+  private final Transport transport;
+  private final Router router;
+  private final List<Call> waitingCalls = new ArrayList<>();
+  private Map<Long, Call> callsByAttemptId = new HashMap<>();
+  private State state = State.CONNECTING;
+  private @Nullable Connection<ReplicaFrame> connection;
+  private ClientFrame.@Nullable Builder batch;
+  private int batchBytes;
+  private long unansweredBytes;
+  private int silentTickCount;
+  private boolean pingPending;
+  private boolean denied;
+  private boolean removed;
+  private long reportedFingerprint;
+  private long fetchedFingerprint;
+
+  ReplicaLink(String address, EventLoop loop, Transport transport, Router router) {
+    this.address = address;
+    this.loop = loop;
+    this.transport = transport;
+    this.router = router;
+    openConnection();
+  }
+
+  boolean isSuspect() {
+    return state == State.SUSPECT;
+  }
+
+  /** Returns whether the last connection failed because of the token. */
+  boolean isDenied() {
+    return denied;
+  }
+
+  boolean isIdle() {
+    return callsByAttemptId.isEmpty() && waitingCalls.isEmpty();
+  }
+
+  /** Returns whether the replica has a view that is not {@code fingerprint} and was not fetched. */
+  boolean hasOtherView(long fingerprint) {
+    return state == State.READY
+        && reportedFingerprint != fingerprint
+        && reportedFingerprint != fetchedFingerprint;
+  }
+
+  void requestView() {
+    getBatch().setViewRequested(true);
+    pingPending = true;
+  }
+
+  void sendCall(Call call, long nowNanos) {
+    if (state != State.READY) {
+      waitingCalls.add(call);
+      return;
+    }
+    long attemptId = router.allocateAttemptId();
+    call.startAttempt(attemptId);
+    callsByAttemptId.put(attemptId, call);
+    long remainingNanos = call.deadlineNanos - nowNanos;
+    long timeoutNanos = Math.max(remainingNanos / 2, remainingNanos - RESPONSE_MARGIN_NANOS);
+    long maxTimeoutNanos = MAX_ATTEMPT_NANOS * (call.failureCount + 1);
+    ClientFrame.Builder currentBatch =
+        getBatch()
+            .addAttemptIds(attemptId)
+            .addTimeoutsMillis(
+                (int) Math.max(1, NANOSECONDS.toMillis(Math.min(timeoutNanos, maxTimeoutNanos))))
+            .addRequests(call.request);
+    batchBytes += call.requestBytes;
+    if (currentBatch.getRequestsCount() >= ClientProtocol.MAX_BATCH_COUNT
+        || batchBytes >= ClientProtocol.MAX_BATCH_BYTES) {
+      sendBatch();
+    }
+  }
+
+  /** Returns the pending calls whose current attempt is on this link. */
+  List<Call> getCurrentCalls() {
+    List<Call> calls = new ArrayList<>();
+    callsByAttemptId.forEach(
+        (attemptId, call) -> {
+          if (call.result == null && call.currentAttemptId == attemptId) {
+            calls.add(call);
+          }
+        });
+    return calls;
+  }
+
+  /** Counts silence in ticks, so that a pause of this process is not blamed on the replica. */
+  void runTick() {
+    if (connection == null) {
+      if (++silentTickCount >= RECONNECT_TICK_COUNT) {
+        openConnection();
+      }
+    } else if (pingPending || !callsByAttemptId.isEmpty()) {
+      silentTickCount++;
+      if (!pingPending && silentTickCount >= PING_TICK_COUNT) {
+        sendPing();
+      }
+      if (state != State.SUSPECT
+          && silentTickCount >= SILENCE_TICK_COUNT + unansweredBytes / BYTES_PER_TICK) {
+        router.recordProblem(address + " does not answer");
+        transitionTo(State.SUSPECT);
+      }
+    }
+  }
+
+  /** Closes an idle link for good. */
+  void close() {
+    removed = true;
+    if (connection != null) {
+      connection.close("no longer needed");
+    }
+  }
+
+  @Override
+  public ReplicaFrame decodeFrame(byte[] bytes) throws IOException {
+    ReplicaFrame frame = ReplicaFrame.parseFrom(bytes);
+    if (frame.getAttemptIdsCount() != frame.getResponsesCount()) {
+      throw new IOException("attempt_ids and responses differ in length");
+    }
+    return frame;
+  }
+
+  @Override
+  public void onMessage(ReplicaFrame frame) {
+    if (removed) {
+      return;
+    }
+    silentTickCount = 0;
+    unansweredBytes = 0;
+    pingPending = false;
+    denied = false;
+    reportedFingerprint = frame.getViewFingerprint();
+    if (frame.hasView()) {
+      fetchedFingerprint = reportedFingerprint;
+      router.mergeView(ClientProtocol.decodeView(frame.getView()));
+    }
+    for (int index = 0; index < frame.getResponsesCount(); index++) {
+      finishAttempt(frame.getAttemptIds(index), frame.getResponses(index));
+    }
+    transitionTo(State.READY);
+    router.fetchViewIfChanged(this);
+  }
+
+  @Override
+  public void onClosed(CloseCause cause, String reason) {
+    if (removed) {
+      return;
+    }
+    connection = null;
+    silentTickCount = 0;
+    denied = cause == CloseCause.DENIED;
+    String problem = "connection to " + address + " failed: " + reason;
+    router.recordProblem(problem);
+    sendBatch();
+    transitionTo(State.SUSPECT);
+    Map<Long, Call> lostCalls = callsByAttemptId;
+    callsByAttemptId = new HashMap<>();
+    Response lost =
+        Messages.createError(Response.Status.STATUS_UNKNOWN, ErrorCodes.UNKNOWN, problem);
+    lostCalls.forEach((attemptId, call) -> router.handleResponse(call, attemptId, lost));
+  }
+
+  private void transitionTo(State newState) {
+    if (state == newState) {
+      return;
+    }
+    boolean changesRouting = state == State.SUSPECT || newState == State.SUSPECT;
+    state = newState;
+    if (changesRouting) {
+      router.invalidateRoutes();
+    }
+    List<Call> calls = List.copyOf(waitingCalls);
+    waitingCalls.clear();
+    router.dispatchCalls(calls);
+  }
+
+  private void openConnection() {
+    connection = transport.connect(address, this);
+    silentTickCount = 0;
+    unansweredBytes = 0;
+    sendPing();
+  }
+
+  private void sendPing() {
+    getBatch().setPing(true);
+    pingPending = true;
+  }
+
+  private void finishAttempt(long attemptId, Response response) {
+    Call call = callsByAttemptId.remove(attemptId);
+    if (call != null) {
+      router.handleResponse(call, attemptId, response);
+    }
+  }
+
+  /** Returns the frame that is sent at the end of this loop turn. */
+  private ClientFrame.Builder getBatch() {
+    if (batch == null) {
+      batch = ClientFrame.newBuilder();
+      loop.execute(this::sendBatch);
+    }
+    return batch;
+  }
+
+  private void sendBatch() {
+    if (batch == null) {
+      return;
+    }
+    ClientFrame frame = batch.build();
+    unansweredBytes += batchBytes;
+    batch = null;
+    batchBytes = 0;
+    if (connection != null && connection.send(frame)) {
+      connection.flush();
+      return;
+    }
+    Response unsent =
+        Messages.createError(
+            Response.Status.STATUS_UNAVAILABLE,
+            ErrorCodes.UNAVAILABLE,
+            "the connection to " + address + " is full or closed");
+    frame.getAttemptIdsList().forEach(attemptId -> finishAttempt(attemptId, unsent));
+  }
+}

@@ -1,0 +1,205 @@
+package io.orgledger.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.orgledger.internal.membership.Member;
+import io.orgledger.internal.membership.View;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.runtime.ClientProtocol;
+import io.orgledger.internal.runtime.EventLoop;
+import io.orgledger.internal.runtime.Transport;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the replica for each attempt, and retries failed attempts. Event loop only.
+ *
+ * <p>The choice is the rendezvous winner among the members that answer. If the preferred owner is
+ * silent, that is the key's next owner, whose own forward then starts the failure detection. Any
+ * replica accepts any request, so a wrong choice costs a hop and nothing else.
+ */
+final class Router {
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(50);
+  private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(4);
+  private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(250);
+
+  private final EventLoop loop;
+  private final Transport transport;
+  private final CallTable calls;
+  private final List<String> seeds;
+  private final MemberCache memberCache = new MemberCache();
+  private final Map<String, ReplicaLink> linksByAddress = new HashMap<>();
+  private Set<String> joinedAddresses = Set.of();
+  private Set<String> sealedAddresses = Set.of();
+  private View view = View.EMPTY;
+  private @Nullable View routingView;
+  private List<Call> unroutedCalls = new ArrayList<>();
+  private long viewFingerprint;
+  private long lastAttemptId = Call.NO_ATTEMPT;
+  private boolean viewRequestedThisTick;
+  private String lastProblem = "";
+
+  Router(EventLoop loop, Transport transport, CallTable calls, List<String> seeds) {
+    this.loop = loop;
+    this.transport = transport;
+    this.calls = calls;
+    this.seeds = List.copyOf(seeds);
+  }
+
+  void dispatchCalls(List<Call> newCalls) {
+    long nowNanos = loop.getNanos();
+    for (Call call : newCalls) {
+      if (call.result != null || nowNanos - call.deadlineNanos >= 0) {
+        continue;
+      }
+      ReplicaLink link = selectLink(call);
+      if (link != null) {
+        link.sendCall(call, nowNanos);
+      } else if (seeds.stream().allMatch(seed -> getLink(seed).isDenied())) {
+        calls.completeCall(call, call.createFailure(OrgledgerClient.UNAUTHENTICATED, lastProblem));
+      } else {
+        unroutedCalls.add(call);
+      }
+    }
+  }
+
+  void handleResponse(Call call, long attemptId, Response response) {
+    if (call.result != null) {
+      return;
+    }
+    if (call.finishAttempt(response)) {
+      calls.completeCall(call, response);
+    } else if (call.currentAttemptId == attemptId) {
+      call.currentAttemptId = Call.NO_ATTEMPT;
+      long limitNanos =
+          Math.min(MAX_BACKOFF_NANOS, MIN_BACKOFF_NANOS << Math.min(call.failureCount++, 16));
+      loop.schedule(
+          loop.getRandom().nextLong(limitNanos / 2, limitNanos),
+          () -> dispatchCalls(List.of(call)));
+    }
+  }
+
+  long allocateAttemptId() {
+    return ++lastAttemptId;
+  }
+
+  /** Fetches at most one view per tick, however many replicas report the same change. */
+  void fetchViewIfChanged(ReplicaLink link) {
+    if (!viewRequestedThisTick && link.hasOtherView(viewFingerprint)) {
+      viewRequestedThisTick = true;
+      link.requestView();
+    }
+  }
+
+  void mergeView(List<Member> members) {
+    view = memberCache.mergeMembers(members, loop.getNanos());
+    viewFingerprint = ClientProtocol.computeFingerprint(view);
+    joinedAddresses = new HashSet<>();
+    view.getCandidates().forEach(member -> joinedAddresses.add(member.address()));
+    sealedAddresses = new HashSet<>();
+    view.getMembers().forEach(member -> sealedAddresses.add(member.address()));
+    view.getMembers().stream()
+        .filter(Member::isLive)
+        .forEach(member -> sealedAddresses.remove(member.address()));
+    invalidateRoutes();
+  }
+
+  void invalidateRoutes() {
+    routingView = null;
+  }
+
+  /** Keeps the latest connection problem for the messages of calls that fail. */
+  void recordProblem(String problem) {
+    lastProblem = problem;
+  }
+
+  void runTick() {
+    loop.schedule(TICK_NANOS, this::runTick);
+    viewRequestedThisTick = false;
+
+    boolean needsSeeds = getRoutingView().getCandidates().isEmpty();
+    calls.expireCalls(
+        needsSeeds && !lastProblem.isEmpty()
+            ? "no result before the timeout; " + lastProblem
+            : "no result before the timeout");
+    if (needsSeeds) {
+      seeds.forEach(this::getLink);
+    }
+    Map.copyOf(linksByAddress)
+        .forEach(
+            (address, link) -> {
+              boolean isNeeded =
+                  joinedAddresses.contains(address) || (needsSeeds && seeds.contains(address));
+              if (!isNeeded && link.isIdle()) {
+                linksByAddress.remove(address);
+                link.close();
+                return;
+              }
+              link.runTick();
+              if (link.isSuspect() || sealedAddresses.contains(address)) {
+                resendCalls(link);
+              }
+            });
+    List<Call> waitingCalls = unroutedCalls;
+    unroutedCalls = new ArrayList<>();
+    dispatchCalls(waitingCalls);
+  }
+
+  /** Starts a second attempt elsewhere. The first stays open, since it may still be answered. */
+  private void resendCalls(ReplicaLink source) {
+    for (Call call : source.getCurrentCalls()) {
+      ReplicaLink target = selectLink(call);
+      if (target != null && target != source) {
+        call.currentAttemptId = Call.NO_ATTEMPT;
+        dispatchCalls(List.of(call));
+      }
+    }
+  }
+
+  private @Nullable ReplicaLink selectLink(Call call) {
+    // Every second failure tries a random replica, since the owner may be the one that is cut off.
+    boolean useOwner = call.failureCount == 0 || call.failureCount % 2 == 1;
+    Member member =
+        getRoutingView().findPreferredOwner(useOwner ? call.keyHash : loop.getRandom().nextLong());
+    if (member != null) {
+      return getLink(member.address());
+    }
+    for (int offset = 0; offset < seeds.size(); offset++) {
+      ReplicaLink link = getLink(seeds.get((call.failureCount + offset) % seeds.size()));
+      if (!link.isSuspect()) {
+        return link;
+      }
+    }
+    return null;
+  }
+
+  private View getRoutingView() {
+    if (routingView == null) {
+      routingView =
+          new View(
+              view.getCandidates().stream()
+                  .filter(member -> !isSuspect(member.address()))
+                  .toList());
+    }
+    return routingView;
+  }
+
+  private boolean isSuspect(String address) {
+    ReplicaLink link = linksByAddress.get(address);
+    return link != null && link.isSuspect();
+  }
+
+  private ReplicaLink getLink(String address) {
+    ReplicaLink link = linksByAddress.get(address);
+    if (link == null) {
+      link = new ReplicaLink(address, loop, transport, this);
+      linksByAddress.put(address, link);
+    }
+    return link;
+  }
+}

@@ -1,0 +1,354 @@
+package io.orgledger.client;
+
+import static io.orgledger.internal.proto.Response.Status.STATUS_DUPLICATE;
+import static io.orgledger.internal.proto.Response.Status.STATUS_REJECTED;
+import static io.orgledger.internal.proto.Response.Status.STATUS_UNAVAILABLE;
+import static io.orgledger.internal.proto.Response.Status.STATUS_UNKNOWN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.api.Codec;
+import io.orgledger.api.Command;
+import io.orgledger.api.ErrorCodes;
+import io.orgledger.api.Limits;
+import io.orgledger.api.Query;
+import io.orgledger.api.RequestId;
+import io.orgledger.api.Write;
+import io.orgledger.api.WriteResult;
+import io.orgledger.api.WriteResult.Status;
+import io.orgledger.internal.execution.Messages;
+import io.orgledger.internal.membership.Member;
+import io.orgledger.internal.membership.View;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.runtime.ClientAccess;
+import io.orgledger.internal.runtime.ClientAccess.Level;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(30)
+class OrgledgerClientTest {
+  private static final Command<String, String> ECHO = createCommand("echo");
+  private static final Duration LONG_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration SHORT_TIMEOUT = Duration.ofMillis(400);
+  private static final ClientAccess OPEN_ACCESS =
+      new ClientAccess(null, null, request -> Level.API);
+
+  private final List<ScriptedReplica> replicas = new ArrayList<>();
+  private final List<OrgledgerClient> clients = new ArrayList<>();
+
+  @AfterEach
+  void closeAll() {
+    clients.forEach(OrgledgerClient::close);
+    replicas.forEach(replica -> replica.loop.close());
+  }
+
+  @Test
+  void routesEachWriteOfABatchToItsPreferredOwner() throws Exception {
+    OrgledgerClient client = startCluster(3);
+    List<Write<String>> writes =
+        IntStream.range(0, 5_000).mapToObj(index -> createWrite("org-" + index)).toList();
+    List<String> mismatches = new CopyOnWriteArrayList<>();
+    CountDownLatch remaining = new CountDownLatch(writes.size());
+    client.submitAll(
+        writes,
+        LONG_TIMEOUT,
+        Runnable::run,
+        (index, result) -> {
+          String key = writes.get(index).key();
+          if (!key.equals(result.value()) || result.round() != findOwnerId(key)) {
+            mismatches.add(key + ": " + result);
+          }
+          remaining.countDown();
+        });
+    remaining.await();
+
+    assertThat(mismatches).isEmpty();
+    Query<String, String> query =
+        Query.of("read", 1, Codec.STRING, Codec.STRING, (view, input) -> input);
+    String largeInput = "x".repeat(Limits.MAX_INPUT_BYTES);
+    assertThat(largeInput.equals(client.query("org", query, largeInput).get().requireValue()))
+        .isTrue();
+    assertThat(client.query("org", query, largeInput + "x").get().errorCode())
+        .isEqualTo(ErrorCodes.LIMIT_EXCEEDED);
+  }
+
+  @Test
+  void completesAWriteWhileAnEarlierOneOfItsBatchIsPending() throws Exception {
+    OrgledgerClient client = startCluster(1);
+    ScriptedReplica replica = replicas.get(0);
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    replica.handler =
+        (request, callback) ->
+            (request.getKey().equals("slow") ? release : CompletableFuture.completedFuture(null))
+                .thenRunAsync(() -> callback.accept(replica.createSuccess(request)), replica.loop);
+    List<Integer> indexes = new CopyOnWriteArrayList<>();
+    client.submitAll(
+        List.of(createWrite("slow"), createWrite("fast")),
+        LONG_TIMEOUT,
+        Runnable::run,
+        (index, result) -> {
+          indexes.add(index);
+          release.complete(null);
+        });
+    release.get();
+    client.close();
+
+    assertThat(indexes).containsExactly(1, 0);
+    assertThat(submitWrite(client, "org", LONG_TIMEOUT).errorMessage())
+        .isEqualTo("the client is closed");
+  }
+
+  @Test
+  void reportsNotAppliedOnlyIfNoAttemptIsUnresolved() throws Exception {
+    OrgledgerClient client = startCluster(1);
+    Response unknown = Messages.createError(STATUS_UNKNOWN, "unknown", "");
+    Response unavailable = Messages.createError(STATUS_UNAVAILABLE, "unavailable", "");
+    Response rejected = Messages.createError(STATUS_REJECTED, "no_credit", "");
+    Response conflict = Messages.createError(STATUS_REJECTED, ErrorCodes.ID_CONFLICT, "");
+    Response duplicate = Response.newBuilder().setStatus(STATUS_DUPLICATE).build();
+
+    assertThat(runScript(client, LONG_TIMEOUT, unavailable, rejected)).isEqualTo(Status.REJECTED);
+    assertThat(runScript(client, LONG_TIMEOUT, unknown, rejected, unavailable, duplicate))
+        .isEqualTo(Status.DUPLICATE);
+    assertThat(runScript(client, LONG_TIMEOUT, unknown, conflict)).isEqualTo(Status.REJECTED);
+    assertThat(runScript(client, SHORT_TIMEOUT, unknown, rejected)).isEqualTo(Status.UNKNOWN);
+    assertThat(runScript(client, SHORT_TIMEOUT, unknown, unavailable)).isEqualTo(Status.UNKNOWN);
+    assertThat(runScript(client, SHORT_TIMEOUT, unavailable)).isEqualTo(Status.UNAVAILABLE);
+    replicas.get(0).handler = (request, callback) -> {};
+    assertThat(submitWrite(client, "org", SHORT_TIMEOUT).status()).isEqualTo(Status.UNKNOWN);
+  }
+
+  @Test
+  void reportsUnavailableIfNoReplicaWasReached() throws Exception {
+    ScriptedReplica replica = startReplica("127.0.0.1", "secret", OPEN_ACCESS);
+    replica.loop.close();
+    WriteResult<String> result = submitWrite(createClient(replica, ""), "org", SHORT_TIMEOUT);
+
+    assertThat(result.status()).isEqualTo(Status.UNAVAILABLE);
+    assertThat(result.errorMessage()).contains(replica.member.address());
+  }
+
+  @Test
+  void resendsThroughTheNextOwnerWhenAReplicaDies() throws Exception {
+    OrgledgerClient client = startCluster(3);
+    ScriptedReplica owner = replicas.get(0);
+    owner.handler = (request, callback) -> owner.loop.close();
+
+    assertThat(submitWrite(client, findKey(owner), LONG_TIMEOUT).round()).isIn(2L, 3L);
+  }
+
+  @Test
+  void resendsWhileAReplicaIsSilentAndReturnsToItAfterwards() throws Exception {
+    OrgledgerClient client = startCluster(2);
+    ScriptedReplica owner = replicas.get(0);
+    String key = findKey(owner);
+    Semaphore resumed = new Semaphore(0);
+    owner.loop.execute(resumed::acquireUninterruptibly);
+    try {
+      assertThat(submitWrite(client, key, LONG_TIMEOUT).round()).isEqualTo(2);
+    } finally {
+      resumed.release();
+    }
+    waitUntilRoutedTo(client, key, owner);
+  }
+
+  @Test
+  void ignoresARejectionWhileASilentReplicaHasTheWrite() throws Exception {
+    OrgledgerClient client = startCluster(2);
+    ScriptedReplica owner = replicas.get(0);
+    Semaphore rejectionCount = new Semaphore(0);
+    replicas.get(1).handler =
+        (request, callback) -> {
+          callback.accept(Messages.createError(STATUS_REJECTED, "no_credit", ""));
+          rejectionCount.release();
+        };
+    owner.loop.execute(() -> rejectionCount.acquireUninterruptibly(2));
+
+    assertThat(submitWrite(client, findKey(owner), LONG_TIMEOUT).status()).isEqualTo(Status.SAVED);
+  }
+
+  @Test
+  void followsADrainAndAJoinDespiteAReplicaWithAnOldView() throws Exception {
+    OrgledgerClient client = startCluster(2);
+    ScriptedReplica draining = replicas.get(0);
+    ScriptedReplica lagging = replicas.get(1);
+    ScriptedReplica joined = startReplica("127.0.0.1", "secret", OPEN_ACCESS);
+    View newView =
+        new View(
+            List.of(
+                draining.member.withState(Member.State.DRAINING), lagging.member, joined.member));
+    joined.view = newView;
+    String key =
+        IntStream.range(0, 1_000)
+            .mapToObj(index -> "org-" + index)
+            .filter(
+                name ->
+                    findOwnerId(name) == 1
+                        && joined.member.equals(newView.findPreferredOwner(View.hashText(name))))
+            .findFirst()
+            .orElseThrow();
+    String laggingKey = findKey(lagging);
+    draining.view = newView;
+
+    waitUntilRoutedTo(client, key, joined);
+    for (int index = 0; index < 20; index++) {
+      submitWrite(client, laggingKey, LONG_TIMEOUT);
+      Thread.sleep(10);
+      assertThat(submitWrite(client, key, LONG_TIMEOUT).round())
+          .isNotEqualTo(draining.member.logId());
+    }
+  }
+
+  @Test
+  void sendsNothingToAReplicaOfAnotherCluster() throws Exception {
+    OrgledgerClient client = startCluster(1);
+    ScriptedReplica foreign = startReplica("127.0.0.1", "other-secret", OPEN_ACCESS);
+    replicas.get(0).view = new View(List.of(replicas.get(0).member, foreign.member));
+
+    for (int index = 0; index < 20; index++) {
+      assertThat(submitWrite(client, findKey(foreign), LONG_TIMEOUT).round()).isEqualTo(1);
+      Thread.sleep(10);
+    }
+  }
+
+  @Test
+  void permitsEachOperationOnlyWithItsToken() throws Exception {
+    Map<String, Level> levels =
+        Map.of("echo", Level.API, "erase", Level.ADMIN, "internal", Level.INTERNAL);
+    ScriptedReplica replica =
+        startReplica(
+            "127.0.0.1",
+            "secret",
+            new ClientAccess("api", "admin", request -> levels.get(request.getOperation())));
+
+    assertThat(getErrorCodes(createClient(replica, "api")))
+        .containsExactly("", "forbidden", "forbidden");
+    assertThat(getErrorCodes(createClient(replica, "admin"))).containsExactly("", "", "forbidden");
+    assertThat(getErrorCodes(createClient(replica, "wrong")))
+        .containsOnly(OrgledgerClient.UNAUTHENTICATED);
+    assertThat(getErrorCodes(createClient(replica, "")))
+        .containsOnly(OrgledgerClient.UNAUTHENTICATED);
+  }
+
+  @Test
+  void requiresATokenOffLoopback() throws Exception {
+    ScriptedReplica replica = startReplica("0.0.0.0", "secret", OPEN_ACCESS);
+
+    assertThat(submitWrite(createClient(replica, ""), "org", LONG_TIMEOUT).errorMessage())
+        .contains("needs an API token");
+  }
+
+  @Test
+  void refusesRequestsPastThePendingLimit() throws Exception {
+    ScriptedReplica replica = startReplica("127.0.0.1", "secret", OPEN_ACCESS);
+    replica.handler = (request, callback) -> {};
+    try (OrgledgerClient client =
+        OrgledgerClient.newBuilder()
+            .addSeed(replica.member.address())
+            .setMaxPendingBytes(1)
+            .build()) {
+      CompletableFuture<WriteResult<String>> pending =
+          client.submit(createWrite("org"), SHORT_TIMEOUT);
+      assertThat(submitWrite(client, "org", LONG_TIMEOUT).errorCode())
+          .isEqualTo(OrgledgerClient.OVERLOADED);
+      pending.get();
+      replica.handler = (request, callback) -> callback.accept(replica.createSuccess(request));
+      assertThat(submitWrite(client, "org", LONG_TIMEOUT).status()).isEqualTo(Status.SAVED);
+    }
+  }
+
+  /** Answers the attempts of one write with {@code responses}, the last of which repeats. */
+  private Status runScript(OrgledgerClient client, Duration timeout, Response... responses)
+      throws Exception {
+    List<Request> attempts = new CopyOnWriteArrayList<>();
+    replicas.get(0).handler =
+        (request, callback) -> {
+          attempts.add(request);
+          callback.accept(responses[Math.min(attempts.size(), responses.length) - 1]);
+        };
+    Status status = submitWrite(client, "org", timeout).status();
+    assertThat(attempts)
+        .hasSizeGreaterThanOrEqualTo(responses.length)
+        .containsOnly(attempts.get(0));
+    return status;
+  }
+
+  private static List<String> getErrorCodes(OrgledgerClient client) {
+    return List.of("echo", "erase", "internal").stream()
+        .map(
+            name ->
+                client
+                    .submit("org", RequestId.random(), createCommand(name), "")
+                    .join()
+                    .errorCode())
+        .toList();
+  }
+
+  private OrgledgerClient startCluster(int replicaCount) throws Exception {
+    for (int index = 0; index < replicaCount; index++) {
+      startReplica("127.0.0.1", "secret", OPEN_ACCESS);
+    }
+    View view = new View(replicas.stream().map(replica -> replica.member).toList());
+    replicas.forEach(replica -> replica.view = view);
+    OrgledgerClient client = createClient(replicas.get(0), "");
+    for (ScriptedReplica replica : replicas) {
+      waitUntilRoutedTo(client, findKey(replica), replica);
+    }
+    return client;
+  }
+
+  private ScriptedReplica startReplica(String host, String peerSecret, ClientAccess access) {
+    ScriptedReplica replica = new ScriptedReplica(replicas.size() + 1, host, peerSecret, access);
+    replicas.add(replica);
+    return replica;
+  }
+
+  private OrgledgerClient createClient(ScriptedReplica seed, String token) {
+    OrgledgerClient client =
+        OrgledgerClient.newBuilder().addSeed(seed.member.address()).setToken(token).build();
+    clients.add(client);
+    return client;
+  }
+
+  private static void waitUntilRoutedTo(OrgledgerClient client, String key, ScriptedReplica replica)
+      throws Exception {
+    while (submitWrite(client, key, LONG_TIMEOUT).round() != replica.member.logId()) {
+      Thread.sleep(5);
+    }
+  }
+
+  private long findOwnerId(String key) {
+    return replicas.get(0).view.findPreferredOwner(View.hashText(key)).logId();
+  }
+
+  private String findKey(ScriptedReplica owner) {
+    return IntStream.range(0, 1_000)
+        .mapToObj(index -> "org-" + index)
+        .filter(key -> findOwnerId(key) == owner.member.logId())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static WriteResult<String> submitWrite(
+      OrgledgerClient client, String key, Duration timeout) throws Exception {
+    return client.submit(createWrite(key), timeout).get();
+  }
+
+  private static Write<String> createWrite(String key) {
+    return Write.of(key, RequestId.random(), ECHO, key);
+  }
+
+  private static Command<String, String> createCommand(String name) {
+    return Command.of(name, 1, Codec.STRING, Codec.STRING, (transaction, input) -> input);
+  }
+}

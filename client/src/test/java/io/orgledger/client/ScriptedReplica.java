@@ -1,0 +1,82 @@
+package io.orgledger.client;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.engine.Engine;
+import io.orgledger.internal.membership.Member;
+import io.orgledger.internal.membership.View;
+import io.orgledger.internal.proto.HandoffEvent;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.runtime.ClientAccess;
+import io.orgledger.internal.runtime.EventLoop;
+import io.orgledger.internal.runtime.TcpNetwork;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** The real server side of the client protocol, in front of an engine that a test controls. */
+final class ScriptedReplica implements Engine {
+  final EventLoop loop = new EventLoop(Throwable::printStackTrace, true);
+  final Member member;
+  volatile View view;
+  volatile BiConsumer<Request, Consumer<Response>> handler;
+
+  /** By default each write is saved, with {@code logId} as its round and its input as result. */
+  ScriptedReplica(long logId, String host, String peerSecret, ClientAccess access) {
+    TcpNetwork network =
+        TcpNetwork.bind(
+            loop, host + ":0", ByteString.copyFromUtf8(peerSecret), null, new Metrics());
+    member =
+        new Member(
+            logId, "replica-" + logId, 1, "127.0.0.1:" + network.getPort(), Member.State.JOINED);
+    view = new View(List.of(member));
+    handler = (request, callback) -> callback.accept(createSuccess(request));
+    network.serveClients(this, access);
+  }
+
+  Response createSuccess(Request request) {
+    boolean isWrite = request.getKind() == Request.Kind.KIND_WRITE;
+    return Response.newBuilder()
+        .setStatus(isWrite ? Response.Status.STATUS_SAVED : Response.Status.STATUS_READ)
+        .setRound(member.logId())
+        .setResult(request.getInput())
+        .build();
+  }
+
+  @Override
+  public void submit(Request request, long timeoutNanos, Consumer<Response> callback) {
+    handler.accept(request, callback);
+  }
+
+  @Override
+  public View getView() {
+    return view;
+  }
+
+  @Override
+  public boolean isReady() {
+    return true;
+  }
+
+  @Override
+  public void start(Listener listener) {
+    listener.onReady();
+  }
+
+  @Override
+  public void drain(long timeoutNanos, Runnable onDrained) {
+    onDrained.run();
+  }
+
+  @Override
+  public List<HandoffEvent> getRecentHandoffs() {
+    return List.of();
+  }
+
+  @Override
+  public Map<String, Long> getBusiestKeys() {
+    return Map.of();
+  }
+}

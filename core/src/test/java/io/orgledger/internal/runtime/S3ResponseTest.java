@@ -1,0 +1,259 @@
+package io.orgledger.internal.runtime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.api.StoreLocation;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.internal.store.ObjectStore.Absent;
+import io.orgledger.internal.store.ObjectStore.Failed;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.ObjectStore.GetResult;
+import io.orgledger.internal.store.ObjectStore.ListResult;
+import io.orgledger.internal.store.ObjectStore.PutCondition;
+import io.orgledger.internal.store.ObjectStore.PutResult;
+import io.vertx.core.Handler;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.PemKeyCertOptions;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+
+/** Tests the S3 adapter against scripted responses that the emulator does not produce. */
+@Timeout(60)
+class S3ResponseTest {
+  private static final String NO_SUCH_KEY = "<Error><Code>NoSuchKey</Code></Error>";
+
+  private final EventLoop loop = new EventLoop(Throwable::printStackTrace, false);
+  private volatile Handler<HttpServerRequest> handler;
+  private volatile HttpServerRequest lastRequest;
+
+  @AfterEach
+  void closeLoop() {
+    loop.close();
+  }
+
+  @Test
+  void reportsOnlyNoSuchKeyAsAbsentOrRejected() throws Exception {
+    ObjectStore store =
+        createStore(newLocation("http://127.0.0.1:" + startServer(new HttpServerOptions())));
+    for (String body : List.of("<Error><Code>NoSuchBucket</Code></Error>", "", "<html>Not Found")) {
+      setResponse(404, body);
+      assertThat(getObject(store)).isInstanceOf(Failed.class);
+      assertThat(replaceObject(store)).isInstanceOf(Failed.class);
+    }
+    setResponse(403, "<Error><Code>AccessDenied</Code><Message>Denied</Message></Error>");
+    assertThat(getObject(store)).isEqualTo(new Failed("status 403 AccessDenied Denied", false));
+    setResponse(404, NO_SUCH_KEY);
+    assertThat(getObject(store)).isEqualTo(new Absent());
+    assertThat(replaceObject(store)).isEqualTo(new ObjectStore.Rejected());
+  }
+
+  @Test
+  void failsOnAResponseThatIsIncomplete() throws Exception {
+    ObjectStore store =
+        createStore(newLocation("http://127.0.0.1:" + startServer(new HttpServerOptions())));
+    setResponse(
+        200, "<DeleteResult><Error><Key>a</Key><Code>AccessDenied</Code></Error></DeleteResult>");
+    assertThat(S3ResponseTest.<Boolean>awaitCallback(done -> store.delete(List.of("a", "b"), done)))
+        .isFalse();
+    assertThat(replaceObject(store)).as("no ETag").isInstanceOf(Failed.class);
+
+    for (String body :
+        List.of(
+            "<html/>", "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>")) {
+      setResponse(200, body);
+      assertThat(S3ResponseTest.<ListResult>awaitCallback(done -> store.list("", null, done)))
+          .isInstanceOf(Failed.class);
+    }
+
+    handler = request -> request.response().putHeader("ETag", "1").end("the whole object");
+    assertThat(
+            S3ResponseTest.<GetResult>awaitCallback(
+                done -> store.get(GetRequest.ofRange("a", 4, 5), done)))
+        .isInstanceOf(Failed.class);
+
+    handler =
+        request ->
+            request
+                .response()
+                .putHeader("ETag", "1")
+                .putHeader("Content-Length", "100")
+                .write("short")
+                .onComplete(written -> request.connection().close());
+    assertThat(getObject(store)).isInstanceOf(Failed.class);
+  }
+
+  @Test
+  void usesTlsAndRenewedCredentials(@TempDir Path directory) throws Exception {
+    TestCertificate files = TestCertificate.createCertificate(directory, "localhost");
+    PemKeyCertOptions keys =
+        new PemKeyCertOptions()
+            .setCertPath(files.certificate().toString())
+            .setKeyPath(files.privateKey().toString());
+    String endpoint =
+        "https://localhost:"
+            + startServer(new HttpServerOptions().setSsl(true).setKeyCertOptions(keys));
+    AtomicInteger resolveCount = new AtomicInteger();
+    ObjectStore store =
+        createStore(
+            newLocation(endpoint)
+                .setTrustedCertificates(files.certificate())
+                .setCredentialsProvider(
+                    () ->
+                        AwsSessionCredentials.create(
+                            "id", "secret", "token-" + resolveCount.incrementAndGet())));
+    setResponse(404, NO_SUCH_KEY);
+
+    assertThat(getObject(createStore(newLocation(endpoint))))
+        .as("untrusted")
+        .isInstanceOf(Failed.class);
+    do {
+      assertThat(getObject(store)).isEqualTo(new Absent());
+      Thread.sleep(20);
+    } while (lastRequest.getHeader("x-amz-security-token").equals("token-1"));
+    assertThat(lastRequest.getHeader("x-amz-security-token")).startsWith("token-");
+  }
+
+  /**
+   * Runs in a child JVM, whose environment has no static credentials and resolves only loopback.
+   */
+  @Test
+  void usesWebIdentityAndVirtualHostedAddressing(@TempDir Path directory) throws Exception {
+    int port = startServer(new HttpServerOptions());
+    String stsResponse =
+        "<AssumeRoleWithWebIdentityResponse><AssumeRoleWithWebIdentityResult><Credentials>"
+            + "<AccessKeyId>role-id</AccessKeyId><SecretAccessKey>secret</SecretAccessKey>"
+            + "<SessionToken>role-token</SessionToken><Expiration>"
+            + Instant.now().plusSeconds(3_600)
+            + "</Expiration></Credentials></AssumeRoleWithWebIdentityResult></AssumeRoleWithWebIdentityResponse>";
+    handler =
+        request -> {
+          boolean isSts = request.path().equals("/");
+          request
+              .response()
+              .setStatusCode(isSts ? 200 : 404)
+              .end(isSts ? stsResponse : NO_SUCH_KEY);
+        };
+    ProcessBuilder child =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-XX:TieredStopAtLevel=1",
+            "-Dvertx.disableDnsResolver=true",
+            "-Djdk.net.hosts.file="
+                + Files.writeString(
+                    directory.resolve("hosts"), "127.0.0.1 localhost ledger.s3.test\n"),
+            "-cp",
+            System.getProperty("java.class.path"),
+            ChildProcess.class.getName(),
+            "http://s3.test:" + port);
+    child.environment().clear();
+    child.environment().put("AWS_EC2_METADATA_DISABLED", "true");
+    child.environment().put("AWS_REGION", "eu-west-1");
+    child.environment().put("AWS_ENDPOINT_URL_STS", "http://127.0.0.1:" + port);
+    child.environment().put("AWS_ROLE_ARN", "arn:aws:iam::123456789012:role/ledger");
+    child
+        .environment()
+        .put(
+            "AWS_WEB_IDENTITY_TOKEN_FILE",
+            Files.writeString(directory.resolve("token"), "jwt").toString());
+    Process process = child.redirectErrorStream(true).start();
+
+    assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
+        .contains("no cluster exists");
+    assertThat(lastRequest.getHeader("Host")).isEqualTo("ledger.s3.test:" + port);
+    assertThat(lastRequest.path()).isEqualTo("/data/cluster");
+    assertThat(lastRequest.getHeader("x-amz-security-token")).isEqualTo("role-token");
+    assertThat(lastRequest.getHeader("Authorization")).contains("role-id/", "/eu-west-1/s3/");
+  }
+
+  @Test
+  void addressesAmazonS3ByRegionAndBucketName() {
+    assertThat(getBucketUri("s3://ledger/a", "eu-west-1"))
+        .isEqualTo("https://ledger.s3.eu-west-1.amazonaws.com/");
+    assertThat(getBucketUri("s3://my.ledger", "cn-north-1"))
+        .isEqualTo("https://s3.cn-north-1.amazonaws.com.cn/my.ledger");
+  }
+
+  static final class ChildProcess {
+    public static void main(String[] arguments) {
+      StoreLocation location =
+          StoreLocation.newBuilder()
+              .addUrl("s3://ledger/data")
+              .addEndpoint(arguments[0])
+              .setPathStyle(false)
+              .build();
+      try (EventLoop loop = new EventLoop(Throwable::printStackTrace, false)) {
+        Bucket.openReadOnly(loop, location, new Metrics());
+      }
+    }
+  }
+
+  private static String getBucketUri(String url, String region) {
+    return S3ObjectStore.createBucketRequest(
+            StoreLocation.of(url).getShards().get(0), region, false)
+        .getUri()
+        .toString();
+  }
+
+  private int startServer(HttpServerOptions options) {
+    return loop.getStoreContext()
+        .owner()
+        .createHttpServer(options)
+        .exceptionHandler(handshakeError -> {})
+        .requestHandler(
+            request -> {
+              lastRequest = request;
+              request.body().onSuccess(body -> handler.handle(request));
+            })
+        .listen(0, "127.0.0.1")
+        .await()
+        .actualPort();
+  }
+
+  private void setResponse(int status, String body) {
+    handler = request -> request.response().setStatusCode(status).end(body);
+  }
+
+  private static StoreLocation.Builder newLocation(String endpoint) {
+    return StoreLocation.newBuilder()
+        .addUrl("s3://ledger")
+        .addEndpoint(endpoint)
+        .setRegion("us-east-1")
+        .setCredentialsProvider(() -> AwsBasicCredentials.create("id", "secret"));
+  }
+
+  private ObjectStore createStore(StoreLocation.Builder builder) {
+    StoreLocation location = builder.build();
+    S3Signer signer = new S3Signer(loop.getStoreContext(), location);
+    return new S3ObjectStore(loop, location, location.getShards().get(0), signer, new Metrics());
+  }
+
+  private static GetResult getObject(ObjectStore store) throws Exception {
+    return awaitCallback(done -> store.get(GetRequest.of("a"), done));
+  }
+
+  private static PutResult replaceObject(ObjectStore store) throws Exception {
+    return awaitCallback(
+        done -> store.put("a", ByteString.copyFromUtf8("body"), PutCondition.replacing("1"), done));
+  }
+
+  private static <T> T awaitCallback(Consumer<Consumer<T>> request) throws Exception {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    request.accept(result::complete);
+    return result.get();
+  }
+}

@@ -1,0 +1,264 @@
+package io.orgledger.internal.runtime;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
+import io.orgledger.api.TlsSettings;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.network.Network;
+import io.orgledger.internal.proto.HandshakeChallenge;
+import io.orgledger.internal.proto.HandshakeResult;
+import io.orgledger.internal.proto.PeerMessage;
+import io.vertx.core.net.NetClient;
+import io.vertx.core.net.NetServer;
+import io.vertx.core.net.NetSocket;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(30)
+class TcpNetworkTest {
+  private static final String SECRET = "peer-secret";
+
+  private final List<Peer> peers = new ArrayList<>();
+
+  private record Failure(String address, boolean refused) {}
+
+  @AfterEach
+  void closePeers() {
+    peers.forEach(peer -> peer.loop.close());
+    peers.forEach(peer -> assertThat(peer.fatalErrors).isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversSmallAndLargeMessagesInOrder(boolean separateIoThreads) throws Exception {
+    Peer sender = new Peer(SECRET, null, separateIoThreads);
+    Peer receiver = new Peer(SECRET, null, separateIoThreads);
+    List<PeerMessage> messages =
+        new ArrayList<>(List.of(PeerMessage.getDefaultInstance(), createMessage(20 << 20)));
+    for (int size = 0; size < 2_000; size++) {
+      messages.add(createMessage(size));
+    }
+    sender.sendMessages(receiver.address, messages);
+
+    for (PeerMessage message : messages) {
+      assertThat(receiver.events.take().equals(message)).isTrue();
+    }
+  }
+
+  @Test
+  void deliversQueuedMessagesBeforeClosingAndThenRefusesConnections() throws Exception {
+    Peer draining = new Peer(SECRET, null, false);
+    Peer other = new Peer(SECRET, null, false);
+    other.sendMessages(draining.address, List.of(createMessage(1)));
+    draining.events.take();
+    draining.sendMessages(other.address, List.of(createMessage(4 << 20)));
+    draining.network.close();
+    draining.loop.close();
+
+    assertThat(List.of(other.events.take(), other.events.take()))
+        .containsExactlyInAnyOrder(createMessage(4 << 20), new Failure(draining.address, false));
+    other.sendMessages(draining.address, List.of(createMessage(1)));
+    assertThat(other.events.take()).isEqualTo(new Failure(draining.address, true));
+  }
+
+  @Test
+  void deliversNothingWithAnotherSecret() throws Exception {
+    Peer sender = new Peer("other-secret", null, false);
+    Peer receiver = new Peer(SECRET, null, false);
+    sender.sendMessages(receiver.address, List.of(createMessage(1)));
+
+    assertThat(sender.events.take()).isEqualTo(new Failure(receiver.address, false));
+    assertThat(receiver.events).isEmpty();
+  }
+
+  @Test
+  void sendsNothingToAServerThatDoesNotProveTheSecret() throws Exception {
+    Peer sender = new Peer(SECRET, null, false);
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      sender.sendMessages("127.0.0.1:" + server.getLocalPort(), List.of(createMessage(1)));
+      try (Socket socket = server.accept()) {
+        writeFrame(
+            socket, HandshakeChallenge.newBuilder().setProtocolVersion(1).build().toByteArray());
+        readFrame(socket);
+        writeFrame(
+            socket,
+            HandshakeResult.newBuilder()
+                .setMac(ByteString.copyFrom(new byte[32]))
+                .build()
+                .toByteArray());
+
+        assertThat(socket.getInputStream().readAllBytes()).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void closesAConnectionThatStartsALargeFrameBeforeAuthentication() throws Exception {
+    Peer receiver = new Peer(SECRET, null, false);
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), receiver.network.getPort())) {
+      readFrame(socket);
+      new DataOutputStream(socket.getOutputStream()).writeInt(257);
+      // Shorter than the handshake timeout, which would also close the connection.
+      socket.setSoTimeout(4_000);
+
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void replacesAStalledConnectionAndKeepsAHealthyOne() throws Exception {
+    Peer sender = new Peer(SECRET, null, false);
+    Peer receiver = new Peer(SECRET, null, false);
+    List<NetSocket> proxiedSockets = new CopyOnWriteArrayList<>();
+    NetClient client = receiver.loop.getNetworkContext().owner().createNetClient();
+    NetServer proxy = receiver.loop.getNetworkContext().owner().createNetServer();
+    proxy.connectHandler(
+        inbound -> {
+          proxiedSockets.add(inbound.pause());
+          client
+              .connect(receiver.network.getPort(), "127.0.0.1")
+              .onSuccess(
+                  outbound -> {
+                    outbound.handler(inbound::write);
+                    inbound.handler(outbound::write).resume();
+                  });
+        });
+    String proxyAddress = "127.0.0.1:" + proxy.listen(0, "127.0.0.1").await().actualPort();
+    sender.sendMessages(receiver.address, List.of(createMessage(1)));
+    sender.sendMessages(proxyAddress, List.of(createMessage(1)));
+    receiver.events.take();
+    receiver.events.take();
+    // Lets the acknowledgements arrive, so the direct connection is older than the stall timeout.
+    assertThat(sender.events.poll(2 * FrameSocket.TICK_MILLIS, MILLISECONDS)).isNull();
+
+    proxiedSockets.get(0).handler(discarded -> {});
+    sender.sendMessages(proxyAddress, List.of(createMessage(2)));
+    assertThat(sender.events.take()).isEqualTo(new Failure(proxyAddress, false));
+    sender.sendMessages(proxyAddress, List.of(createMessage(3)));
+
+    assertThat(receiver.events.take()).isEqualTo(createMessage(3));
+    assertThat(sender.events).isEmpty();
+  }
+
+  @Test
+  void dropsMessagesPastTheQueueLimit() throws Exception {
+    Peer sender = new Peer(SECRET, null, false);
+    Peer receiver = new Peer(SECRET, null, false);
+    PeerMessage large = createMessage(17 << 20);
+    sender.sendMessages(receiver.address, List.of(large, large, large));
+    CompletableFuture<Long> droppedCount = new CompletableFuture<>();
+    sender.loop.execute(
+        () -> droppedCount.complete(sender.metrics.getValues().get("peer_messages_dropped_total")));
+
+    assertThat(droppedCount.get()).isEqualTo(1);
+    receiver.events.take();
+    receiver.events.take();
+    sender.sendMessages(receiver.address, List.of(createMessage(1)));
+    assertThat(receiver.events.take()).isEqualTo(createMessage(1));
+  }
+
+  @Test
+  void verifiesTheNameAndAuthorityOfACertificate(@TempDir Path directory) throws Exception {
+    TestCertificate files = TestCertificate.createCertificate(directory, "replicas.test");
+    TlsSettings untrusting = TlsSettings.forReplica(files.certificate(), files.privateKey());
+    TlsSettings tls = untrusting.withTrustedCertificates(files.certificate());
+    Peer receiver = new Peer(SECRET, tls, false);
+    for (TlsSettings wrong :
+        List.of(
+            tls, tls.withServerName("other.test"), untrusting.withServerName("replicas.test"))) {
+      Peer sender = new Peer(SECRET, wrong, false);
+      sender.sendMessages(receiver.address, List.of(createMessage(1)));
+      assertThat(sender.events.take()).isEqualTo(new Failure(receiver.address, false));
+    }
+    Peer sender = new Peer(SECRET, tls.withServerName("replicas.test"), false);
+    sender.sendMessages(receiver.address, List.of(createMessage(1 << 20)));
+    sender.network.close();
+
+    assertThat(receiver.events.take()).isEqualTo(createMessage(1 << 20));
+  }
+
+  @Test
+  void namesTheAddressThatItCannotListenOn() {
+    Peer peer = new Peer(SECRET, null, false);
+    Peer other = new Peer(SECRET, null, false);
+
+    assertThatThrownBy(
+            () -> TcpNetwork.bind(other.loop, peer.address, ByteString.EMPTY, null, new Metrics()))
+        .hasMessageContaining("cannot listen on " + peer.address);
+    assertThatThrownBy(() -> Transport.parseAddress("localhost")).hasMessageContaining("HOST:PORT");
+    assertThat(Transport.parseAddress("[::1]:7400").host()).isEqualTo("::1");
+  }
+
+  /** Uses an unknown field, so that the test does not depend on the membership messages. */
+  private static PeerMessage createMessage(int size) {
+    UnknownFieldSet.Field field =
+        UnknownFieldSet.Field.newBuilder()
+            .addLengthDelimited(ByteString.copyFrom(new byte[size]))
+            .build();
+    return PeerMessage.newBuilder()
+        .setUnknownFields(UnknownFieldSet.newBuilder().addField(999, field).build())
+        .build();
+  }
+
+  private static void writeFrame(Socket socket, byte[] frame) throws Exception {
+    DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+    output.writeInt(frame.length);
+    output.write(frame);
+  }
+
+  private static void readFrame(Socket socket) throws Exception {
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    input.skipNBytes(input.readInt());
+  }
+
+  private final class Peer implements Network.Listener {
+    final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+    final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+    final Metrics metrics = new Metrics();
+    final EventLoop loop;
+    final TcpNetwork network;
+    final String address;
+
+    Peer(String secret, TlsSettings tls, boolean separateIoThreads) {
+      loop = new EventLoop(fatalErrors::add, separateIoThreads);
+      peers.add(this);
+      network = TcpNetwork.bind(loop, "127.0.0.1:0", ByteString.copyFromUtf8(secret), tls, metrics);
+      network.setListener(this);
+      address = "127.0.0.1:" + network.getPort();
+    }
+
+    void sendMessages(String target, List<PeerMessage> messages) {
+      loop.execute(() -> messages.forEach(message -> network.send(target, message)));
+    }
+
+    @Override
+    public void onMessage(PeerMessage message) {
+      events.add(message);
+    }
+
+    @Override
+    public void onConnectionFailure(String target, boolean refused) {
+      events.add(new Failure(target, refused));
+    }
+  }
+}
