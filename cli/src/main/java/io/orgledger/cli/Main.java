@@ -76,11 +76,14 @@ public final class Main implements Callable<Integer> {
   static Map<String, Class<?>> getSubcommands() {
     Map<String, Class<?>> subcommands = new LinkedHashMap<>();
 
+    subcommands.put("demo", DemoCommand.class);
+    subcommands.put("cluster", ClusterCommand.class);
     subcommands.put("store", StoreCommand.class);
-    subcommands.put("fsck", FsckCommand.class);
-    subcommands.put("simulate", SimulateCommand.class);
     subcommands.put("replica", ReplicaCommand.class);
     subcommands.put("get", GetCommand.class);
+    subcommands.put("fsck", FsckCommand.class);
+    subcommands.put("bench", BenchCommand.class);
+    subcommands.put("simulate", SimulateCommand.class);
     return subcommands;
   }
 

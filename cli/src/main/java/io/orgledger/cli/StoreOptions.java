@@ -7,7 +7,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** The flags that locate the store, for use as a {@code @Mixin}. */
@@ -57,25 +56,28 @@ final class StoreOptions {
 
   /** Returns the location, or reports a usage error if the flags are missing or invalid. */
   StoreLocation getLocation() {
-    if (urls.isEmpty()) {
-      throw new ParameterException(spec.commandLine(), "--store s3://BUCKET/PREFIX is required");
+    Flags.checkUsage(spec, !urls.isEmpty(), "--store s3://BUCKET/PREFIX is required");
+    return Flags.parseValue(spec, this::buildLocation);
+  }
+
+  /** Changes the default of {@code --instance-metadata}, for commands that are test tools. */
+  void disableInstanceMetadata() {
+    instanceMetadataEnabled = Boolean.TRUE.equals(instanceMetadataEnabled);
+  }
+
+  private StoreLocation buildLocation() {
+    StoreLocation.Builder builder = StoreLocation.newBuilder();
+    urls.forEach(builder::addUrl);
+    endpoints.forEach(builder::addEndpoint);
+    if (trustedCertificates != null) {
+      builder.setTrustedCertificates(trustedCertificates);
     }
-    try {
-      StoreLocation.Builder builder = StoreLocation.newBuilder();
-      urls.forEach(builder::addUrl);
-      endpoints.forEach(builder::addEndpoint);
-      if (trustedCertificates != null) {
-        builder.setTrustedCertificates(trustedCertificates);
-      }
-      if (pathStyle != null) {
-        builder.setPathStyle(pathStyle);
-      }
-      if (instanceMetadataEnabled != null) {
-        builder.setInstanceMetadataEnabled(instanceMetadataEnabled);
-      }
-      return builder.build();
-    } catch (IllegalArgumentException e) {
-      throw new ParameterException(spec.commandLine(), String.valueOf(e.getMessage()), e);
+    if (pathStyle != null) {
+      builder.setPathStyle(pathStyle);
     }
+    if (instanceMetadataEnabled != null) {
+      builder.setInstanceMetadataEnabled(instanceMetadataEnabled);
+    }
+    return builder.build();
   }
 }

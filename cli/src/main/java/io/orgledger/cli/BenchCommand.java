@@ -1,0 +1,187 @@
+package io.orgledger.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.orgledger.emulator.admin.LatencyModel;
+import io.orgledger.testkit.bench.Deployment;
+import io.orgledger.testkit.bench.KeyGroups;
+import io.orgledger.testkit.bench.LoadRun;
+import io.orgledger.testkit.bench.Preloader;
+import io.orgledger.testkit.bench.RunResult;
+import io.orgledger.testkit.bench.Scenario;
+import io.orgledger.testkit.bench.TotalsVerifier;
+import io.orgledger.testkit.bench.TotalsVerifier.Verification;
+import io.orgledger.testkit.cluster.CpuAffinity;
+import io.orgledger.testkit.load.AttemptListener;
+import io.orgledger.testkit.load.KeySpace;
+import io.orgledger.testkit.load.LoadGenerator;
+import io.orgledger.testkit.load.LoadSettings;
+import io.orgledger.testkit.load.Transport;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Preloads, sends load, kills the replicas, verifies the totals and prints the report. */
+@Command(
+    name = "bench",
+    description = "Measure throughput, latency and cost, and verify every total from the store.",
+    sortOptions = false,
+    abbreviateSynopsis = true,
+    subcommands = {BenchPreloadCommand.class, BenchReportCommand.class},
+    footer = {
+      "",
+      "Example:",
+      "  orgledger bench --replicas 3 --keys 3000 --rate 1000 --scenario rolling-restart"
+    })
+final class BenchCommand implements Callable<Integer> {
+  @Mixin WorkloadOptions workload;
+  @Mixin KeyOptions keys;
+  @Mixin GeneratorOptions generator;
+  @Mixin ClusterOptions cluster;
+
+  @Option(
+      names = "--latency",
+      paramLabel = "MODEL",
+      description =
+          "The emulators' model under load: none, s3-standard or s3-express. Default: s3-standard;"
+              + " a given store is left as it is.")
+  @Nullable String latencyModelName;
+
+  @Option(
+      names = "--replica-url",
+      split = ",",
+      paramLabel = "URL",
+      description = "Send the load to these replicas of --store, and start none.")
+  List<URI> replicaUrls = new ArrayList<>();
+
+  @Option(names = "--no-preload", description = "Use the keys as they are, existing or not.")
+  boolean skipsPreload;
+
+  @Option(
+      names = "--result-file",
+      paramLabel = "FILE",
+      description = "Write the raw results here, and leave the verification to 'bench report'.")
+  @Nullable Path resultFile;
+
+  @Mixin ReportOptions report;
+  @Spec CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    LoadRun loadRun = workload.createLoadRun();
+    checkFlags();
+    String modelName = requireNonNullElse(latencyModelName, "s3-standard");
+    LatencyModel latencyModel = Flags.parseValue(spec, () -> LatencyModel.forName(modelName));
+    boolean setsLatency = latencyModelName != null || !cluster.storeOptions.isGiven();
+    try (Deployment deployment = cluster.startStore(modelName)) {
+      if (setsLatency && !skipsPreload) {
+        deployment.setLatencyModel(LatencyModel.NONE);
+      }
+      preloadKeys(deployment);
+      if (setsLatency) {
+        deployment.setLatencyModel(latencyModel);
+      }
+      RunResult run = runLoad(loadRun, deployment);
+      deployment.killReplicas();
+      if (resultFile != null) {
+        run.writeFile(resultFile);
+        return report.printReport(run, null);
+      }
+      if (deployment.getLocalStore() != null) {
+        deployment.setLatencyModel(LatencyModel.NONE);
+      }
+      Verification verification =
+          TotalsVerifier.verifyTotals(
+              deployment.getStore().location(), run.expectedTotals(), this::printProgress);
+      return report.printReport(run, verification);
+    }
+  }
+
+  private void checkFlags() {
+    generator.checkFlags();
+    keys.getSizes();
+    boolean isStoreGiven = cluster.storeOptions.isGiven();
+    Flags.checkUsage(spec, replicaUrls.isEmpty() || isStoreGiven, "--replica-url needs --store");
+    for (URI url : replicaUrls) {
+      Flags.checkUsage(
+          spec,
+          "http".equals(url.getScheme()) && url.getHost() != null && url.getPort() > 0,
+          "--replica-url must be http://HOST:PORT, got " + url);
+    }
+    Scenario scenario = workload.scenario;
+    int minimumCount = scenario.getMinimumReplicaCount();
+    Flags.checkUsage(
+        spec,
+        (replicaUrls.isEmpty() ? cluster.replicaCount : 0) >= minimumCount,
+        "--scenario " + scenario + " needs at least " + minimumCount + " local replicas");
+    Flags.checkUsage(
+        spec,
+        scenario != Scenario.KILL_STORE || !isStoreGiven,
+        "--scenario " + scenario + " excludes --store");
+    Flags.checkUsage(
+        spec,
+        keys.getKeySpace().partitionCount() == 1
+            || (!replicaUrls.isEmpty()
+                && resultFile != null
+                && workload.seed != null
+                && workload.startTime != null),
+        "--partition needs --replica-url, --result-file, --seed and --start-at");
+  }
+
+  /** Preloads, unless the data directory records that it has these keys. */
+  private void preloadKeys(Deployment deployment) throws IOException, InterruptedException {
+    if (skipsPreload) {
+      return;
+    }
+    Path marker = cluster.getDirectory().resolve("preloaded.txt");
+    String description = keys.getKeySpace() + " " + keys.getSizes() + " " + cluster.shardCount;
+    boolean isLocal = deployment.getLocalStore() != null;
+    if (isLocal && Files.exists(marker) && Files.readString(marker).equals(description)) {
+      printProgress("Using the preloaded keys of " + cluster.getDirectory());
+      return;
+    }
+    Preloader.preloadKeys(
+        deployment.getStore().location(), keys.getKeySpace(), keys.getSizes(), this::printProgress);
+    if (isLocal) {
+      Files.writeString(marker, description);
+    }
+  }
+
+  private RunResult runLoad(LoadRun loadRun, Deployment deployment)
+      throws IOException, InterruptedException {
+    if (replicaUrls.isEmpty()) {
+      printProgress("Starting " + cluster.replicaCount + " replicas");
+      cluster.startReplicas(deployment);
+    } else {
+      deployment.setGivenReplicas(replicaUrls, generator.apiToken);
+      deployment.getOperationsClient().getJoinedNames(replicaUrls.get(0));
+    }
+    if (generator.cpuList != null) {
+      CpuAffinity.pinCurrentProcess(generator.cpuList);
+    }
+    KeySpace keySpace = keys.getKeySpace();
+    LoadSettings settings =
+        generator.createSettings(
+            keySpace,
+            KeyGroups.createGroups(
+                deployment, loadRun.workload(), keySpace.keyCount(), keys.getSizes()));
+    try (Transport.Factory transports = generator.createTransports(deployment);
+        var load = new LoadGenerator(settings, transports, AttemptListener.NONE)) {
+      return loadRun.execute(deployment, load, this::printProgress);
+    }
+  }
+
+  private void printProgress(String line) {
+    spec.commandLine().getErr().println(line);
+  }
+}

@@ -1,0 +1,43 @@
+package io.orgledger.cli;
+
+import io.orgledger.testkit.bench.RunResult;
+import io.orgledger.testkit.bench.TotalsVerifier;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The last step of a benchmark that ran in several processes. */
+@Command(
+    name = "report",
+    description = "Merge result files, verify every total from the store, and print the report.",
+    sortOptions = false,
+    footer = {
+      "",
+      "Example:",
+      "  orgledger bench report --store s3://ledger --endpoint http://127.0.0.1:9000 part-*.json"
+    })
+final class BenchReportCommand implements Callable<Integer> {
+  @Mixin StoreOptions store;
+  @Mixin ReportOptions report;
+
+  @Parameters(arity = "1..*", paramLabel = "FILE", description = "The file of each partition.")
+  List<Path> resultFiles;
+
+  @Spec CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    store.disableInstanceMetadata();
+    RunResult run = RunResult.mergeFiles(resultFiles);
+    return report.printReport(
+        run,
+        TotalsVerifier.verifyTotals(
+            store.getLocation(), run.expectedTotals(), spec.commandLine().getErr()::println));
+  }
+}

@@ -1,0 +1,56 @@
+package io.orgledger.cli;
+
+import java.time.Duration;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.TypeConversionException;
+
+/** Parses and checks flag values. */
+final class Flags {
+  private Flags() {}
+
+  /** Reports a usage error unless {@code condition} holds. */
+  static void checkUsage(CommandSpec spec, boolean condition, String message) {
+    if (!condition) {
+      throw new ParameterException(spec.commandLine(), message);
+    }
+  }
+
+  /** Reports a usage error if the numeric flag has a value outside the inclusive range. */
+  static void checkRange(CommandSpec spec, String flag, long minimum, long maximum) {
+    Number value = spec.findOption(flag).getValue();
+    checkUsage(
+        spec,
+        value == null || (value.doubleValue() >= minimum && value.doubleValue() <= maximum),
+        flag + " must be " + minimum + " to " + maximum + ", got " + value);
+  }
+
+  /** Returns the value of {@code parser}, and reports its refusal as a usage error. */
+  static <T> T parseValue(CommandSpec spec, Supplier<T> parser) {
+    try {
+      return parser.get();
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(spec.commandLine(), String.valueOf(e.getMessage()), e);
+    }
+  }
+
+  /** Parses whole seconds: {@code 90}, {@code 90s}, {@code 5m} or {@code 1h}. */
+  static final class SecondsConverter implements ITypeConverter<Duration> {
+    private static final Pattern FORMAT = Pattern.compile("(\\d{1,6})([smh]?)");
+
+    @Override
+    public Duration convert(String text) {
+      Matcher matcher = FORMAT.matcher(text.strip());
+      if (!matcher.matches()) {
+        throw new TypeConversionException(
+            "expected whole seconds, minutes or hours, such as 90s or 5m, got '" + text + "'");
+      }
+      return Duration.parse(
+          "PT" + matcher.group(1) + (matcher.group(2).isEmpty() ? "s" : matcher.group(2)));
+    }
+  }
+}

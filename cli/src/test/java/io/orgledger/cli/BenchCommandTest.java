@@ -1,0 +1,57 @@
+package io.orgledger.cli;
+
+import static io.orgledger.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import io.orgledger.emulator.Emulator;
+import io.orgledger.emulator.EmulatorOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs {@code bench} with real replica processes. */
+@Timeout(180)
+final class BenchCommandTest {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  @TempDir Path directory;
+
+  @Test
+  void verifiesTotalsAfterKillAndFailsWhenOneTotalDiffers() throws IOException {
+    try (var emulator = Emulator.start(new EmulatorOptions(directory.resolve("store"), "ledger"))) {
+      String store = " --store s3://ledger/bench --endpoint " + emulator.getEndpoint();
+      Path resultFile = directory.resolve("result.json");
+      CommandResult load =
+          runCommand(
+              "bench --replicas 2 --keys 40 --key-size-scale 0.1 --rate 100 --batch 5 --warm-up 0"
+                  + " --scenario kill --fault-after 1 --duration 3 --result-file "
+                  + resultFile
+                  + store);
+      assertThat(load.exitCode()).as(load.toString()).isZero();
+
+      CommandResult verified = runCommand("bench report --json " + resultFile + store);
+
+      assertThat(verified.exitCode()).as(verified.toString()).isZero();
+      JsonNode report = JSON.readTree(verified.out());
+      assertThat(report.at("/verification/keys").asInt()).isEqualTo(40);
+      assertThat(report.at("/counters/failed_writes").asInt(-1)).isZero();
+      assertThat(report.at("/counters/round_changes").asInt()).isPositive();
+      assertThat(report.at("/store/PUT").asInt()).isPositive();
+
+      JsonNode result = JSON.readTree(resultFile.toFile());
+      var totals = (ArrayNode) result.at("/expectedTotals/0/acknowledged");
+      totals.set(7, totals.get(7).asLong() + 1);
+      JSON.writeValue(resultFile.toFile(), result);
+
+      CommandResult failed = runCommand("bench report " + resultFile + store);
+
+      assertThat(failed.exitCode()).isEqualTo(1);
+      assertThat(failed.out()).contains("wrong_keys=1", "org-7: expected");
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package io.orgledger.testkit.bench;
+
+import static java.util.Objects.requireNonNull;
+
+import io.orgledger.testkit.bench.Timeline.Fault;
+import io.orgledger.testkit.cluster.LocalCluster;
+import io.orgledger.testkit.cluster.LocalStore;
+import io.orgledger.testkit.cluster.ServerProcess;
+import io.orgledger.testkit.load.EpochClock;
+import io.orgledger.testkit.load.MeasuredPeriod;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Carries out a {@link FaultPlan} on the calling thread. */
+final class FaultDriver {
+  private final FaultPlan plan;
+  private final Deployment deployment;
+  private final ResourceMonitor monitor;
+  private final Consumer<String> progress;
+  private final Timeline timeline = Timeline.createEmpty();
+
+  FaultDriver(
+      FaultPlan plan, Deployment deployment, ResourceMonitor monitor, Consumer<String> progress) {
+    this.plan = plan;
+    this.deployment = deployment;
+    this.monitor = monitor;
+    this.progress = progress;
+  }
+
+  Timeline runPlan(MeasuredPeriod period) throws IOException, InterruptedException {
+    long startNanos = period.getStartNanos() + plan.delay().toNanos();
+    if (plan.scenario() != Scenario.STEADY) {
+      EpochClock.sleepUntil(startNanos);
+    }
+    switch (plan.scenario()) {
+      case STEADY -> {}
+      case ROLLING_RESTART, ROLLING_REPLACE -> deployUntil(period.getEndNanos());
+      case KILL -> killReplicas(1);
+      case KILL_THIRD -> killReplicas(Math.max(1, getCluster().getReplicas().size() / 3));
+      case PAUSE -> pauseReplica();
+      case KILL_AND_PAUSE -> {
+        killReplicas(1);
+        Thread.sleep(plan.duration().toMillis());
+        pauseReplica();
+      }
+      case KILL_STORE -> killStore();
+      case OVERLOAD -> {
+        long endNanos = startNanos + plan.duration().toNanos();
+        timeline.faults().add(new Fault("overload", startNanos, endNanos));
+      }
+    }
+    return timeline;
+  }
+
+  private void killReplicas(int count) {
+    List<ServerProcess> victims = getCluster().getReplicas().subList(0, count);
+    victims.forEach(victim -> monitor.scrapeReplica(victim.getUrl()));
+    long killNanos = EpochClock.getNanos();
+    victims.forEach(ServerProcess::sendKill);
+    timeline.faults().add(new Fault("kill", killNanos, killNanos));
+    for (ServerProcess victim : victims) {
+      progress.accept("Sent SIGKILL to " + victim.getName());
+      victim.kill();
+      deployment.removeReplicaUrl(victim.getUrl());
+    }
+  }
+
+  private void pauseReplica() throws IOException, InterruptedException {
+    ServerProcess victim = getCluster().getReplicas().get(0);
+    long pauseNanos = EpochClock.getNanos();
+    victim.pause();
+    progress.accept("Sent SIGSTOP to " + victim.getName());
+    Thread.sleep(plan.duration().toMillis());
+    victim.resume();
+    progress.accept("Sent SIGCONT to " + victim.getName());
+    timeline.faults().add(new Fault("pause", pauseNanos, EpochClock.getNanos()));
+  }
+
+  private void killStore() throws IOException, InterruptedException {
+    LocalStore store = requireNonNull(deployment.getLocalStore());
+    long killNanos = EpochClock.getNanos();
+    store.kill();
+    progress.accept("Sent SIGKILL to the emulator");
+    Thread.sleep(plan.duration().toMillis());
+    store.start();
+    progress.accept("Restarted the emulator");
+    timeline.faults().add(new Fault("kill-store", killNanos, EpochClock.getNanos()));
+  }
+
+  private void deployUntil(long endNanos) throws IOException, InterruptedException {
+    long startNanos = EpochClock.getNanos();
+    for (long stepNanos = startNanos; stepNanos < endNanos; ) {
+      EpochClock.sleepUntil(stepNanos);
+      ServerProcess oldest = getCluster().getReplicas().get(0);
+      if (plan.scenario() == Scenario.ROLLING_RESTART) {
+        drainReplica(oldest);
+        startReplica(oldest.getName());
+      } else {
+        startReplica(getCluster().createName());
+        drainReplica(oldest);
+      }
+      stepNanos = Math.max(EpochClock.getNanos(), stepNanos + plan.duration().toNanos());
+    }
+    timeline.faults().add(new Fault("deploy", startNanos, EpochClock.getNanos()));
+  }
+
+  private void drainReplica(ServerProcess replica) throws IOException, InterruptedException {
+    monitor.scrapeReplica(replica.getUrl());
+    deployment.removeReplicaUrl(replica.getUrl());
+    long drainMillis = replica.terminate().toMillis();
+    timeline.drainMillis().add(drainMillis);
+    progress.accept(replica.getName() + " exited " + drainMillis + " ms after SIGTERM");
+  }
+
+  private void startReplica(String name) throws IOException, InterruptedException {
+    ServerProcess replica = getCluster().startReplica(name);
+    long startMillis = getCluster().waitUntilReady(replica).toMillis();
+    deployment.addReplicaUrl(replica.getUrl());
+    timeline.startMillis().add(startMillis);
+    progress.accept(name + " was ready " + startMillis + " ms after its start");
+  }
+
+  private LocalCluster getCluster() {
+    return requireNonNull(deployment.getLocalCluster());
+  }
+}

@@ -1,0 +1,21 @@
+package io.orgledger.testkit.bench;
+
+import java.time.Duration;
+
+/**
+ * A scenario with its timing.
+ *
+ * @param delay from the start of the measured period to the first fault
+ * @param duration see {@link Scenario}; in a deploy, the least time between two replacements
+ */
+public record FaultPlan(Scenario scenario, Duration delay, Duration duration) {
+  /** Returns the time from the start of the measured period to the end of the last planned step. */
+  public Duration getEndOffset() {
+    return switch (scenario) {
+      case STEADY -> Duration.ZERO;
+      case ROLLING_RESTART, ROLLING_REPLACE, KILL, KILL_THIRD -> delay;
+      case PAUSE, KILL_STORE, OVERLOAD -> delay.plus(duration);
+      case KILL_AND_PAUSE -> delay.plus(duration.multipliedBy(2));
+    };
+  }
+}

@@ -1,0 +1,120 @@
+package io.orgledger.testkit.bench;
+
+import io.orgledger.testkit.cluster.ServerProcess;
+import io.orgledger.testkit.load.EpochClock;
+import io.orgledger.testkit.load.LoadGenerator;
+import io.orgledger.testkit.load.MeasuredPeriod;
+import io.orgledger.testkit.load.Workload;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The load of one generator process on a running deployment: a write to every key, the warm-up, the
+ * measured period with its faults, and a second write to every key.
+ *
+ * @param startTime the start of the measured period, or null for as soon as possible
+ * @param writesEveryKey false leaves the keys cold, and omits both passes over them
+ */
+public record LoadRun(
+    Workload workload,
+    FaultPlan faults,
+    long warmUpSeconds,
+    long durationSeconds,
+    @Nullable Instant startTime,
+    boolean writesEveryKey) {
+  private static final int SWEEP_CONCURRENCY = 1_024;
+  private static final int PROGRESS_INTERVAL_SECONDS = 5;
+
+  public RunResult execute(
+      Deployment deployment, LoadGenerator generator, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    if (writesEveryKey) {
+      progress.accept("Writing to every key, so that each is held");
+      generator.writeEveryKey(SWEEP_CONCURRENCY).join();
+    }
+    MeasuredPeriod period = choosePeriod();
+    progress.accept(
+        "Sending load: %d s of warm-up, then %d s from %s, seed %d"
+            .formatted(
+                warmUpSeconds,
+                durationSeconds,
+                Instant.ofEpochSecond(period.startEpochSecond()),
+                workload.seed()));
+    Timeline timeline;
+    ResourceUsage usage;
+    boolean isFirstPartition = generator.getSettings().keys().partitionIndex() == 0;
+    ScheduledExecutorService printer = startProgressPrinter(generator, period, progress);
+    try (var monitor = new ResourceMonitor(deployment, period, isFirstPartition)) {
+      CompletableFuture<Void> load = generator.runWorkload(workload, period);
+      timeline = new FaultDriver(faults, deployment, monitor, progress).runPlan(period);
+      load.join();
+      usage = monitor.finish();
+    } finally {
+      printer.shutdownNow();
+    }
+    // Finds the keys that moved without traffic. On a given cluster the faults are not known.
+    if (writesEveryKey && (!timeline.faults().isEmpty() || deployment.getLocalCluster() == null)) {
+      progress.accept("Writing to every key again");
+      generator.writeEveryKey(SWEEP_CONCURRENCY).join();
+    }
+    return new RunResult(
+        workload.seed(),
+        period,
+        generator.getMeasurements(),
+        List.of(generator.getExpectedTotals()),
+        usage,
+        timeline,
+        GcSummary.readLogs(deployment.getReplicaProcesses(), period),
+        findCrashes(deployment));
+  }
+
+  private MeasuredPeriod choosePeriod() {
+    if (startTime == null) {
+      return MeasuredPeriod.startSoon(durationSeconds, warmUpSeconds);
+    }
+    var period = new MeasuredPeriod(startTime.getEpochSecond(), durationSeconds, warmUpSeconds);
+    if (period.getStartNanos() < EpochClock.getNanos()) {
+      throw new IllegalStateException("--start-at " + startTime + " passed during the preparation");
+    }
+    return period;
+  }
+
+  private static ScheduledExecutorService startProgressPrinter(
+      LoadGenerator generator, MeasuredPeriod period, Consumer<String> progress) {
+    AtomicLong previousCount = new AtomicLong(generator.getAcknowledgedCount());
+    Runnable printLine =
+        () -> {
+          long count = generator.getAcknowledgedCount();
+          long second = EpochClock.getNanos() / EpochClock.NANOS_PER_SECOND;
+          long rate = (count - previousCount.getAndSet(count)) / PROGRESS_INTERVAL_SECONDS;
+          progress.accept(
+              "  %4d s: %,d writes/s".formatted(second - period.startEpochSecond(), rate));
+        };
+    ScheduledExecutorService printer = Executors.newSingleThreadScheduledExecutor();
+    printer.scheduleAtFixedRate(
+        printLine, PROGRESS_INTERVAL_SECONDS, PROGRESS_INTERVAL_SECONDS, TimeUnit.SECONDS);
+    return printer;
+  }
+
+  private static List<String> findCrashes(Deployment deployment) throws IOException {
+    List<String> crashes = new ArrayList<>();
+    for (var processes :
+        List.of(deployment.getReplicaProcesses(), deployment.getStoreProcesses())) {
+      for (ServerProcess process : processes) {
+        if (process.hasCrashed()) {
+          crashes.add(process.describeProblem("exited by itself"));
+        }
+      }
+    }
+    return crashes;
+  }
+}

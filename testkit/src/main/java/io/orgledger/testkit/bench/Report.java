@@ -1,0 +1,286 @@
+package io.orgledger.testkit.bench;
+
+import static io.orgledger.testkit.load.EpochClock.NANOS_PER_SECOND;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.orgledger.testkit.bench.ResourceUsage.Group;
+import io.orgledger.testkit.bench.Timeline.Fault;
+import io.orgledger.testkit.bench.TotalsVerifier.Verification;
+import io.orgledger.testkit.load.Counter;
+import io.orgledger.testkit.load.Series;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the figures of a run as a JSON document. {@code docs/benchmarking.md} defines them. */
+public final class Report {
+  private static final List<String> REQUEST_KINDS = List.of("PUT", "GET", "HEAD", "LIST", "DELETE");
+  private static final Map<String, Double> DOLLARS_PER_MILLION_REQUESTS =
+      Map.of("PUT", 5.0, "LIST", 5.0, "GET", 0.4, "HEAD", 0.4);
+  private static final int RECOVERED_SECOND_COUNT = 3;
+  private static final int RECOVERED_P99_FACTOR = 2;
+
+  private final RunResult run;
+  private final long startSecond;
+  private final long endSecond;
+  private final long writeCount;
+  private final ObjectNode root = JsonNodeFactory.instance.objectNode();
+
+  private Report(RunResult run) {
+    this.run = run;
+    startSecond = run.period().startEpochSecond();
+    endSecond = run.period().getEndEpochSecond();
+    writeCount = getHistogram(Series.ACKNOWLEDGED, startSecond, endSecond).getTotalCount();
+  }
+
+  /** Returns the report. {@code verification} is null if the totals were not verified. */
+  public static ObjectNode createReport(RunResult run, @Nullable Verification verification) {
+    Report report = new Report(run);
+    report.addThroughput();
+    report.addLatencies();
+    report.addCpu();
+    report.addReplicas();
+    report.addStore();
+    report.addFaults();
+    report.addSeconds();
+    report.addVerdict(verification);
+    return report.root;
+  }
+
+  private void addThroughput() {
+    root.putObject("run")
+        .put("start", Instant.ofEpochSecond(startSecond).toString())
+        .put("duration_s", endSecond - startSecond)
+        .put("seed", run.seed());
+    root.putObject("writes")
+        .put("acknowledged", writeCount)
+        .put("per_second", writeCount / (endSecond - startSecond));
+    ObjectNode counters = root.putObject("counters");
+    for (Counter counter : Counter.values()) {
+      counters.put(getFieldName(counter), run.measurements().getCount(counter));
+    }
+  }
+
+  private void addLatencies() {
+    ObjectNode latencies = root.putObject("latency_ms");
+    for (Series series : Series.values()) {
+      Histogram histogram = getHistogram(series, startSecond, endSecond);
+      if (histogram.getTotalCount() > 0 && series != Series.ACKNOWLEDGED) {
+        putPercentiles(latencies.putObject(getFieldName(series)), histogram);
+      }
+    }
+  }
+
+  private void addCpu() {
+    Map<String, Long> micros = run.usage().getSums(Group.CPU, startSecond, endSecond);
+    // Given replicas are not child processes, and report their own CPU time.
+    Long reportedSeconds =
+        run.usage()
+            .getSums(Group.REPLICA, startSecond, endSecond)
+            .get("orgledger_process_cpu_seconds_total");
+    if (reportedSeconds != null) {
+      micros.putIfAbsent(ResourceMonitor.REPLICA_CPU, reportedSeconds * 1_000_000);
+    }
+    ObjectNode cpu = root.putObject("cpu");
+    micros.forEach((name, amount) -> putRatio(cpu, name + "_us_per_write", amount, writeCount));
+    if (micros.containsKey(ResourceMonitor.STORE_CPU)) {
+      long serverMicros =
+          micros.get(ResourceMonitor.STORE_CPU)
+              + micros.getOrDefault(ResourceMonitor.REPLICA_CPU, 0L);
+      putRatio(cpu, "server_cores", serverMicros / 1e6, endSecond - startSecond);
+      putRatio(cpu, "writes_per_server_cpu_second", writeCount * 1e6, serverMicros);
+    }
+  }
+
+  private void addReplicas() {
+    ObjectNode replicas = root.putObject("replicas");
+    if (run.gc().peakHeapMegabytes() > 0) {
+      replicas.put("peak_heap_after_gc_mb", run.gc().peakHeapMegabytes());
+      replicas.put("max_gc_pause_ms", run.gc().maxPauseMillis());
+    }
+    Timeline timeline = run.timeline();
+    if (!timeline.drainMillis().isEmpty()) {
+      replicas.put("replaced", timeline.drainMillis().size());
+      replicas.put("max_start_ms", Collections.max(timeline.startMillis()));
+      replicas.put("max_drain_ms", Collections.max(timeline.drainMillis()));
+    }
+    long sealCount = 0;
+    for (var series : run.usage().getSums(Group.REPLICA, startSecond - 1, endSecond).entrySet()) {
+      sealCount += series.getKey().startsWith("orgledger_seals_total") ? series.getValue() : 0;
+    }
+    replicas.put("seals", sealCount);
+    run.usage()
+        .getSums(Group.REPLICA, startSecond, endSecond)
+        .forEach(root.putObject("replica_counters")::put);
+  }
+
+  private void addStore() {
+    Map<String, Long> counts = run.usage().getSums(Group.STORE, startSecond, endSecond);
+    if (counts.isEmpty()) {
+      return;
+    }
+    ObjectNode store = root.putObject("store");
+    counts.forEach(store::put);
+    Map<String, Long> byDirectory =
+        run.usage().getSums(Group.STORE_DIRECTORY, startSecond, endSecond);
+    byDirectory.values().removeIf(count -> count == 0);
+    byDirectory.forEach(root.putObject("store_by_directory")::put);
+    double microdollars = 0;
+    for (String kind : REQUEST_KINDS) {
+      microdollars +=
+          DOLLARS_PER_MILLION_REQUESTS.getOrDefault(kind, 0.0) * counts.getOrDefault(kind, 0L);
+    }
+    putRatio(store, "dollars_per_million_writes", microdollars, writeCount);
+    long faultSecond = getFirstFaultSecond();
+    long steadySeconds = faultSecond - startSecond;
+    if (faultSecond == endSecond || steadySeconds == 0) {
+      return;
+    }
+    long peakCount = 0;
+    for (long second = faultSecond; second < endSecond; second++) {
+      peakCount = Math.max(peakCount, countStoreRequests(second, second + 1));
+    }
+    ObjectNode afterFault = root.putObject("store_after_fault");
+    long steadyCount = countStoreRequests(startSecond, faultSecond);
+    putRatio(afterFault, "steady_per_second", steadyCount, steadySeconds);
+    afterFault.put("peak_second", peakCount);
+    putRatio(afterFault, "peak_to_steady", peakCount * steadySeconds, steadyCount);
+    long moveCount = run.measurements().getCount(Counter.ROUND_CHANGES);
+    Map<String, Long> steadyCounts = run.usage().getSums(Group.STORE, startSecond, faultSecond);
+    for (String kind : REQUEST_KINDS) {
+      double steadyRate = (double) steadyCounts.getOrDefault(kind, 0L) / steadySeconds;
+      double extraCount = counts.getOrDefault(kind, 0L) - steadyRate * (endSecond - startSecond);
+      putRatio(afterFault, kind + "_per_moved_key", extraCount, moveCount);
+    }
+  }
+
+  private void addFaults() {
+    ArrayNode faults = root.putArray("faults");
+    for (Fault fault : run.timeline().faults()) {
+      ObjectNode node = faults.addObject().put("name", fault.name());
+      putRatio(node, "at_s", fault.startNanos() - run.period().getStartNanos(), NANOS_PER_SECOND);
+      long firstSecond = fault.startNanos() / NANOS_PER_SECOND;
+      long lastSecond = Math.min(endSecond, fault.endNanos() / NANOS_PER_SECOND);
+      long acknowledged =
+          getHistogram(Series.ACKNOWLEDGED, firstSecond, lastSecond).getTotalCount();
+      putRatio(node, "writes_per_second", acknowledged, lastSecond - firstSecond);
+      long recoverySecond = findRecoverySecond(lastSecond);
+      if (recoverySecond < endSecond) {
+        long recoveryNanos = Math.max(0, recoverySecond * NANOS_PER_SECOND - fault.endNanos());
+        putRatio(node, "recovery_s", recoveryNanos, NANOS_PER_SECOND);
+      }
+      Histogram movedKeys =
+          run.measurements()
+              .getHistogram(
+                  Series.HANDOFF, fault.startNanos(), fault.startNanos() + NANOS_PER_SECOND);
+      if (movedKeys.getTotalCount() > 0) {
+        putPercentiles(node.putObject("first_second_ms"), movedKeys);
+      }
+    }
+  }
+
+  /**
+   * Returns the first of several seconds in a row with no refusal and a p99 near the steady one.
+   */
+  private long findRecoverySecond(long firstSecond) {
+    Histogram steady = getHistogram(Series.WRITE, startSecond, getFirstFaultSecond());
+    long limitMicros = RECOVERED_P99_FACTOR * steady.getValueAtPercentile(99);
+    int normalCount = 0;
+    for (long second = firstSecond; second < endSecond; second++) {
+      boolean isNormal =
+          getHistogram(Series.WRITE, second, second + 1).getValueAtPercentile(99) <= limitMicros
+              && getHistogram(Series.REFUSAL, second, second + 1).getTotalCount() == 0;
+      normalCount = isNormal ? normalCount + 1 : 0;
+      if (normalCount == RECOVERED_SECOND_COUNT) {
+        return second + 1 - RECOVERED_SECOND_COUNT;
+      }
+    }
+    return endSecond;
+  }
+
+  private void addSeconds() {
+    ArrayNode seconds = root.putArray("seconds");
+    for (long second = startSecond; second < endSecond; second++) {
+      Histogram writes = getHistogram(Series.WRITE, second, second + 1);
+      seconds
+          .addObject()
+          .put("second", second - startSecond)
+          .put("sent", writes.getTotalCount())
+          .put(
+              "acknowledged", getHistogram(Series.ACKNOWLEDGED, second, second + 1).getTotalCount())
+          .put("refused", getHistogram(Series.REFUSAL, second, second + 1).getTotalCount())
+          .put("p50_ms", getMillis(writes, 50))
+          .put("p99_ms", getMillis(writes, 99))
+          .put("max_ms", getMillis(writes, 100))
+          .put("store_requests", countStoreRequests(second, second + 1));
+    }
+  }
+
+  private void addVerdict(@Nullable Verification verification) {
+    ArrayNode problems = root.putArray("problems");
+    run.crashes().forEach(problems::add);
+    long wrongAnswerCount = run.measurements().getCount(Counter.WRONG_ANSWERS);
+    if (wrongAnswerCount > 0) {
+      problems.add(wrongAnswerCount + " answers were wrong");
+    }
+    if (writeCount == 0) {
+      problems.add("no write was acknowledged in the measured period");
+    }
+    if (verification != null) {
+      root.putObject("verification")
+          .put("keys", verification.keys())
+          .put("wrong_keys", verification.wrongKeys())
+          .put("uncertain_keys", verification.uncertainKeys());
+      verification.examples().forEach(problems::add);
+    }
+    String success = verification == null ? "unverified" : "passed";
+    root.put("result", problems.isEmpty() ? success : "failed");
+  }
+
+  private long getFirstFaultSecond() {
+    return run.timeline().faults().stream()
+        .mapToLong(fault -> fault.startNanos() / NANOS_PER_SECOND)
+        .reduce(endSecond, Math::min);
+  }
+
+  private long countStoreRequests(long fromSecond, long toSecond) {
+    Map<String, Long> counts = run.usage().getSums(Group.STORE, fromSecond, toSecond);
+    return REQUEST_KINDS.stream().mapToLong(kind -> counts.getOrDefault(kind, 0L)).sum();
+  }
+
+  private Histogram getHistogram(Series series, long fromSecond, long toSecond) {
+    return run.measurements()
+        .getHistogram(series, fromSecond * NANOS_PER_SECOND, toSecond * NANOS_PER_SECOND);
+  }
+
+  private static void putPercentiles(ObjectNode node, Histogram histogram) {
+    node.put("count", histogram.getTotalCount())
+        .put("p50", getMillis(histogram, 50))
+        .put("p90", getMillis(histogram, 90))
+        .put("p99", getMillis(histogram, 99))
+        .put("p99_9", getMillis(histogram, 99.9))
+        .put("p99_99", getMillis(histogram, 99.99))
+        .put("max", getMillis(histogram, 100));
+  }
+
+  private static double getMillis(Histogram histogram, double percentile) {
+    return Math.round(histogram.getValueAtPercentile(percentile) / 100.0) / 10.0;
+  }
+
+  /** Adds the ratio with three decimals, or nothing if it is undefined. */
+  private static void putRatio(ObjectNode node, String name, Number dividend, long divisor) {
+    if (divisor > 0) {
+      node.put(name, Math.round(dividend.doubleValue() / divisor * 1_000) / 1_000.0);
+    }
+  }
+
+  private static String getFieldName(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+}

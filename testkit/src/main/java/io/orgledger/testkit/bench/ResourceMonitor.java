@@ -1,0 +1,153 @@
+package io.orgledger.testkit.bench;
+
+import static io.orgledger.testkit.load.EpochClock.NANOS_PER_SECOND;
+
+import io.orgledger.emulator.admin.AdminClient;
+import io.orgledger.emulator.admin.Stats;
+import io.orgledger.testkit.bench.ResourceUsage.Group;
+import io.orgledger.testkit.cluster.ServerProcess;
+import io.orgledger.testkit.load.EpochClock;
+import io.orgledger.testkit.load.MeasuredPeriod;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Samples CPU time and store counters at each whole second, and replicas' counters on demand. */
+final class ResourceMonitor implements AutoCloseable {
+  static final String REPLICA_CPU = "replicas";
+  static final String STORE_CPU = "store";
+  static final String GENERATOR_CPU = "generator";
+
+  private static final Logger LOG = LoggerFactory.getLogger(ResourceMonitor.class);
+  private static final int SCRAPE_THREAD_COUNT = 16;
+
+  private final Deployment deployment;
+  private final MeasuredPeriod period;
+  private final boolean monitorsServers;
+  private final ResourceUsage usage = new ResourceUsage();
+  private final Map<List<Object>, Long> previousValues = new HashMap<>();
+  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+  private final ExecutorService scrapers = Executors.newFixedThreadPool(SCRAPE_THREAD_COUNT);
+
+  /**
+   * Starts sampling.
+   *
+   * @param monitorsServers true in only one of a run's generator processes
+   */
+  ResourceMonitor(Deployment deployment, MeasuredPeriod period, boolean monitorsServers) {
+    this.deployment = deployment;
+    this.period = period;
+    this.monitorsServers = monitorsServers;
+    // The first sample of a counter is its whole value, and belongs to no second of the run.
+    scrapeReplicas(deployment.getReplicaUrls(), 0);
+    long startSecond = period.startEpochSecond();
+    runAtSecond(startSecond, () -> scrapeReplicas(deployment.getReplicaUrls(), startSecond - 1));
+    for (long second = startSecond; second <= period.getEndEpochSecond(); second++) {
+      long previousSecond = second - 1;
+      runAtSecond(second, () -> sampleSecond(previousSecond));
+    }
+  }
+
+  /** Records the counters of a replica that is about to stop. */
+  void scrapeReplica(URI url) {
+    scrapeReplicas(List.of(url), period.startEpochSecond()).join();
+  }
+
+  /** Waits for the end of the period, and takes the last samples. */
+  ResourceUsage finish() throws InterruptedException {
+    timer.shutdown();
+    timer.awaitTermination(
+        period.durationSeconds() + period.warmUpSeconds() + 60, TimeUnit.SECONDS);
+    scrapeReplicas(deployment.getReplicaUrls(), period.startEpochSecond()).join();
+    return usage;
+  }
+
+  @Override
+  public void close() {
+    timer.shutdownNow();
+    scrapers.shutdownNow();
+  }
+
+  private void runAtSecond(long epochSecond, Runnable task) {
+    long delayNanos = epochSecond * NANOS_PER_SECOND - EpochClock.getNanos();
+    timer.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private void sampleSecond(long second) {
+    for (AdminClient emulator :
+        monitorsServers ? deployment.getEmulators() : List.<AdminClient>of()) {
+      try {
+        recordStore(emulator, second);
+      } catch (IOException e) {
+        // The emulator is down, or the store is not an emulator.
+        LOG.debug("no store counters", e);
+      }
+    }
+    Duration ownCpuTime = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+    recordCpuTime(GENERATOR_CPU, this, ownCpuTime, second);
+    for (ServerProcess process : deployment.getReplicaProcesses()) {
+      recordCpuTime(REPLICA_CPU, process, process.getCpuTime(), second);
+    }
+    for (ServerProcess process : deployment.getStoreProcesses()) {
+      recordCpuTime(STORE_CPU, process, process.getCpuTime(), second);
+    }
+  }
+
+  private CompletableFuture<Void> scrapeReplicas(List<URI> urls, long second) {
+    return CompletableFuture.allOf(
+        urls.stream()
+            .filter(url -> monitorsServers)
+            .map(url -> CompletableFuture.runAsync(() -> recordReplica(url, second), scrapers))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private void recordStore(AdminClient emulator, long second) throws IOException {
+    Stats stats = emulator.getStats();
+    Map<String, Long> counters = new HashMap<>();
+    stats.requests().forEach((kind, count) -> counters.put(kind.name(), count));
+    counters.put("bytes_in", stats.bytesIn());
+    counters.put("bytes_out", stats.bytesOut());
+    recordCounters(Group.STORE, emulator, counters, second);
+    Map<String, Long> byDirectory = new HashMap<>();
+    for (var directory : stats.requestsByDirectory().entrySet()) {
+      directory
+          .getValue()
+          .forEach((kind, count) -> byDirectory.put(directory.getKey() + "." + kind, count));
+    }
+    recordCounters(Group.STORE_DIRECTORY, emulator, byDirectory, second);
+  }
+
+  private void recordReplica(URI url, long second) {
+    try {
+      recordCounters(
+          Group.REPLICA, url, deployment.getOperationsClient().getReplicaCounters(url), second);
+    } catch (IOException e) {
+      LOG.warn("The report lacks a replica's counters: {}", e.getMessage());
+    }
+  }
+
+  private void recordCpuTime(String name, Object source, Duration cpuTime, long second) {
+    recordCounters(Group.CPU, source, Map.of(name, cpuTime.toNanos() / 1_000), second);
+  }
+
+  private synchronized void recordCounters(
+      Group group, Object source, Map<String, Long> counters, long second) {
+    counters.forEach(
+        (name, value) -> {
+          Long previous = previousValues.put(List.of(source, name), value);
+          // A counter that fell belongs to a restarted process.
+          long increase = previous == null || value < previous ? value : value - previous;
+          usage.addAmount(group, name, second, increase);
+        });
+  }
+}

@@ -1,0 +1,51 @@
+package io.orgledger.testkit.bench;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Amounts per group, name and epoch second. Thread safe. */
+public final class ResourceUsage {
+  /** The kinds of amounts. */
+  enum Group {
+    /** Microseconds, by kind of process. */
+    CPU,
+    /** The emulators' counters. */
+    STORE,
+    /** The emulators' requests by top-level directory, such as heads or logs, and by kind. */
+    STORE_DIRECTORY,
+    /** The replicas' Prometheus counters, which are read only a few times in a run. */
+    REPLICA
+  }
+
+  @JsonProperty
+  private final Map<Group, Map<String, TreeMap<Long, Long>>> amounts = new TreeMap<>();
+
+  synchronized void addAmount(Group group, String name, long epochSecond, long amount) {
+    amounts
+        .computeIfAbsent(group, unused -> new TreeMap<>())
+        .computeIfAbsent(name, unused -> new TreeMap<>())
+        .merge(epochSecond, amount, Long::sum);
+  }
+
+  void add(ResourceUsage other) {
+    for (var group : other.amounts.entrySet()) {
+      for (var series : group.getValue().entrySet()) {
+        series
+            .getValue()
+            .forEach(
+                (second, amount) -> addAmount(group.getKey(), series.getKey(), second, amount));
+      }
+    }
+  }
+
+  /** Returns each name's sum over the seconds {@code [startSecond, endSecond)}. */
+  synchronized Map<String, Long> getSums(Group group, long startSecond, long endSecond) {
+    Map<String, Long> sums = new TreeMap<>();
+    for (var series : amounts.getOrDefault(group, Map.of()).entrySet()) {
+      var values = series.getValue().subMap(startSecond, endSecond).values();
+      sums.put(series.getKey(), values.stream().mapToLong(Long::longValue).sum());
+    }
+    return sums;
+  }
+}

@@ -1,0 +1,48 @@
+package io.orgledger.testkit.bench;
+
+import java.time.Duration;
+import java.util.Locale;
+
+/** What happens during the measured period. */
+public enum Scenario {
+  STEADY(0),
+  /** Drains and restarts one replica after another under its name, until the period ends. */
+  ROLLING_RESTART(0),
+  /** Starts a replica under a new name and then drains the oldest, until the period ends. */
+  ROLLING_REPLACE(0),
+  KILL(0),
+  KILL_THIRD(0),
+  PAUSE(30),
+  /** Kills one replica, and after the fault duration pauses another for as long. */
+  KILL_AND_PAUSE(5),
+  /** Kills the emulators, and restarts them after the fault duration. */
+  KILL_STORE(1),
+  /** Raises the rate for the fault duration. Refused writes are not retried. */
+  OVERLOAD(10);
+
+  private final int defaultFaultSeconds;
+
+  Scenario(int defaultFaultSeconds) {
+    this.defaultFaultSeconds = defaultFaultSeconds;
+  }
+
+  public Duration getDefaultFaultDuration() {
+    return Duration.ofSeconds(defaultFaultSeconds);
+  }
+
+  /** Returns the number of local replicas that the scenario needs. */
+  public int getMinimumReplicaCount() {
+    return switch (this) {
+      case STEADY, OVERLOAD, KILL_STORE -> 0;
+      case ROLLING_REPLACE -> 1;
+      case ROLLING_RESTART, KILL, KILL_THIRD, PAUSE -> 2;
+      case KILL_AND_PAUSE -> 3;
+    };
+  }
+
+  /** Returns the flag value. */
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

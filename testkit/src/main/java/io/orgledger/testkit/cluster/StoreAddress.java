@@ -1,0 +1,37 @@
+package io.orgledger.testkit.cluster;
+
+import io.orgledger.api.StoreLocation;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+
+/**
+ * A store, as this process and its child processes reach it.
+ *
+ * @param environment returns the AWS settings that a replica of a given name does not inherit
+ */
+public record StoreAddress(
+    StoreLocation location, Function<String, Map<String, String>> environment) {
+  /** Returns the {@code --store} and {@code --endpoint} flags. */
+  public List<String> toFlags() {
+    List<String> flags = new ArrayList<>();
+    for (StoreLocation.Shard shard : location.getShards()) {
+      flags.addAll(List.of("--store", "s3://" + shard.bucket() + "/" + shard.prefix()));
+      if (shard.endpoint() != null) {
+        flags.addAll(List.of("--endpoint", shard.endpoint().toString()));
+      }
+    }
+    return flags;
+  }
+
+  public List<URI> getEndpoints() {
+    return location.getShards().stream()
+        .map(StoreLocation.Shard::endpoint)
+        .filter(Objects::nonNull)
+        .distinct()
+        .toList();
+  }
+}

@@ -1,0 +1,27 @@
+package io.orgledger.testkit.load;
+
+import java.time.Instant;
+
+/** One usage event, shared by its retries and duplicates. Confined to its worker's thread. */
+public final class Event {
+  public final String id;
+  public final int keyIndex;
+  public final int quantity;
+  public final Instant timestamp;
+
+  /** Whether an answer said that the event is saved. */
+  boolean isAcknowledged;
+
+  /** Whether an attempt had an unknown outcome before any acknowledgement. */
+  boolean isUncertain;
+
+  /** The version of the first {@code saved} answer, or 0. */
+  long savedVersion;
+
+  Event(String id, int keyIndex, int quantity, Instant timestamp) {
+    this.id = id;
+    this.keyIndex = keyIndex;
+    this.quantity = quantity;
+    this.timestamp = timestamp;
+  }
+}

@@ -1,0 +1,101 @@
+package io.orgledger.testkit.load;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+
+/** Runs phases of load, one at a time, on a set of single-threaded workers. */
+public final class LoadGenerator implements AutoCloseable {
+  private final LoadSettings settings;
+  private final KeyTable keyTable;
+  private final EventLoopGroup eventLoops;
+  private final List<AnswerRecorder> recorders = new ArrayList<>();
+  private final List<LoadWorker> workers = new ArrayList<>();
+
+  public LoadGenerator(
+      LoadSettings settings, Transport.Factory transports, AttemptListener listener) {
+    this.settings = settings;
+    keyTable = new KeyTable(settings.keys());
+    eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            settings.threadCount(),
+            new DefaultThreadFactory("load", /* daemon= */ true),
+            NioIoHandler.newFactory());
+    for (int index = 0; index < settings.threadCount(); index++) {
+      var recorder = new AnswerRecorder(settings, keyTable, listener);
+      recorders.add(recorder);
+      workers.add(new LoadWorker(eventLoops.next(), settings, recorder, transports));
+    }
+  }
+
+  public LoadSettings getSettings() {
+    return settings;
+  }
+
+  /** Writes one event to each key of the partition, which makes every key held. */
+  public CompletableFuture<Void> writeEveryKey(int outstandingWriteCount) {
+    int workerLimit = Math.max(1, outstandingWriteCount / workers.size());
+    KeySpace keys = settings.keys();
+    AtomicInteger nextOffset = new AtomicInteger();
+    OperationSource source =
+        (worker, nowNanos) -> {
+          while (worker.getOutstandingCount() < workerLimit) {
+            int offset = nextOffset.getAndIncrement();
+            if (offset >= keys.getPartitionSize()) {
+              return false;
+            }
+            worker.submitWrite(worker.createEvent(keys.getKeyIndex(offset), nowNanos), nowNanos);
+          }
+          return true;
+        };
+    return runPhase(() -> source, /* retriesRefusals= */ true);
+  }
+
+  /** Sends {@code workload} through {@code period}, and completes after the last answer. */
+  public CompletableFuture<Void> runWorkload(Workload workload, MeasuredPeriod period) {
+    KeySpace keys = settings.keys();
+    var sampler = workload.distribution().createSampler(keys.keyCount(), workload.seed());
+    var random = new SplittableRandom(workload.seed() + keys.partitionIndex());
+    return runPhase(
+        () -> new WorkloadSource(workload, settings, sampler, random.split(), period),
+        workload.retriesRefusals());
+  }
+
+  /** Returns the number of writes acknowledged so far. Callable during a phase. */
+  public long getAcknowledgedCount() {
+    return recorders.stream().mapToLong(AnswerRecorder::getAcknowledgedCount).sum();
+  }
+
+  /** Returns the measurements of all phases. Callable between phases. */
+  public Measurements getMeasurements() {
+    Measurements sum = new Measurements();
+    recorders.forEach(recorder -> sum.add(recorder.getMeasurements()));
+    return sum;
+  }
+
+  /** Callable between phases. */
+  public ExpectedTotals getExpectedTotals() {
+    return keyTable.getExpectedTotals(settings.meter());
+  }
+
+  @Override
+  public void close() {
+    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  private CompletableFuture<Void> runPhase(
+      Supplier<OperationSource> sources, boolean retriesRefusals) {
+    return CompletableFuture.allOf(
+        workers.stream()
+            .map(worker -> worker.runPhase(sources.get(), retriesRefusals))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+}

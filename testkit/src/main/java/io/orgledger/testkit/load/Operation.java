@@ -1,0 +1,28 @@
+package io.orgledger.testkit.load;
+
+import org.jspecify.annotations.Nullable;
+
+/** A write or an owner read, from its scheduled send time through all of its attempts. */
+public final class Operation {
+  public final int keyIndex;
+
+  /** The event to write, or null for a read. */
+  public final @Nullable Event event;
+
+  long scheduledNanos;
+  long attemptNanos;
+  int attemptCount;
+
+  /** For a read, the key's highest version in any answer before the attempt was sent. */
+  long minimumVersion;
+
+  Operation(int keyIndex, @Nullable Event event) {
+    this.keyIndex = keyIndex;
+    this.event = event;
+  }
+
+  /** Returns the {@link EpochClock} time at which the latest attempt was sent. */
+  public long getAttemptNanos() {
+    return attemptNanos;
+  }
+}

@@ -1,0 +1,22 @@
+package io.orgledger.testkit.load;
+
+import io.netty.channel.EventLoop;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** One worker's interface to the cluster. All calls and answers are on the worker's thread. */
+public interface Transport {
+  /** Makes one attempt at a batch of writes, or at one read. Each operation gets one answer. */
+  void send(List<Operation> operations);
+
+  /** Called about once a millisecond. */
+  void poll(long nowNanos);
+
+  /** Creates each worker's transport. */
+  interface Factory extends AutoCloseable {
+    Transport create(EventLoop eventLoop, String meter, BiConsumer<Operation, Answer> onAnswer);
+
+    @Override
+    default void close() {}
+  }
+}
