@@ -139,20 +139,10 @@ class PartitionTest {
   void recoversFromRepeatedPartitionsOfEveryKind(long seed) {
     Fleet fleet = Fleet.start(seed, 9);
     SimulatedNetwork network = fleet.world.getNetwork();
-    for (int round = 0; round < 18; round++) {
-      int split = fleet.world.getRandom().nextInt(1, 8);
-      List<String> side = fleet.getAddresses(0, split);
-      switch (round % 6) {
-        case 0 -> network.partition(side, fleet.getAddresses(split, 9));
-        case 1 -> network.partitionOneWay(side, fleet.getAddresses(split, 9));
-        case 2 -> network.partition(side, fleet.getAddresses(split + 1, 9));
-        case 3 -> side.forEach(fleet.world.getStore()::disconnectClient);
-        case 4 -> {
-          network.partition(side, fleet.getAddresses(split, 9));
-          side.forEach(fleet.world.getStore()::disconnectClient);
-        }
-        default -> cutRandomLinks(fleet);
-      }
+    for (int round = 0; round < 21; round++) {
+      PartitionKind kind = PartitionKind.values()[round % PartitionKind.values().length];
+      kind.injectFault(
+          fleet.world, fleet.getAddresses(0, 9), fleet.world.getRandom().nextInt(1, 8));
       fleet.runForMillis(fleet.world.getRandom().nextInt(200, 12_000));
       network.heal();
       fleet.world.getStore().heal();
@@ -166,23 +156,13 @@ class PartitionTest {
   }
 
   @SeededTest
-  void keepsConnectedSideWhenRandomLinksStayCut(long seed) {
+  void keepsOneSideServingWhenRandomLinksStayCut(long seed) {
     Fleet fleet = Fleet.start(seed, 9);
-    cutRandomLinks(fleet);
+    PartitionKind.RANDOM_LINKS.injectFault(fleet.world, fleet.getAddresses(0, 9), 0);
 
     for (int second = 0; second < 30; second++) {
       fleet.runForMillis(1000);
       assertThat(fleet.getServingReplicas()).isNotEmpty();
-    }
-  }
-
-  private static void cutRandomLinks(Fleet fleet) {
-    for (FakeReplica source : fleet.replicas) {
-      for (FakeReplica target : fleet.replicas) {
-        if (fleet.world.getRandom().nextBoolean()) {
-          fleet.world.getNetwork().cutLink(source.getAddress(), target.getAddress());
-        }
-      }
     }
   }
 }

@@ -1,0 +1,91 @@
+package io.orgledger.testkit.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.internal.membership.Member;
+import io.orgledger.testkit.membership.Seeds.SeededTest;
+import io.orgledger.testkit.simulation.StoreFault;
+import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
+import io.orgledger.testkit.simulation.cluster.ViewFilter;
+import java.time.Duration;
+import java.util.List;
+
+/** Fault cases 13 to 15 as clients of the production engine see them. */
+class EngineFaultTest {
+  @SeededTest
+  void boundsRoundsWhileViewsDifferForOneMinute(long seed) {
+    LoadedCluster loaded = new LoadedCluster(seed, 5);
+    SimulatedReplica first = loaded.replicas.get(0);
+    SimulatedReplica second = loaded.replicas.get(1);
+    first.setViewFilter(excludeFromPlacement(second));
+    second.setViewFilter(excludeFromPlacement(first));
+
+    loaded.assertAcknowledged(loaded.runLoad(loaded.replicas, Duration.ofMinutes(1)));
+    loaded.replicas.forEach(replica -> replica.setViewFilter(ViewFilter.NONE));
+    loaded.runLoad(loaded.replicas, Fleet.RECOVERY_TIMEOUT);
+
+    loaded.assertEveryWriteSucceeds(loaded.replicas);
+    assertThat(loaded.replicas.stream().map(r -> r.getEngine().getView().getMembers()).distinct())
+        .hasSize(1);
+    for (int index = 0; index < LoadedCluster.KEY_COUNT; index++) {
+      assertThat(loaded.cluster.getAudit().getHead(LoadedCluster.getKey(index)).getRound())
+          .isLessThanOrEqualTo(3);
+    }
+  }
+
+  @SeededTest
+  void acceptsEveryWriteTenSecondsAfterEachKindOfPartition(long seed) {
+    LoadedCluster loaded = new LoadedCluster(seed, 6);
+    for (PartitionKind kind : PartitionKind.values()) {
+      for (int round = 0; round < 2; round++) {
+        kind.injectFault(
+            loaded.world, loaded.getAddresses(), loaded.world.getRandom().nextInt(1, 5));
+        loaded.runLoad(loaded.replicas, Duration.ofMillis(loaded.world.getRandom().nextInt(6000)));
+        loaded.world.getNetwork().heal();
+        loaded.world.getStore().heal();
+        loaded.runLoad(loaded.replicas, Duration.ofMillis(500));
+      }
+      loaded.world.runFor(Duration.ofMillis(9500));
+      loaded.assertEveryWriteSucceeds(loaded.replicas);
+    }
+  }
+
+  @SeededTest
+  void acceptsEveryWriteOnLargerSideOfLastingPartition(long seed) {
+    for (PartitionKind kind : PartitionKind.values()) {
+      if (kind != PartitionKind.RANDOM_LINKS) {
+        LoadedCluster loaded = new LoadedCluster(seed, 6);
+        List<SimulatedReplica> largerSide = loaded.replicas.subList(2, 6);
+        kind.injectFault(loaded.world, loaded.getAddresses(), 2);
+        loaded.runLoad(loaded.replicas, Fleet.RECOVERY_TIMEOUT);
+
+        loaded.assertEveryWriteSucceeds(
+            kind == PartitionKind.BRIDGE ? loaded.replicas : largerSide);
+        loaded.assertAcknowledged(loaded.runLoad(largerSide, Duration.ofSeconds(10)));
+      }
+    }
+  }
+
+  @SeededTest
+  void recoversFromStoreOutagesWithoutSeals(long seed) {
+    LoadedCluster loaded = new LoadedCluster(seed, 6);
+    StoreFault fault =
+        List.of(StoreFault.FAIL, StoreFault.TIME_OUT, StoreFault.THROTTLE).get((int) (seed % 3));
+    for (long outageSeconds : List.of(1L, 5L, 15L)) {
+      loaded.world.getStore().setFaultSelector(request -> fault);
+      loaded.runLoad(loaded.replicas, Duration.ofSeconds(outageSeconds));
+      loaded.world.getStore().heal();
+      loaded.runLoad(loaded.replicas, Fleet.RECOVERY_TIMEOUT);
+
+      loaded.assertEveryWriteSucceeds(loaded.replicas);
+    }
+
+    assertThat(loaded.getSealCount()).isZero();
+  }
+
+  /** Hiding the member altogether would not last: a report of its log puts it into a real view. */
+  private static ViewFilter excludeFromPlacement(SimulatedReplica replica) {
+    return member ->
+        member.name().equals(replica.getName()) ? member.withState(Member.State.DRAINING) : member;
+  }
+}
