@@ -164,7 +164,8 @@ final class BenchCommand implements Callable<Integer> {
       cluster.startReplicas(deployment);
     } else {
       deployment.setGivenReplicas(replicaUrls, generator.apiToken);
-      deployment.getOperationsClient().getJoinedNames(replicaUrls.get(0));
+      // Fails now, and with the cause, if the URL or the token is wrong.
+      deployment.fetchMembers();
     }
     if (generator.cpuList != null) {
       CpuAffinity.pinCurrentProcess(generator.cpuList);
@@ -175,8 +176,8 @@ final class BenchCommand implements Callable<Integer> {
             keySpace,
             KeyGroups.createGroups(
                 deployment, loadRun.workload(), keySpace.keyCount(), keys.getSizes()));
-    try (Transport.Factory transports = generator.createTransports(deployment);
-        var load = new LoadGenerator(settings, transports, AttemptListener.NONE)) {
+    Transport.Factory transports = generator.createTransports(deployment);
+    try (var load = new LoadGenerator(settings, transports, AttemptListener.NONE)) {
       return loadRun.execute(deployment, load, this::printProgress);
     }
   }

@@ -2,11 +2,13 @@ package io.orgledger.cli;
 
 import io.orgledger.cli.Flags.SecondsConverter;
 import io.orgledger.testkit.bench.Deployment;
+import io.orgledger.testkit.load.ClientTransport;
 import io.orgledger.testkit.load.HttpSettings;
 import io.orgledger.testkit.load.KeySpace;
 import io.orgledger.testkit.load.LoadSettings;
 import io.orgledger.testkit.load.Series;
 import io.orgledger.testkit.load.Transport;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -22,14 +24,15 @@ final class GeneratorOptions {
 
   /** The interface that carries the load. */
   enum Interface {
-    HTTP
+    HTTP,
+    CLIENT
   }
 
   @Option(
       names = "--interface",
       defaultValue = "http",
       paramLabel = "NAME",
-      description = "http. Default: ${DEFAULT-VALUE}.")
+      description = "http, or client for the Java client. Default: ${DEFAULT-VALUE}.")
   Interface loadInterface;
 
   @Option(
@@ -81,7 +84,11 @@ final class GeneratorOptions {
     return new LoadSettings(keys, meter, threadCount, batchSize, retryTimeout, keyGroups);
   }
 
-  Transport.Factory createTransports(Deployment deployment) {
-    return new HttpSettings(deployment::getReplicaUrls, connectionCount / threadCount, apiToken);
+  Transport.Factory createTransports(Deployment deployment) throws IOException {
+    return switch (loadInterface) {
+      case HTTP ->
+          new HttpSettings(deployment::getReplicaUrls, connectionCount / threadCount, apiToken);
+      case CLIENT -> ClientTransport.createFactory(deployment.fetchMembers().values(), apiToken);
+    };
   }
 }

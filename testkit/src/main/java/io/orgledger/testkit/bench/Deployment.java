@@ -10,6 +10,7 @@ import io.orgledger.testkit.cluster.StoreAddress;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +75,11 @@ public final class Deployment implements AutoCloseable {
 
   public @Nullable LocalCluster getLocalCluster() {
     return localCluster;
+  }
+
+  /** Returns the first replica's view: peer addresses by replica name. */
+  public Map<String, String> fetchMembers() throws IOException {
+    return operationsClient.getJoinedMembers(replicaUrls.get(0));
   }
 
   public OperationsClient getOperationsClient() {

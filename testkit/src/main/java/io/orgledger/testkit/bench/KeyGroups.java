@@ -34,7 +34,7 @@ public final class KeyGroups {
 
   private static BitSet findHotKeyNeighbors(Deployment deployment, int keyCount)
       throws IOException {
-    var names = deployment.getOperationsClient().getJoinedNames(deployment.getReplicaUrls().get(0));
+    var names = deployment.fetchMembers().keySet();
     View view =
         new View(
             names.stream().map(name -> new Member(0, name, 0, "", Member.State.JOINED)).toList());

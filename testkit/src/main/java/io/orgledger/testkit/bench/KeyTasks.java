@@ -1,5 +1,6 @@
 package io.orgledger.testkit.bench;
 
+import io.orgledger.api.StoreAccessSettings;
 import io.orgledger.testkit.load.EpochClock;
 import io.orgledger.testkit.load.KeySpace;
 import java.util.concurrent.CompletableFuture;
@@ -13,7 +14,15 @@ import java.util.function.IntFunction;
 final class KeyTasks {
   private static final long PROGRESS_INTERVAL_NANOS = 5 * EpochClock.NANOS_PER_SECOND;
 
+  private static final int MAX_THREAD_COUNT = 8;
+
   private KeyTasks() {}
+
+  /** Returns settings with which a store reader or writer runs that many tasks on several cores. */
+  static StoreAccessSettings createAccessSettings(int concurrency) {
+    int threadCount = Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
+    return StoreAccessSettings.DEFAULT.withThreadCount(threadCount).withConcurrency(concurrency);
+  }
 
   /**
    * Returns when all tasks have ended, or throws the first failure.

@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 
 /** Creates keys straight in the store, filled with entries of random text. Safe to repeat. */
 public final class Preloader {
-  private static final int CONCURRENCY = 128;
+  private static final int CONCURRENCY = 64;
   private static final int ENTRY_BYTES = 1_000;
 
   /** Gives all names the same length, so that they are inserted in order. */
@@ -29,7 +29,7 @@ public final class Preloader {
     }
     progress.accept(
         "Preloading %,d keys, %,d MB".formatted(keys.getPartitionSize(), totalBytes / 1_000_000));
-    try (StoreWriter writer = StoreWriter.open(store)) {
+    try (StoreWriter writer = StoreWriter.open(store, KeyTasks.createAccessSettings(CONCURRENCY))) {
       KeyTasks.runForEachKey(
           keys,
           CONCURRENCY,

@@ -38,7 +38,7 @@ public final class TotalsVerifier {
       StoreLocation store, List<ExpectedTotals> partitions, Consumer<String> progress)
       throws InterruptedException {
     progress.accept("Verifying every total from the store");
-    try (StoreReader reader = StoreReader.open(store)) {
+    try (StoreReader reader = StoreReader.open(store, KeyTasks.createAccessSettings(CONCURRENCY))) {
       return verifyTotals((key, meter) -> readTotal(reader, key, meter), partitions, progress);
     }
   }

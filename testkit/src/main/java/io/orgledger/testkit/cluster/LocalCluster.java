@@ -111,7 +111,10 @@ public final class LocalCluster implements AutoCloseable {
     List<ServerProcess> replicas = getReplicas();
     Set<String> names = replicas.stream().map(ServerProcess::getName).collect(Collectors.toSet());
     for (ServerProcess replica : replicas) {
-      while (!OperationsClient.ANONYMOUS.getJoinedNames(replica.getUrl()).equals(names)) {
+      while (!OperationsClient.ANONYMOUS
+          .getJoinedMembers(replica.getUrl())
+          .keySet()
+          .equals(names)) {
         if (System.nanoTime() > deadlineNanos) {
           throw replica.createFailure(
               "did not have the view " + names + " after " + VIEW_TIMEOUT.toSeconds() + " s");

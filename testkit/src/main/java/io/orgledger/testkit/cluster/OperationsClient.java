@@ -10,9 +10,7 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Blocking requests to the operations endpoints of a replica. */
@@ -38,15 +36,15 @@ public record OperationsClient(@Nullable String bearerToken) {
     }
   }
 
-  /** Returns the names of the joined members in a replica's view. */
-  public Set<String> getJoinedNames(URI replica) throws IOException {
-    Set<String> names = new TreeSet<>();
+  /** Returns the peer addresses of the joined members in a replica's view, by name. */
+  public Map<String, String> getJoinedMembers(URI replica) throws IOException {
+    Map<String, String> addresses = new TreeMap<>();
     for (JsonNode member : JSON.readTree(getText(replica, "/v1/members")).path("members")) {
       if (member.path("state").asText().equals("joined")) {
-        names.add(member.path("name").asText());
+        addresses.put(member.path("name").asText(), member.path("address").asText());
       }
     }
-    return names;
+    return addresses;
   }
 
   /** Returns a replica's Prometheus counters by series, rounded to integers. */

@@ -88,6 +88,7 @@ public final class LoadGenerator implements AutoCloseable {
 
   @Override
   public void close() {
+    workers.forEach(LoadWorker::closeTransport);
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
   }
 

@@ -65,6 +65,10 @@ final class LoadWorker {
     return completion;
   }
 
+  void closeTransport() {
+    transport.close();
+  }
+
   /** Returns the number of operations that were sent and have not ended. */
   int getOutstandingCount() {
     return outstandingCount;

@@ -1,0 +1,104 @@
+package io.orgledger.testkit.load;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.channel.EventLoop;
+import io.orgledger.api.Empty;
+import io.orgledger.api.QueryResult;
+import io.orgledger.api.Write;
+import io.orgledger.api.WriteResult;
+import io.orgledger.client.OrgledgerClient;
+import io.orgledger.ledger.usage.Usage;
+import io.orgledger.ledger.usage.UsageEvent;
+import io.orgledger.ledger.usage.UsageReport;
+import io.orgledger.testkit.load.Answer.Status;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Sends through a Java client of the worker's own. An attempt includes the client's retries. */
+public final class ClientTransport implements Transport {
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
+
+  private final OrgledgerClient client;
+  private final EventLoop eventLoop;
+  private final String meter;
+  private final BiConsumer<Operation, Answer> onAnswer;
+
+  private ClientTransport(
+      OrgledgerClient client,
+      EventLoop eventLoop,
+      String meter,
+      BiConsumer<Operation, Answer> onAnswer) {
+    this.client = client;
+    this.eventLoop = eventLoop;
+    this.meter = meter;
+    this.onAnswer = onAnswer;
+  }
+
+  /** Returns a factory of clients that start from the given peer addresses. */
+  public static Transport.Factory createFactory(Collection<String> seeds, @Nullable String token) {
+    return (eventLoop, meter, onAnswer) -> {
+      var builder = OrgledgerClient.newBuilder().setCallbackExecutor(eventLoop);
+      seeds.forEach(builder::addSeed);
+      if (token != null) {
+        builder.setToken(token);
+      }
+      return new ClientTransport(builder.build(), eventLoop, meter, onAnswer);
+    };
+  }
+
+  @Override
+  public void send(List<Operation> operations) {
+    Operation first = operations.get(0);
+    if (first.event == null) {
+      client
+          .query(KeySpace.getKey(first.keyIndex), Usage.READ, Empty.INSTANCE, ATTEMPT_TIMEOUT)
+          .thenAccept(result -> onAnswer.accept(first, toAnswer(result)));
+      return;
+    }
+    List<Write<Empty>> writes = new ArrayList<>(operations.size());
+    for (Operation operation : operations) {
+      Event event = requireNonNull(operation.event);
+      UsageEvent usage = UsageEvent.of(meter, event.quantity, event.timestamp);
+      writes.add(Usage.newWrite(KeySpace.getKey(event.keyIndex), event.id, usage));
+    }
+    client.submitAll(
+        writes,
+        ATTEMPT_TIMEOUT,
+        eventLoop,
+        (index, result) -> onAnswer.accept(operations.get(index), toAnswer(result)));
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private static Answer toAnswer(WriteResult<Empty> result) {
+    Status status =
+        switch (result.status()) {
+          case SAVED -> Status.SAVED;
+          case DUPLICATE -> Status.DUPLICATE;
+          case REJECTED -> Status.REJECTED;
+          case UNAVAILABLE -> Status.UNAVAILABLE;
+          case UNKNOWN -> Status.UNKNOWN;
+        };
+    String error = result.isSaved() ? null : result.errorCode();
+    return new Answer(status, result.round(), result.version(), error);
+  }
+
+  private Answer toAnswer(QueryResult<UsageReport> result) {
+    return switch (result.status()) {
+      case OK -> {
+        String total = result.requireValue().getTotal(meter).toPlainString();
+        yield new Answer(Status.READ, result.round(), result.version(), total);
+      }
+      case REJECTED -> Answer.ofFailure(Status.REJECTED, result.errorCode());
+      case UNAVAILABLE -> Answer.ofFailure(Status.UNAVAILABLE, result.errorCode());
+    };
+  }
+}
