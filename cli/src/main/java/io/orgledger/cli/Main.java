@@ -84,6 +84,7 @@ public final class Main implements Callable<Integer> {
     subcommands.put("fsck", FsckCommand.class);
     subcommands.put("bench", BenchCommand.class);
     subcommands.put("simulate", SimulateCommand.class);
+    subcommands.put("model", ModelCommand.class);
     return subcommands;
   }
 

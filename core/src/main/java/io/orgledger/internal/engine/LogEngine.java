@@ -30,8 +30,6 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The life cycle of a replica: it opens a log when membership asks for one, discards it when it is
@@ -45,7 +43,6 @@ import org.slf4j.LoggerFactory;
  * </ul>
  */
 public final class LogEngine implements Engine {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LogEngine.class);
   private static final long POLL_NANOS = MILLISECONDS.toNanos(10);
 
   /** Bounds each step that follows the handoffs of a drain. */
@@ -198,8 +195,6 @@ public final class LogEngine implements Engine {
 
   private void handleFence() {
     if (current != null) {
-      LOGGER.warn("This replica's log was sealed; it discards its keys and unsaved writes");
-      context.metrics().getCounter("fences_total").increment();
       closeLog();
       membership.reportFenced();
       router.setOwner(null);

@@ -121,7 +121,15 @@ public final class ListedKey {
         key,
         baseVersion);
     loggedDueMillis = getNextDueMillis();
+    stopStateWork();
     state = newState;
+  }
+
+  /** Stops the state's background merges, whose result no checkpoint will publish. */
+  public void stopStateWork() {
+    if (state != null) {
+      state.discard();
+    }
   }
 
   long getLoggedVersion() {

@@ -87,7 +87,7 @@ public final class Owner {
     if (active) {
       active = false;
       log.close();
-      heldKeys.forEach((key, held) -> context.history().recordLoss(key, held.getRound()));
+      heldKeys.values().forEach(this::endRound);
     }
   }
 
@@ -218,6 +218,11 @@ public final class Owner {
     heldKeys.remove(held.getKey());
     timers.updateKey(held);
     custody.addKey(held.getListing());
+    endRound(held);
+  }
+
+  private void endRound(HeldKey held) {
+    held.getListing().stopStateWork();
     context.history().recordLoss(held.getKey(), held.getRound());
   }
 

@@ -1,0 +1,81 @@
+package io.orgledger.testkit.capacity;
+
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.engine.Engine;
+import io.orgledger.internal.engine.EngineSettings;
+import io.orgledger.internal.engine.LogEngine;
+import io.orgledger.internal.execution.ApplicationRunner;
+import io.orgledger.internal.execution.ExecutionSettings;
+import io.orgledger.internal.membership.GossipMembership;
+import io.orgledger.internal.membership.MembershipSettings;
+import io.orgledger.ledger.Ledger;
+import io.orgledger.testkit.simulation.SimulatedProcess;
+import io.orgledger.testkit.simulation.SimulatedWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Simulated replicas that run the ledger, without the checkers that would slow a long run. */
+final class ModelFleet {
+  private final List<Node> nodes = new ArrayList<>();
+
+  record Node(String name, SimulatedProcess process, Engine engine, Metrics metrics) {}
+
+  ModelFleet(SimulatedWorld world, int replicaCount, EngineSettings settings) {
+    for (int index = 0; index < replicaCount; index++) {
+      nodes.add(startNode(world.startProcess("replica-" + index), settings));
+    }
+    world.waitUntil(
+        () ->
+            nodes.stream().allMatch(n -> n.engine.getView().getCandidates().size() == replicaCount),
+        Duration.ofMinutes(1));
+  }
+
+  private static Node startNode(SimulatedProcess process, EngineSettings settings) {
+    String name = process.getAddress();
+    Metrics metrics = new Metrics();
+    ApplicationRunner runner =
+        new ApplicationRunner(
+            Ledger.newApplication(), process, metrics, process::execute, ExecutionSettings.DEFAULT);
+    GossipMembership membership =
+        new GossipMembership(
+            process,
+            process.getNetwork(),
+            process.getStore(),
+            metrics,
+            MembershipSettings.of(name, name));
+    Engine engine =
+        new LogEngine(process, process.getStore(), membership, runner, metrics, settings);
+    process.execute(() -> engine.start(new FailOnErrorListener()));
+    return new Node(name, process, engine, metrics);
+  }
+
+  /** Returns the running replicas. */
+  List<Node> getNodes() {
+    return nodes;
+  }
+
+  void killLastNode() {
+    nodes.remove(nodes.size() - 1).process.crash();
+  }
+
+  long sumMetric(String series) {
+    return nodes.stream().mapToLong(n -> n.metrics.getValues().getOrDefault(series, 0L)).sum();
+  }
+
+  private static final class FailOnErrorListener implements Engine.Listener {
+    @Override
+    public void onReady() {}
+
+    @Override
+    public void onFatalError(String reason) {
+      throw new IllegalStateException(reason);
+    }
+
+    @Override
+    public void onKeyAcquired(String key, long round) {}
+
+    @Override
+    public void onKeyLost(String key, long round) {}
+  }
+}
