@@ -85,6 +85,18 @@ final class ReplicaOptions {
   @Nullable String serverName;
 
   @Option(
+      names = "--commit-interval-ms",
+      paramLabel = "MS",
+      description = "The least time between commits; longer is cheaper and slower. Default: 50.")
+  @Nullable Long commitIntervalMillis;
+
+  @Option(
+      names = "--checkpoint-period",
+      paramLabel = "SECONDS",
+      description = "The mean time between a key's checkpoints. Default: 1800.")
+  @Nullable Long checkpointPeriodSeconds;
+
+  @Option(
       names = "--max-view-delay-ms",
       paramLabel = "MS",
       description = "For fault tests: delay membership news by a random time up to this.")
@@ -97,6 +109,12 @@ final class ReplicaOptions {
             .setListenAddress(listenAddress)
             .setSingleHost(singleHost)
             .setMaxViewDelay(Duration.ofMillis(maxViewDelayMillis));
+    if (commitIntervalMillis != null) {
+      builder.setCommitInterval(Duration.ofMillis(commitIntervalMillis));
+    }
+    if (checkpointPeriodSeconds != null) {
+      builder.setCheckpointPeriod(Duration.ofSeconds(checkpointPeriodSeconds));
+    }
     if (advertisedAddress != null) {
       builder.setAdvertisedAddress(advertisedAddress);
     }

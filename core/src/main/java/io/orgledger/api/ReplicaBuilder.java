@@ -4,7 +4,10 @@ import io.orgledger.internal.base.Text;
 import io.orgledger.internal.embedded.EmbeddedReplica;
 import io.orgledger.internal.embedded.NetworkedEnvironment;
 import io.orgledger.internal.embedded.ReplicaSettings;
+import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.execution.ExecutionSettings;
+import io.orgledger.internal.log.LogSettings;
+import io.orgledger.internal.ownership.OwnershipSettings;
 import io.orgledger.internal.state.StateSettings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,6 +44,9 @@ public final class ReplicaBuilder {
   private Duration maxViewDelay = Duration.ZERO;
   private long slowCommandNanos = ExecutionSettings.DEFAULT.slowCommandNanos();
   private int maxConcurrentDeliveries = ExecutionSettings.DEFAULT.maxConcurrentDeliveries();
+  private LogSettings logSettings = LogSettings.DEFAULT;
+  private OwnershipSettings ownershipSettings =
+      OwnershipSettings.forHeap(Runtime.getRuntime().maxMemory());
   private long pageCacheBytes = Runtime.getRuntime().maxMemory() / PAGE_CACHE_HEAP_DIVISOR;
 
   ReplicaBuilder() {}
@@ -180,6 +186,28 @@ public final class ReplicaBuilder {
     return this;
   }
 
+  /**
+   * Sets the least time between two commits at moderate load. A longer interval costs fewer store
+   * requests and adds half its length to the median latency. Default: 50 ms.
+   */
+  public ReplicaBuilder setCommitInterval(Duration commitInterval) {
+    logSettings =
+        logSettings.withCommitIntervalNanos(
+            Arguments.checkNotNegative("commitInterval", commitInterval).toNanos());
+    return this;
+  }
+
+  /**
+   * Sets the mean time after which a key's logged writes are folded into its head. A shorter period
+   * gives a smaller log and costs more store requests. Default: 30 minutes.
+   */
+  public ReplicaBuilder setCheckpointPeriod(Duration checkpointPeriod) {
+    ownershipSettings =
+        ownershipSettings.withCheckpointPeriodNanos(
+            Arguments.checkPositive("checkpointPeriod", checkpointPeriod).toNanos());
+    return this;
+  }
+
   /** Sets the heap for cached pages. Default: a third of the maximum heap. */
   public ReplicaBuilder setPageCacheBytes(long pageCacheBytes) {
     this.pageCacheBytes = Arguments.checkPositive("pageCacheBytes", pageCacheBytes);
@@ -228,6 +256,7 @@ public final class ReplicaBuilder {
         requestTimeout,
         maxViewDelay,
         new ExecutionSettings(slowCommandNanos, maxConcurrentDeliveries),
-        StateSettings.DEFAULT.withCacheBytes(pageCacheBytes));
+        new EngineSettings(
+            logSettings, ownershipSettings, StateSettings.DEFAULT.withCacheBytes(pageCacheBytes)));
   }
 }

@@ -16,6 +16,8 @@ import io.orgledger.internal.store.StoreClient;
  * its retries end with its last one.
  */
 final class StoreSession {
+  private static final int LOG_CACHE_HEAP_DIVISOR = 8;
+
   /** Keys are seldom read twice, and the pages in use are pinned. */
   private static final StateSettings STATE_SETTINGS = StateSettings.DEFAULT.withCacheBytes(8 << 20);
 
@@ -33,7 +35,9 @@ final class StoreSession {
             worker.scheduler,
             () -> !worker.isStopped() && (!retired || operationCount > 0));
     states = new PagedStateStore(worker.scheduler, client, client, new Metrics(), STATE_SETTINGS);
-    loader = new StoredKeyLoader(client, states);
+    loader =
+        new StoredKeyLoader(
+            client, states, Runtime.getRuntime().maxMemory() / LOG_CACHE_HEAP_DIVISOR);
   }
 
   KeyState openEmptyState(String key) {

@@ -2,12 +2,11 @@ package io.orgledger.internal.embedded;
 
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.baseline.BaselineEngine;
 import io.orgledger.internal.engine.Engine;
+import io.orgledger.internal.engine.LogEngine;
 import io.orgledger.internal.execution.OperationRunner;
+import io.orgledger.internal.membership.GossipMembership;
 import io.orgledger.internal.membership.MembershipSettings;
-import io.orgledger.internal.state.PagedStateStore;
-import io.orgledger.internal.store.StoreClient;
 
 /** Assembles the engine of an embedded replica. */
 final class EngineFactory {
@@ -22,9 +21,12 @@ final class EngineFactory {
     MembershipSettings membership =
         MembershipSettings.of(settings.name(), adapters.address())
             .withMaxViewDelayNanos(settings.maxViewDelay().toNanos());
-    StoreClient client = new StoreClient(adapters.store(), scheduler, () -> true);
-    var states = new PagedStateStore(scheduler, client, client, metrics, settings.state());
-    return new BaselineEngine(
-        scheduler, adapters.network(), adapters.store(), states, runner, membership);
+    return new LogEngine(
+        scheduler,
+        adapters.store(),
+        new GossipMembership(scheduler, adapters.network(), adapters.store(), metrics, membership),
+        runner,
+        metrics,
+        settings.engine());
   }
 }

@@ -3,8 +3,8 @@ package io.orgledger.internal.embedded;
 import io.orgledger.api.Application;
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.OwnershipListener;
+import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.execution.ExecutionSettings;
-import io.orgledger.internal.state.StateSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -22,4 +22,4 @@ public record ReplicaSettings(
     Duration requestTimeout,
     Duration maxViewDelay,
     ExecutionSettings execution,
-    StateSettings state) {}
+    EngineSettings engine) {}

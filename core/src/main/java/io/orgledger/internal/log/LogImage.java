@@ -9,6 +9,7 @@ import io.orgledger.internal.proto.LogRecord;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.RecordBatch;
 import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.proto.RunReference;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
 import java.util.ArrayList;
@@ -28,6 +29,8 @@ public final class LogImage {
       Comparator.comparingLong(Fragment::round)
           .thenComparingLong(Fragment::lastVersion)
           .thenComparing(Fragment::listing);
+
+  private static final int PARSED_BYTES_PER_BYTE = 3;
 
   private final Root root;
   private final String etag;
@@ -81,6 +84,13 @@ public final class LogImage {
       throw new CorruptObjectException(
           ObjectNames.getRootName(root.getLogId()), "malformed batch: " + e.getMessage());
     }
+  }
+
+  /** Estimates the heap that this image retains. */
+  long getMemoryBytes() {
+    return PARSED_BYTES_PER_BYTE
+        * (root.getSerializedSize()
+            + root.getRunsList().stream().mapToLong(RunReference::getIndexLength).sum());
   }
 
   public Root getRoot() {

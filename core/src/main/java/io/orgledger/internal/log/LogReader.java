@@ -30,6 +30,8 @@ public final class LogReader {
   /** Two records this close together are read with one request. */
   private static final int MAX_RANGE_GAP_BYTES = 64 << 10;
 
+  private static final int READER_BYTES = 1024;
+
   private final long logId;
   private final String rootName;
   private final StoreClient store;
@@ -58,6 +60,10 @@ public final class LogReader {
     this.logId = logId;
     this.store = store;
     rootName = ObjectNames.getRootName(logId);
+  }
+
+  long getMemoryBytes() {
+    return READER_BYTES + (image == null ? 0 : image.getMemoryBytes());
   }
 
   /** Reads the log as of a time after this call; {@code queries} has each key at most once. */

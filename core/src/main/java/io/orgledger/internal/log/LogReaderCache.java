@@ -1,24 +1,31 @@
 package io.orgledger.internal.log;
 
 import io.orgledger.internal.store.StoreClient;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
 /** The readers of the most recently used logs, so that many keys share one read of the indexes. */
 public final class LogReaderCache {
   private final StoreClient store;
-  private final int capacity;
+  private final long maxBytes;
   private final Map<Long, LogReader> readers = new LinkedHashMap<>(16, 0.75f, true);
 
-  public LogReaderCache(StoreClient store, int capacity) {
+  public LogReaderCache(StoreClient store, long maxBytes) {
     this.store = store;
-    this.capacity = capacity;
+    this.maxBytes = maxBytes;
   }
 
   public LogReader getReader(long logId) {
-    LogReader reader = readers.computeIfAbsent(logId, unused -> new LogReader(logId, store));
-    if (readers.size() > capacity) {
-      readers.remove(readers.keySet().iterator().next());
+    LogReader reader = readers.get(logId);
+    if (reader == null) {
+      long totalBytes = readers.values().stream().mapToLong(LogReader::getMemoryBytes).sum();
+      for (Iterator<LogReader> oldest = readers.values().iterator(); totalBytes > maxBytes; ) {
+        totalBytes -= oldest.next().getMemoryBytes();
+        oldest.remove();
+      }
+      reader = new LogReader(logId, store);
+      readers.put(logId, reader);
     }
     return reader;
   }

@@ -22,4 +22,9 @@ public record LogSettings(
   public static final LogSettings DEFAULT =
       new LogSettings(
           MILLISECONDS.toNanos(50), 0.1, 32 << 10, 256 << 10, 64 << 10, MILLISECONDS.toNanos(500));
+
+  public LogSettings withCommitIntervalNanos(long nanos) {
+    return new LogSettings(
+        nanos, hedgeFraction, spillBytes, maxAbsorbedBytes, maxRootRecordBytes, mergeIntervalNanos);
+  }
 }

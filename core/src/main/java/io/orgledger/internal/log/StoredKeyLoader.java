@@ -17,8 +17,7 @@ import java.util.function.Consumer;
  * 8). Pages load later, on demand; if one is absent by then, load the key again.
  */
 public final class StoredKeyLoader {
-  /** Covers the reference fleet; a reader holds about 200 bytes for each key of its log. */
-  private static final int CACHED_LOG_COUNT = 1024;
+  private static final long DEFAULT_CACHE_BYTES = 64 << 20;
 
   private final StoreClient store;
   private final StateStore stateStore;
@@ -37,9 +36,14 @@ public final class StoredKeyLoader {
   public record Corrupt(String reason) implements Result {}
 
   public StoredKeyLoader(StoreClient store, StateStore stateStore) {
+    this(store, stateStore, DEFAULT_CACHE_BYTES);
+  }
+
+  /** Creates a loader that caches log indexes, at about 200 bytes a key, in {@code cacheBytes}. */
+  public StoredKeyLoader(StoreClient store, StateStore stateStore, long cacheBytes) {
     this.store = store;
     this.stateStore = stateStore;
-    logs = new LogReaderCache(store, CACHED_LOG_COUNT);
+    logs = new LogReaderCache(store, cacheBytes);
   }
 
   public void load(String key, Consumer<Result> callback) {

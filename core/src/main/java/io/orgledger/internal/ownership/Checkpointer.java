@@ -22,8 +22,11 @@ import java.util.function.ToLongFunction;
 final class Checkpointer {
   private static final int MAX_CONCURRENCY = 48;
 
-  /** The pause between two scans for each held key, which keeps scanning near 1% of a core. */
-  private static final long SCAN_PAUSE_NANOS_PER_KEY = MICROSECONDS.toNanos(10);
+  /** The pause between two scans for each held key, which keeps scanning below 1% of a core. */
+  private static final long SCAN_PAUSE_NANOS_PER_KEY = MICROSECONDS.toNanos(100);
+
+  /** The same while the log is over its limit and no checkpoint is queued. */
+  private static final long URGENT_SCAN_PAUSE_NANOS_PER_KEY = MICROSECONDS.toNanos(10);
 
   private static final long FAILURE_PAUSE_NANOS = SECONDS.toNanos(5);
 
@@ -39,12 +42,12 @@ final class Checkpointer {
   private int runningCount;
   private long logBytes;
   private long memoryBytes;
-  private long nextScanNanos;
+  private long lastScanNanos;
 
   Checkpointer(Owner owner) {
     this.owner = owner;
     settings = owner.context.settings();
-    nextScanNanos = owner.getNanos();
+    lastScanNanos = owner.getNanos();
     owner.context.metrics().setGauge("log_bytes", () -> logBytes);
     owner.context.metrics().setGauge("state_memory_bytes", () -> memoryBytes);
   }
@@ -55,7 +58,18 @@ final class Checkpointer {
         || state.getLogBytes() > MAX_KEY_LOG_BYTES;
   }
 
+  void removeKey(HeldKey held) {
+    setLogBytes(held, 0);
+    queue.remove(held);
+  }
+
+  private void setLogBytes(HeldKey held, long keyLogBytes) {
+    logBytes += keyLogBytes - held.logBytes;
+    held.logBytes = keyLogBytes;
+  }
+
   void onWrite(HeldKey held, long nowNanos) {
+    setLogBytes(held, getLogBytes(held));
     if (held.checkpointDueNanos == null) {
       // Keys that were taken over together must not all checkpoint together.
       long period = settings.checkpointPeriodNanos();
@@ -63,7 +77,7 @@ final class Checkpointer {
           nowNanos + period / 2 + owner.context.scheduler().getRandom().nextLong(period);
     }
     // A large key does not queue behind the many small ones.
-    if (!held.checkpointing && getLogBytes(held) >= settings.checkpointBytes()) {
+    if (!held.checkpointing && held.logBytes >= settings.checkpointBytes()) {
       if (runningCount < 2 * MAX_CONCURRENCY) {
         startCheckpoint(held);
       } else {
@@ -74,22 +88,24 @@ final class Checkpointer {
 
   void runTick() {
     long nowNanos = owner.getNanos();
-    if (nowNanos - nextScanNanos < 0) {
+    long pausePerKey =
+        logBytes > settings.maxLogBytes() && queue.isEmpty()
+            ? URGENT_SCAN_PAUSE_NANOS_PER_KEY
+            : SCAN_PAUSE_NANOS_PER_KEY;
+    if (nowNanos - lastScanNanos < pausePerKey * owner.getHeldKeys().size()) {
       return;
     }
-    nextScanNanos = nowNanos + SCAN_PAUSE_NANOS_PER_KEY * owner.getHeldKeys().size();
-    logBytes = 0;
+    lastScanNanos = nowNanos;
     memoryBytes = 0;
     for (HeldKey held : owner.getHeldKeys()) {
-      logBytes += getLogBytes(held);
+
       memoryBytes += getMemoryBytes(held);
       if (held.checkpointDueNanos != null && nowNanos - held.checkpointDueNanos >= 0) {
         queue.add(held);
       }
     }
     queue.addAll(
-        selectExcess(
-            logBytes, settings.maxLogBytes(), Checkpointer::getLogBytes, key -> -getLogBytes(key)));
+        selectExcess(logBytes, settings.maxLogBytes(), key -> key.logBytes, key -> -key.logBytes));
     for (HeldKey held :
         selectExcess(
             memoryBytes,
@@ -184,6 +200,7 @@ final class Checkpointer {
             held.onHeadReplaced(head, swapped.etag());
             held.getListing().advanceBaseVersion(version);
             checkpoint.onSaved().run();
+            setLogBytes(held, getLogBytes(held));
             owner.context.metrics().getCounter("checkpoints_total").increment();
             finishCheckpoint(held);
           } else {

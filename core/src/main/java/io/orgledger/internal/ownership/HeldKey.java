@@ -54,8 +54,10 @@ final class HeldKey {
   /** The log that the key goes to, or 0 if no release is requested. Set by the handoff sender. */
   long successorLogId;
 
-  /** Whether a checkpoint is running, and when the next is due. Set by the checkpointer. */
+  /** The checkpointer's bookkeeping: running, logged bytes, and when the next is due. */
   boolean checkpointing;
+
+  long logBytes;
 
   @Nullable Long checkpointDueNanos;
 

@@ -29,9 +29,6 @@ public final class Owner {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int BUSIEST_KEY_COUNT = 10;
 
-  /** Covers the loss of a third of the reference fleet. */
-  private static final int CACHED_LOG_COUNT = 160;
-
   final ReplicaContext context;
   final LogWriter log;
   final PeerOutbox outbox;
@@ -60,7 +57,7 @@ public final class Owner {
     outbox = context.router().getOutbox();
     takeoverStore = createStoreClient(context, Priority.TAKEOVER);
     backgroundStore = createStoreClient(context, Priority.BACKGROUND);
-    logReaders = new LogReaderCache(takeoverStore, CACHED_LOG_COUNT);
+    logReaders = new LogReaderCache(takeoverStore, context.settings().maxLogBytes());
     stability = new ViewStability(context.scheduler(), context.settings().settleNanos());
     checkpointer = new Checkpointer(this);
     timers = new TimerQueue(this);
@@ -217,6 +214,7 @@ public final class Owner {
   void removeHeldKey(HeldKey held) {
     heldKeys.remove(held.getKey());
     timers.updateKey(held);
+    checkpointer.removeKey(held);
     custody.addKey(held.getListing());
     endRound(held);
   }

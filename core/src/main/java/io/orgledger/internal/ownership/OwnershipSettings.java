@@ -37,4 +37,16 @@ public record OwnershipSettings(
         500,
         true);
   }
+
+  public OwnershipSettings withCheckpointPeriodNanos(long nanos) {
+    return new OwnershipSettings(
+        nanos,
+        checkpointBytes,
+        maxLogBytes,
+        maxMemoryBytes,
+        maxPendingRequests,
+        settleNanos,
+        recoveryKeysPerSecond,
+        recovererSendsRecords);
+  }
 }

@@ -20,6 +20,7 @@ final class TimerQueue {
   private static final long TURN_MILLIS = 10;
   private static final int MAX_FIRINGS_PER_TURN = 20;
   private static final int MAX_LOADING_KEYS = 48;
+  private static final long SHORT_RETRY_MILLIS = 100;
   private static final long RETRY_MILLIS = 1000;
 
   /** The longest sleep, which bounds the lateness that a jump of the wall clock causes. */
@@ -115,7 +116,7 @@ final class TimerQueue {
     if (state == null) {
       held.reloadState();
       loadingCount++;
-      suspendKey(held, 10 * TURN_MILLIS, () -> loadingCount--);
+      suspendKey(held, SHORT_RETRY_MILLIS, () -> loadingCount--);
       return;
     }
     if (owner.checkpointer.isLogFull(state)) {
@@ -128,7 +129,7 @@ final class TimerQueue {
     } else if (completed.response().getStatus() == Status.STATUS_SAVED) {
       held.complete(completed, null, owner.getNanos());
     } else {
-      suspendKey(held, RETRY_MILLIS, () -> {});
+      suspendKey(held, SHORT_RETRY_MILLIS, () -> {});
     }
   }
 
