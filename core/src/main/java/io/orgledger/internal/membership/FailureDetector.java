@@ -194,7 +194,9 @@ final class FailureDetector {
     // Monitors act one after another, so that one put usually suffices.
     int rank = findNeighborRank(link.logId);
     long stalledTicks =
-        watch.getStalledTicks() - (rank < 0 ? 2 * Overlay.NEIGHBORS_PER_SIDE : rank);
+        watch.getStalledTicks()
+            - link.sealWaitExtensionTicks
+            - (rank < 0 ? 2 * Overlay.NEIGHBORS_PER_SIDE : rank);
     if (isSilent(link)) {
       long waitTicks = watch.isMutual ? context.sealWaitTicks : parts.challenge().getAnswerTicks();
       return stalledTicks >= waitTicks ? LogSealer.Reason.SUSPECTED : null;

@@ -60,6 +60,7 @@ public final class GossipMembership implements Membership {
   private final MemberDirectory directory;
   private final MembershipParts parts;
   private final MessageReceiver receiver;
+  private final LocalHealth localHealth;
   private final List<Runnable> stopCallbacks = new ArrayList<>();
 
   private @Nullable Host host;
@@ -87,12 +88,14 @@ public final class GossipMembership implements Membership {
     directory = new MemberDirectory(context, sealer, this::fail);
     LivenessChallenge challenge = new LivenessChallenge(context, this::onChallenger);
     parts = new MembershipParts(context, overlay, links, sealer, directory, challenge);
+    localHealth = new LocalHealth(context);
     receiver =
         new MessageReceiver(
             context,
             links,
             gossip,
             publisher,
+            localHealth,
             () -> phase instanceof Serving serving && serving.health().isCommitStalled(),
             message -> getHost().onMessage(message.getSender().getLogId(), message.getOwnership()));
     table.addListener((member, source) -> onMemberChanged(member));
@@ -272,7 +275,11 @@ public final class GossipMembership implements Membership {
   private void runTick() {
     context.schedule(context.tickNanos, this::runTick);
     context.tick++;
+    localHealth.onTick();
     if (phase instanceof Serving serving) {
+      if (getHost().getCommitStallNanos() > 0) {
+        localHealth.recordActivity();
+      }
       serving.health().beginTick();
       parts.challenge().pollIfDue(serving.health());
       serving.detector().onTick();

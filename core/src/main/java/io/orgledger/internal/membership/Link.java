@@ -43,6 +43,7 @@ final class Link {
   boolean refused;
 
   boolean commitStalled;
+  long sealWaitExtensionTicks;
 
   Link(long logId, String address, long firstSequence) {
     this.logId = logId;

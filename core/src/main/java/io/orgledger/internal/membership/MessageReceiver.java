@@ -21,6 +21,7 @@ final class MessageReceiver implements Network.Listener {
   private final PeerLinks links;
   private final Gossip gossip;
   private final ViewPublisher publisher;
+  private final LocalHealth localHealth;
   private final BooleanSupplier isCommitStalled;
   private final Consumer<PeerMessage> onOwnershipMessage;
   private final DuplicateFilter duplicateFilter = new DuplicateFilter();
@@ -36,12 +37,14 @@ final class MessageReceiver implements Network.Listener {
       PeerLinks links,
       Gossip gossip,
       ViewPublisher publisher,
+      LocalHealth localHealth,
       BooleanSupplier isCommitStalled,
       Consumer<PeerMessage> onOwnershipMessage) {
     this.context = context;
     this.links = links;
     this.gossip = gossip;
     this.publisher = publisher;
+    this.localHealth = localHealth;
     this.isCommitStalled = isCommitStalled;
     this.onOwnershipMessage = onOwnershipMessage;
   }
@@ -119,6 +122,7 @@ final class MessageReceiver implements Network.Listener {
     return Ack.newBuilder()
         .setWrongProcess(!isOwnLog(targetLogId))
         .setCommitStalled(isCommitStalled.getAsBoolean())
+        .setSealWaitExtensionMillis(localHealth.getSealWaitExtensionMillis())
         .setTableDigest(context.table.getDigest());
   }
 
@@ -130,6 +134,7 @@ final class MessageReceiver implements Network.Listener {
         || !duplicateFilter.acceptMessage(sender.logId(), targetLogId, message.getSequence())) {
       return;
     }
+    localHealth.recordActivity();
     publisher.publish(sender);
     if (targetLogId != openingLogId) {
       onOwnershipMessage.accept(message);

@@ -2,6 +2,7 @@ package io.orgledger.internal.membership;
 
 import static io.orgledger.internal.membership.MembershipContext.NEVER;
 import static io.orgledger.internal.membership.MembershipContext.PING_INTERVAL_TICKS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.network.Network;
@@ -186,6 +187,8 @@ final class PeerLinks {
     boolean wasRefused = link.refused;
     link.refused = false;
     link.commitStalled = ack.getCommitStalled();
+    link.sealWaitExtensionTicks =
+        context.toTicks(MILLISECONDS.toNanos(ack.getSealWaitExtensionMillis()));
     String route = ack.getRelayAddress();
     if (route.isEmpty()) {
       boolean wasSilent = link.getRouteSilentTicks(context.tick) >= RELAY_SEARCH_TICKS;

@@ -77,11 +77,42 @@ class FailureDetectionTest {
       paused.forEach(replica -> replica.process.pause());
       fleet.runForMillis(fleet.world.getRandom().nextInt(300, 1000));
       paused.forEach(replica -> replica.process.resume());
-      fleet.runForMillis(fleet.world.getRandom().nextInt(20, 500));
+      fleet.runForMillis(fleet.world.getRandom().nextInt(20, 500) + (round % 2 == 0 ? 6000 : 0));
     }
 
     assertThat(fleet.sumMetrics("suspicions_total")).isPositive();
     assertThat(fleet.getSealCount()).isZero();
+  }
+
+  @SeededTest
+  void sealsNobodyWhenFirstRequestsStallColdReplica(long seed) {
+    Fleet fleet = new Fleet(seed);
+    fleet.startReplicas(4);
+    fleet.runForMillis(30_000);
+    fleet.get(0).process.pause();
+    fleet.runForMillis(2400);
+    fleet.get(0).process.resume();
+    fleet.runForMillis(2000);
+
+    assertThat(fleet.getSealCount()).isZero();
+  }
+
+  @SeededTest
+  void waitsLongerOnlyForReplicaThatStalledRecently(long seed) {
+    Fleet fleet = Fleet.start(seed, 4);
+    FakeReplica starved = fleet.get(0);
+    for (long stallMillis : List.of(600L, 2000L, 3800L)) {
+      starved.process.pause();
+      fleet.runForMillis(stallMillis);
+      starved.process.resume();
+      fleet.runForMillis(400);
+    }
+    fleet.runForMillis(6000);
+    assertThat(fleet.getSealCount()).isZero();
+
+    starved.process.pause();
+    assertThat(fleet.waitUntilSealed(starved.getLogId(), fleet.getRunningReplicas()))
+        .isLessThan(2000);
   }
 
   @SeededTest

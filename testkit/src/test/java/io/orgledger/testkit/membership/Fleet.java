@@ -39,14 +39,31 @@ final class Fleet {
     world = new SimulatedWorld(seed);
   }
 
-  /** Returns a settled fleet. Replicas commit continuously for odd seeds, and are idle for even. */
+  /**
+   * Returns a fleet that has handled requests. Replicas commit continuously for odd seeds, and are
+   * idle for even.
+   */
   static Fleet start(long seed, int replicaCount) {
     Fleet fleet = new Fleet(seed);
     fleet.loaded = seed % 2 != 0;
     fleet.startReplicas(replicaCount);
     fleet.waitUntilConverged();
-    fleet.runForMillis(2000 + fleet.world.getRandom().nextInt(200));
+    fleet.warmUp();
     return fleet;
+  }
+
+  /** Exchanges messages until no replica asks for the longer seal wait of a cold process. */
+  void warmUp() {
+    for (int round = 0; round < 25; round++) {
+      for (int index = 0; index < replicas.size(); index++) {
+        long targetLogId = get((index + 1) % replicas.size()).getLogId();
+        get(index).membership.send(targetLogId, OwnershipMessage.getDefaultInstance());
+      }
+      runForMillis(100);
+    }
+    replicas.forEach(replica -> replica.receivedMessages.clear());
+    replicas.forEach(replica -> replica.senderLogIds.clear());
+    runForMillis(300 + world.getRandom().nextInt(200));
   }
 
   /** Starts replicas under new names and addresses, within one second. */

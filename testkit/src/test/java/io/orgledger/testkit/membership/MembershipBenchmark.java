@@ -53,7 +53,7 @@ class MembershipBenchmark {
   void measureLargeFleet(int replicaCount) {
     Fleet fleet = new Fleet(1);
     measureStep(fleet, "start of " + replicaCount, () -> fleet.startReplicas(replicaCount));
-    fleet.runForMillis(3000);
+    fleet.warmUp();
     measureStep(fleet, STEADY_SECONDS + " s idle", () -> fleet.runForMillis(STEADY_SECONDS * 1000));
     measureStep(fleet, "join", () -> fleet.startReplicas(1));
     measureStep(fleet, "kill", () -> fleet.get(0).process.crash());

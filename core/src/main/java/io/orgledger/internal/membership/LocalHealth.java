@@ -1,0 +1,66 @@
+package io.orgledger.internal.membership;
+
+import static io.orgledger.internal.membership.MembershipContext.NEVER;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.time.Duration;
+
+/**
+ * Predicts stalls of this replica's protocol thread, so that its acks can ask its monitors to wait
+ * longer before a seal. A refused connection is not subject to that wait.
+ */
+final class LocalHealth {
+  /**
+   * The first requests load classes and run in the interpreter, in events that can take seconds.
+   */
+  private static final int COLD_BUSY_TICK_COUNT = 20;
+
+  private static final long COLD_EXTENSION_NANOS = MILLISECONDS.toNanos(1500);
+
+  /** A delay of a tick that a working replica shows under load. */
+  private static final long NORMAL_DELAY_NANOS = MILLISECONDS.toNanos(150);
+
+  private static final int DELAY_FACTOR = 4;
+  private static final long MAX_EXTENSION_NANOS = SECONDS.toNanos(3);
+  private static final int DELAY_MEMORY_TICKS = 50;
+
+  private final MembershipContext context;
+  private long lastTickNanos;
+  private long extensionNanos;
+  private long extensionTick = NEVER;
+  private long lastBusyTick = NEVER;
+  private long busyTickCount;
+
+  LocalHealth(MembershipContext context) {
+    this.context = context;
+    lastTickNanos = context.scheduler.getNanos();
+  }
+
+  /** Notes that the replica has worked on requests during this tick. */
+  void recordActivity() {
+    if (lastBusyTick != context.tick) {
+      lastBusyTick = context.tick;
+      busyTickCount++;
+    }
+  }
+
+  void onTick() {
+    long nowNanos = context.scheduler.getNanos();
+    long excessNanos = nowNanos - lastTickNanos - context.tickNanos - NORMAL_DELAY_NANOS;
+    lastTickNanos = nowNanos;
+    if (context.getTicksSince(extensionTick) > DELAY_MEMORY_TICKS) {
+      extensionNanos = 0;
+    }
+    long candidateNanos = Math.min(MAX_EXTENSION_NANOS, DELAY_FACTOR * excessNanos);
+    if (candidateNanos >= extensionNanos) {
+      extensionNanos = candidateNanos;
+      extensionTick = context.tick;
+    }
+  }
+
+  int getSealWaitExtensionMillis() {
+    long coldNanos = busyTickCount < COLD_BUSY_TICK_COUNT ? COLD_EXTENSION_NANOS : 0;
+    return (int) Duration.ofNanos(Math.max(coldNanos, extensionNanos)).toMillis();
+  }
+}
