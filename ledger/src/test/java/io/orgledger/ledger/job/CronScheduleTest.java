@@ -67,7 +67,7 @@ class CronScheduleTest {
   @Test
   void agreesWithAnExhaustiveSearchOnRandomExpressions() {
     Random random = new Random(3);
-    for (int count = 0; count < Integer.getInteger("cron.count", 1500); count++) {
+    for (int count = 0; count < 1500; count++) {
       Field[] fields = {
         newField(random, 0, 59),
         newField(random, 0, 23),

@@ -103,6 +103,7 @@ final class FleetEndpoints {
       Query<I, R> query,
       I input,
       BiConsumer<JsonWriter, List<OrgRead<R>>> putMembers) {
+    OperationsEndpoints.requireReady(replica);
     StoreReader reader = replica.getStoreReader();
     String cursor = Paging.getCursor(exchange);
     int limit = Paging.getLimit(exchange);

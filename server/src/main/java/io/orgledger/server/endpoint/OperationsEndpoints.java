@@ -23,10 +23,7 @@ final class OperationsEndpoints {
         "/readyz",
         Access.PUBLIC,
         exchange -> {
-          if (!replica.isReady()) {
-            throw new Problem(
-                503, ErrorCodes.UNAVAILABLE, "the replica is starting, rejoining or draining");
-          }
+          requireReady(replica);
           sendStatus(exchange, "ready");
         });
     router.addRoute(
@@ -53,6 +50,13 @@ final class OperationsEndpoints {
                 exchange,
                 replica.explain(exchange.getPathParameter("org")),
                 ClusterJson::putExplanation));
+  }
+
+  static void requireReady(Replica replica) {
+    if (!replica.isReady()) {
+      throw new Problem(
+          503, ErrorCodes.UNAVAILABLE, "the replica is starting, rejoining or draining");
+    }
   }
 
   private static void sendOpenApi(Exchange exchange) {

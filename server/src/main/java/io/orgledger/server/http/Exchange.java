@@ -216,6 +216,11 @@ public final class Exchange {
    */
   void readBody(Route matchedRoute) {
     route = matchedRoute;
+    if (matchedRoute.access() == Access.PUBLIC) {
+      // Outside the budget: overload must not fail a probe, nor an anonymous body use the budget.
+      matchedRoute.handler().accept(this);
+      return;
+    }
     String encoding = request.getHeader(HttpHeaders.CONTENT_ENCODING);
     if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
       throw new Problem(415, "invalid", "Content-Encoding is not supported; send plain JSON");
@@ -224,10 +229,7 @@ public final class Exchange {
     if (declaredLength != null) {
       checkBodyLength(Long.parseLong(declaredLength));
     }
-    // Probes are exempt, or overload would make an orchestrator restart a working replica.
-    if (matchedRoute.access() != Access.PUBLIC) {
-      reserveBytes(REQUEST_OVERHEAD_BYTES);
-    }
+    reserveBytes(REQUEST_OVERHEAD_BYTES);
     request.exceptionHandler(disconnect -> finishExchange());
     request.handler(this::appendChunk);
     request.endHandler(

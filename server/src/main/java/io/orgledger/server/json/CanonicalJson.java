@@ -3,6 +3,7 @@ package io.orgledger.server.json;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.ledger.value.Identifiers;
+import io.orgledger.ledger.value.InvalidInputException;
 import java.math.BigDecimal;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,7 +20,11 @@ final class CanonicalJson {
 
   static String formatValue(String field, JsonNode value) {
     StringBuilder text = new StringBuilder();
-    appendValue(text, value);
+    try {
+      appendValue(text, value);
+    } catch (ArithmeticException e) {
+      throw new InvalidInputException(field + " has a number whose exponent is out of range");
+    }
     return Identifiers.checkText(field, text.toString(), Integer.MAX_VALUE);
   }
 

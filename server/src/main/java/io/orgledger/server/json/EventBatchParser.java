@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class EventBatchParser {
   public static final int MAX_EVENT_COUNT = 1000;
 
-  private static final JsonFactory FACTORY = JsonSyntax.newFactory();
+  // Numbers are read as text, so that a long one rejects only its own event.
+  private static final JsonFactory FACTORY = JsonSyntax.newFactory(Integer.MAX_VALUE);
   private static final String BODY_SHAPE = "the body must be one object {\"events\": [...]}";
 
   /** One element of the batch. {@code id} and {@code org} are echoed in its result. */

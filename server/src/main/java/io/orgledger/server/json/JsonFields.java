@@ -22,7 +22,7 @@ import java.util.TreeSet;
  */
 public final class JsonFields {
   private static final ObjectMapper MAPPER =
-      new ObjectMapper(JsonSyntax.newFactory())
+      new ObjectMapper(JsonSyntax.newFactory(Decimals.MAX_TEXT_LENGTH))
           .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 

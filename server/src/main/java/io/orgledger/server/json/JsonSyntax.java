@@ -16,11 +16,12 @@ public final class JsonSyntax {
   private JsonSyntax() {}
 
   /** Returns a new factory; an {@code ObjectMapper} modifies the one that it is given. */
-  static JsonFactory newFactory() {
+  static JsonFactory newFactory(int maxNumberLength) {
     return JsonFactory.builder()
         .streamReadConstraints(
             StreamReadConstraints.builder()
                 .maxNestingDepth(MAX_NESTING_DEPTH)
+                .maxNumberLength(maxNumberLength)
                 .maxTokenCount(MAX_TOKEN_COUNT)
                 .build())
         .build();
@@ -33,7 +34,8 @@ public final class JsonSyntax {
     }
     // Jackson appends the names of its own settings, which mean nothing to a client.
     String reason =
-        syntaxError.getOriginalMessage().split(", from `| \\(start marker|: enable `")[0];
+        syntaxError.getOriginalMessage()
+            .split(", from `| \\(start marker|: enable `| \\(not recognized")[0];
     if (failure instanceof StreamConstraintsException) {
       return new Problem(413, "limit_exceeded", reason + ")");
     }

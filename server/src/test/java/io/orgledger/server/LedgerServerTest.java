@@ -1,0 +1,194 @@
+package io.orgledger.server;
+
+import static io.orgledger.server.ApiClient.formatEvent;
+import static io.orgledger.server.ApiClient.waitUntil;
+import static io.orgledger.server.TestFleet.FREE_PORT;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.orgledger.api.InMemoryCluster;
+import io.orgledger.ledger.Ledger;
+import io.orgledger.server.webhook.WebhookSender;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LedgerServerTest {
+  private static final String[] API_TOKEN = {"Authorization", "Bearer api"};
+  private static final String[] ADMIN_TOKEN = {
+    "Authorization", "bearer admin", "Idempotency-Key", "k"
+  };
+
+  @AutoClose
+  private final InMemoryCluster cluster = InMemoryCluster.start(Ledger.newApplication(), 1);
+
+  private final String events = "{'events':[" + formatEvent("e", "a", "m", 1, Instant.now()) + "]}";
+
+  @Test
+  void requiresTheTokenForEverythingButProbes() {
+    try (LedgerServer server =
+        startServer(new ServerSettings(FREE_PORT, "api", "admin", null, null, 1, 1 << 20))) {
+      ApiClient api = new ApiClient(server);
+      api.getJson("/readyz");
+      api.sendRequest("GET", "/metrics", "").expectProblem(401, "unauthorized");
+      api.sendRequest("POST", "/v1/events", events, "Authorization", "Bearer ap")
+          .expectProblem(401, "unauthorized");
+      api.sendRequest("DELETE", "/v1/orgs/a", "", API_TOKEN).expectProblem(403, "forbidden");
+      assertThat(
+              api.sendRequest("GET", "/v1/orgs/a/usage", "", API_TOKEN)
+                  .expectStatus(200)
+                  .get("version")
+                  .asInt())
+          .isZero();
+    }
+  }
+
+  @Test
+  void erasesTheStateButKeepsRequestIdsAndTheInvoiceNumber() {
+    try (LedgerServer server =
+        startServer(new ServerSettings(FREE_PORT, null, "admin", null, null, 1, 1 << 20))) {
+      ApiClient api = new ApiClient(server);
+      String invoice = "{'id':'i','currency':'USD','collect':true}";
+      api.sendRequest("POST", "/v1/events", events).expectStatus(200);
+      api.sendWrite("POST", "/v1/orgs/a/invoices", invoice).expectStatus(201);
+      api.sendRequest("DELETE", "/v1/orgs/a", "", ADMIN_TOKEN).expectStatus(200);
+
+      assertThat(
+              api.sendRequest("POST", "/v1/events", events)
+                  .expectStatus(200)
+                  .findValuesAsText("status"))
+          .containsExactly("duplicate");
+      for (String list : List.of("invoices", "deliveries")) {
+        assertThat(api.getJson("/v1/orgs/a/" + list).get(list)).isEmpty();
+      }
+      assertThat(api.getJson("/v1/orgs/a/usage").get("meters")).isEmpty();
+      JsonNode next = api.sendWrite("POST", "/v1/orgs/a/invoices", invoice).expectStatus(201);
+      assertThat(next.get("number").asInt()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void refusesRequestsOverTheBudgetUntilAStalledClientDisconnects() throws Exception {
+    try (LedgerServer server =
+        startServer(new ServerSettings(FREE_PORT, null, null, null, null, 1, 8192))) {
+      ApiClient api = new ApiClient(server);
+      waitUntil(() -> api.sendRequest("GET", "/v1/members", "").response().statusCode() == 200);
+      try (Socket stalled =
+          new Socket(FREE_PORT.getAddress(), URI.create(server.getUrl()).getPort())) {
+        String head = "POST /v1/events HTTP/1.1\r\nHost: a\r\nContent-Length: 9999\r\n\r\n";
+        stalled.getOutputStream().write((head + " ".repeat(6100)).getBytes(US_ASCII));
+        // 8,148 bytes: the stalled body, and 1 KiB each for its request and for this one.
+        waitUntil(
+            () ->
+                api.sendRequest("GET", "/metrics", "")
+                    .response()
+                    .body()
+                    .contains("in_flight_bytes 8148"));
+        api.sendRequest("POST", "/v1/events", events).expectProblem(429, "unavailable");
+        api.getJson("/healthz");
+      }
+      waitUntil(() -> api.sendRequest("POST", "/v1/events", events).response().statusCode() == 200);
+      assertThat(api.sendRequest("GET", "/metrics", "").response().body())
+          .contains("in_flight_bytes 1024\n");
+    }
+  }
+
+  @Test
+  void reportsThatNothingWasAppliedOnceTheReplicaHasStopped() {
+    try (LedgerServer server =
+        startServer(new ServerSettings(FREE_PORT, null, null, null, null, 1, 1 << 20))) {
+      ApiClient api = new ApiClient(server);
+      cluster.stop(cluster.getReplica(0));
+      api.sendRequest("GET", "/readyz", "").expectProblem(503, "unavailable");
+      api.sendWrite("POST", "/v1/orgs/a/pause", "").expectProblem(503, "unavailable");
+      assertThat(
+              api.sendRequest("POST", "/v1/events", events)
+                  .expectStatus(200)
+                  .findValuesAsText("status"))
+          .containsExactly("unavailable");
+    }
+  }
+
+  @Test
+  void servesTls(@TempDir Path directory) throws Exception {
+    Path storeFile = directory.resolve("keys.p12");
+    String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
+    Process generator =
+        new ProcessBuilder(
+                keytool,
+                "-genkeypair",
+                "-keyalg",
+                "EC",
+                "-dname",
+                "CN=test",
+                "-ext",
+                "san=ip:127.0.0.1",
+                "-storepass",
+                "password",
+                "-keystore",
+                storeFile.toString())
+            .start();
+    assertThat(generator.waitFor()).isZero();
+    char[] password = "password".toCharArray();
+    KeyStore store = KeyStore.getInstance(storeFile.toFile(), password);
+    Path certificate =
+        writePem(directory, "CERTIFICATE", store.getCertificate("mykey").getEncoded());
+    Path key = writePem(directory, "PRIVATE KEY", store.getKey("mykey", password).getEncoded());
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(store);
+    SSLContext tls = SSLContext.getInstance("TLS");
+    tls.init(null, trust.getTrustManagers(), null);
+
+    try (LedgerServer server =
+        startServer(new ServerSettings(FREE_PORT, null, null, certificate, key, 1, 1 << 20))) {
+      assertThat(server.getUrl()).startsWith("https://");
+      new ApiClient(HttpClient.newBuilder().sslContext(tls).build(), server.getUrl())
+          .getJson("/readyz");
+    }
+  }
+
+  @Test
+  void refusesUnsafeSettingsWithoutPrintingSecrets() {
+    assertThatThrownBy(
+            () -> new ServerSettings(new InetSocketAddress(0), null, "admin", null, null, 1, 1))
+        .hasMessageContaining("--api-token is required");
+    assertThatThrownBy(() -> new ServerSettings(FREE_PORT, "same", "same", null, null, 1, 1))
+        .hasMessageContaining("must differ");
+    assertThat(new ServerSettings(FREE_PORT, "hunter2", null, null, null, 1, 1).toString())
+        .doesNotContain("hunter2");
+    assertThatThrownBy(
+            () -> new WebhookSender(URI.create("http://127.0.0.1:1/"), List.of("hunter2")))
+        .hasMessageContaining("--webhook-secret")
+        .hasMessageNotContaining("hunter2");
+  }
+
+  private LedgerServer startServer(ServerSettings settings) {
+    return LedgerServer.start(cluster.getReplica(0), settings);
+  }
+
+  private static Path writePem(Path directory, String label, byte[] content) throws Exception {
+    return Files.writeString(
+        directory.resolve(label),
+        "-----BEGIN "
+            + label
+            + "-----\n"
+            + Base64.getMimeEncoder().encodeToString(content)
+            + "\n-----END "
+            + label
+            + "-----\n");
+  }
+}

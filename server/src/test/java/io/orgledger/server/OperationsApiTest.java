@@ -1,0 +1,100 @@
+package io.orgledger.server;
+
+import static io.orgledger.server.ApiClient.OPEN_API;
+import static io.orgledger.server.ApiClient.formatEvent;
+import static io.orgledger.server.ApiClient.toJson;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.orgledger.server.endpoint.Endpoints;
+import io.orgledger.server.http.RequestBudget;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class OperationsApiTest {
+  @RegisterExtension static final TestFleet FLEET = new TestFleet();
+
+  private final ApiClient api = FLEET.getClient(0);
+
+  @Test
+  void documentsExactlyTheRoutesThatExist() {
+    var routes = Endpoints.newRouter(FLEET.getCluster().getReplica(0), new RequestBudget(1));
+    assertThat(routes.getLatencies().keySet()).isEqualTo(OPEN_API.getOperations());
+    assertThat(api.getJson("/openapi.json").get("openapi").asText()).isEqualTo("3.1.0");
+  }
+
+  @Test
+  void detectsAnswersThatDepartFromTheDocument() {
+    String valid = "{'org':'a','round':1,'version':1,'meters':{'m':{'total':'1','unbilled':'1'}}}";
+    checkUsageAnswer(valid);
+    for (String invalid :
+        List.of(
+            valid.replace("'1'", "1"),
+            valid.replace("'round':1,", ""),
+            valid.replace("{'org'", "{'x':1,'org'"))) {
+      assertThatThrownBy(() -> checkUsageAnswer(invalid)).isInstanceOf(AssertionError.class);
+    }
+  }
+
+  @Test
+  void namesTheSameOwnerThroughEveryReplica() {
+    api.postEvents(formatEvent("e", "owned", "m", 1, Instant.now()));
+    String owner = api.getJson("/v1/orgs/owned/owner").get("replica").asText();
+    assertThat(FLEET.getClient(1).getJson("/v1/orgs/owned/explain").get("holder").asText())
+        .isEqualTo(owner);
+    assertThat(FLEET.getClient(1).getJson("/v1/members").findValuesAsText("name")).contains(owner);
+    assertThat(api.getJson("/healthz").get("status").asText()).isEqualTo("ok");
+    assertThat(api.getJson("/readyz").get("status").asText()).isEqualTo("ready");
+  }
+
+  @Test
+  void listsEveryOrganizationWithAWriteOnce() {
+    List<String> orgs = List.of("list/1", "list 2", "list😀", "list4", "list5");
+    orgs.forEach(org -> api.postEvents(formatEvent("e", org, "m", 1, Instant.now())));
+    api.getJson("/v1/orgs/list-only-read/usage");
+    api.postEvents(formatEvent("e", "list-only-rejected", "m", 1, Instant.EPOCH));
+    assertThat(
+            api.listItems("/v1/orgs?limit=2", "orgs").stream()
+                .map(item -> item.get("org").asText()))
+        .filteredOn(org -> org.startsWith("list"))
+        .containsExactlyInAnyOrderElementsOf(orgs);
+    api.sendRequest("GET", "/v1/orgs?cursor=YWJj", "").expectProblem(400, "invalid");
+  }
+
+  @Test
+  void servesWellFormedMetrics() {
+    api.postEvents(formatEvent("e", "line\\nbreak\\\"", "m", 1, Instant.now()));
+    String pages =
+        api.sendRequest("GET", "/metrics", "").response().body()
+            + FLEET.getClient(1).sendRequest("GET", "/metrics", "").response().body();
+    assertThat(pages)
+        .contains(
+            "orgledger_store_cost_dollars_total ",
+            "orgledger_timers_fired_total ",
+            "orgledger_http_request_duration_seconds_bucket{route=\"POST /v1/events\",le=\"+Inf\"} ");
+    assertThat(pages.lines())
+        .allMatch(line -> line.matches("# TYPE \\w+ \\w+|\\w+(\\{.*})? [-0-9.E]+"));
+  }
+
+  @Test
+  void answersUnknownRoutesAndMalformedPathsWithProblems() {
+    api.sendRequest("GET", "/v2/events", "").expectProblem(404, "not_found");
+    api.sendRequest("GET", "/v1/events", "").expectProblem(405, "method_not_allowed");
+    api.sendRequest("GET", "/v1/orgs/%FF/usage", "").expectProblem(400, "invalid");
+    api.sendRequest("GET", "/v1/orgs//usage", "").expectProblem(400, "invalid");
+    api.sendRequest("GET", "/" + "x".repeat(9000), "").expectProblem(414, "limit_exceeded");
+  }
+
+  @Test
+  void refusesErasingAndWritesFromWebPagesByDefault() {
+    api.sendWrite("DELETE", "/v1/orgs/a", "").expectProblem(403, "forbidden");
+    api.sendRequest("POST", "/v1/orgs/a/pause", "", "Origin", "https://example.test")
+        .expectProblem(403, "forbidden");
+  }
+
+  private static void checkUsageAnswer(String body) {
+    OPEN_API.checkAnswer("GET", "/v1/orgs/a/usage", 200, "application/json", toJson(body));
+  }
+}

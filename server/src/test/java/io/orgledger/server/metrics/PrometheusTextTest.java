@@ -1,0 +1,39 @@
+package io.orgledger.server.metrics;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.server.http.LatencyHistogram;
+import org.junit.jupiter.api.Test;
+
+class PrometheusTextTest {
+  private final PrometheusText page = new PrometheusText();
+
+  @Test
+  void escapesLabelsAndKeepsEachFamilyTogether() {
+    page.addSample("a{" + PrometheusText.formatLabel("org", "x\n\"}\\") + "}", 1);
+    page.addSample("a_total", 2);
+    page.addSample("a{org=\"y\"}", 3);
+    assertThat(page.toString().lines())
+        .containsExactly(
+            "# TYPE orgledger_a gauge",
+            "orgledger_a{org=\"x\\n\\\"}\\\\\"} 1",
+            "orgledger_a{org=\"y\"} 3",
+            "# TYPE orgledger_a_total counter",
+            "orgledger_a_total 2");
+  }
+
+  @Test
+  void writesCumulativeBucketsWithInclusiveBounds() {
+    LatencyHistogram histogram = new LatencyHistogram();
+    histogram.recordNanos(2_000_000);
+    histogram.recordNanos(61_000_000_000L);
+    page.addHistogram("h", "k=\"v\"", histogram);
+    assertThat(page.toString().lines())
+        .contains(
+            "orgledger_h_bucket{k=\"v\",le=\"0.001\"} 0",
+            "orgledger_h_bucket{k=\"v\",le=\"0.002\"} 1",
+            "orgledger_h_bucket{k=\"v\",le=\"60.0\"} 1",
+            "orgledger_h_bucket{k=\"v\",le=\"+Inf\"} 2",
+            "orgledger_h_sum{k=\"v\"} 61.002000000");
+  }
+}
