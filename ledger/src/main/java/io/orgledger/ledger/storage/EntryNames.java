@@ -35,19 +35,15 @@ public final class EntryNames {
     return METER_PREFIX.concat(meter);
   }
 
-  /** Has the meter's length, so that no meter's prefix starts with another's. */
-  public static String ofQuarterHourPrefix(String meter) {
-    return QUARTER_HOUR_PREFIX + HEX.toHexDigits((byte) meter.length()) + meter;
-  }
-
-  /** Names a decimal: unbilled usage that is not in the meter's own entry. Sorts by time. */
+  /**
+   * Names a {@code MeterHistory} entry. It has the meter's length, so the names of one meter are
+   * adjacent, and sort by time.
+   */
   public static String ofQuarterHour(String meter, int quarterHour) {
-    return ofQuarterHourPrefix(meter) + HEX.toHexDigits(quarterHour ^ Integer.MIN_VALUE);
-  }
-
-  /** Returns the quarter hour of a name that {@link #ofQuarterHour} made. */
-  public static int parseQuarterHour(String name) {
-    return HexFormat.fromHexDigits(name, name.length() - 8, name.length()) ^ Integer.MIN_VALUE;
+    return QUARTER_HOUR_PREFIX
+        + HEX.toHexDigits((byte) meter.length())
+        + meter
+        + HEX.toHexDigits(quarterHour ^ Integer.MIN_VALUE);
   }
 
   public static String ofInvoice(long number) {

@@ -13,10 +13,8 @@ import io.orgledger.api.StateView;
 import io.orgledger.api.Transaction;
 import io.orgledger.api.Write;
 import io.orgledger.ledger.storage.EntryNames;
-import io.orgledger.ledger.usage.MeterEntry.Slot;
 import io.orgledger.ledger.usage.UsageReport.MeterUsage;
 import io.orgledger.ledger.value.Timestamps;
-import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -50,17 +48,13 @@ public final class Usage {
           "an organization may have at most " + MAX_METER_COUNT + " meters");
     }
     MeterEntry entry = stored == null ? new MeterEntry() : MeterEntry.decode(stored);
-    int quarterHour = Timestamps.toQuarterHour(event.timestamp().toEpochMilli());
-    Slot overflow = entry.addUsage(quarterHour, event.quantity());
-    if (overflow != null && overflow.quantity().signum() != 0) {
-      String overflowName = EntryNames.ofQuarterHour(meter, overflow.quarterHour());
-      boolean isLateEvent = overflow.quarterHour() == quarterHour;
-      BigDecimal earlier =
-          isLateEvent ? transaction.get(overflowName, UnbilledUsage.QUANTITY_CODEC) : null;
-      transaction.put(
-          overflowName,
-          UnbilledUsage.QUANTITY_CODEC,
-          earlier == null ? overflow.quantity() : earlier.add(overflow.quantity()));
+    Slot usage =
+        new Slot(Timestamps.toQuarterHour(event.timestamp().toEpochMilli()), event.quantity());
+    Slot overflow = entry.addUsage(usage);
+    if (overflow == usage) {
+      new MeterHistory(transaction).addLateUsage(meter, usage, entry.getSlots().get(0));
+    } else if (overflow != null) {
+      new MeterHistory(transaction).addEvictedSlot(meter, overflow, entry.getSlots().get(0));
     }
     transaction.put(name, entry.encode());
     return Empty.INSTANCE;

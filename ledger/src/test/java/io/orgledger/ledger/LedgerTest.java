@@ -1,0 +1,243 @@
+package io.orgledger.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.api.Command;
+import io.orgledger.api.Empty;
+import io.orgledger.api.InMemoryCluster;
+import io.orgledger.api.NameRange;
+import io.orgledger.api.Query;
+import io.orgledger.api.RequestId;
+import io.orgledger.api.Transaction;
+import io.orgledger.api.WriteResult;
+import io.orgledger.ledger.invoice.Invoices;
+import io.orgledger.ledger.job.Jobs;
+import io.orgledger.ledger.proto.Invoice;
+import io.orgledger.ledger.proto.InvoiceLine;
+import io.orgledger.ledger.proto.InvoiceRequest;
+import io.orgledger.ledger.proto.JobDefinition;
+import io.orgledger.ledger.proto.PageRequest;
+import io.orgledger.ledger.proto.UnitPrice;
+import io.orgledger.ledger.storage.EntryNames;
+import io.orgledger.ledger.usage.Usage;
+import io.orgledger.ledger.usage.UsageEvent;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class LedgerTest {
+  private static final String ORG = "acme";
+
+  /** Names that are prefixes of each other, or look like part of an entry name. */
+  private static final List<String> METERS = List.of("a", "a8", "a\0", "é");
+
+  @AutoClose
+  private final InMemoryCluster cluster = InMemoryCluster.start(Ledger.newApplication(), 1);
+
+  @Test
+  void billsTheSameUsageAsAListOfEventsWould() {
+    Random random = new Random(4);
+    importState(
+        transaction -> {
+          List<UsageEvent> unbilled = new ArrayList<>();
+          for (int step = 0; step < 20_000; step++) {
+            int spreadSeconds = random.nextInt(100) == 0 ? 20_000 : 2000;
+            // Time advances, with late and early events, and passes the epoch.
+            Instant time =
+                Instant.ofEpochSecond(
+                    60L * (step - 999) + (long) (random.nextGaussian() * spreadSeconds));
+            if (random.nextInt(40) > 0) {
+              BigDecimal quantity = BigDecimal.valueOf(random.nextInt(-3, 6), random.nextInt(2));
+              UsageEvent event = new UsageEvent(METERS.get(random.nextInt(4)), quantity, time, 0);
+              Usage.RECORD.execute(transaction, event);
+              unbilled.add(event);
+            } else {
+              List<String> priced = METERS.stream().filter(meter -> random.nextBoolean()).toList();
+              checkInvoice(transaction, newRequest("i" + step, time, priced), unbilled);
+            }
+          }
+          Map<String, BigDecimal> expected = sumByMeter(unbilled);
+          Usage.READ
+              .execute(transaction, Empty.INSTANCE)
+              .meters()
+              .forEach(
+                  (meter, usage) ->
+                      assertThat(usage.unbilled())
+                          .isEqualByComparingTo(expected.getOrDefault(meter, BigDecimal.ZERO)));
+        });
+  }
+
+  @Test
+  void keepsTheUsageOfTwoQuarterHoursInOneSmallEntry() {
+    importState(
+        transaction -> {
+          for (int second = 0; second < 1800; second++) {
+            Usage.RECORD.execute(
+                transaction, UsageEvent.of("m", 1, Instant.ofEpochSecond(1_800_000_000L + second)));
+          }
+          assertThat(transaction.get(EntryNames.ofMeter("m"))).hasSize(12);
+          assertThat(transaction.get(EntryNames.ofQuarterHour("m", 2_000_000))).isNull();
+        });
+  }
+
+  @Test
+  void mergesTheQuarterHoursOfEachPastDay() {
+    importState(
+        transaction -> {
+          for (long index = 0; index < 31 * 96; index++) {
+            Usage.RECORD.execute(
+                transaction, UsageEvent.of("m", 1, Instant.ofEpochSecond(index * 900)));
+          }
+          assertThat(transaction.scan(NameRange.ALL, 3000)).hasSizeLessThan(31 + 96 + 2);
+          Instant middleOfDay = Instant.ofEpochSecond(1001 * 900);
+          assertThat(
+                  Invoices.CREATE
+                      .execute(transaction, newRequest("a", middleOfDay, List.of("m")))
+                      .getTotal())
+              .isEqualTo(1001);
+          assertThat(
+                  Invoices.CREATE
+                      .execute(transaction, newRequest("b", Instant.now(), List.of("m")))
+                      .getTotal())
+              .isEqualTo(31 * 96 - 1001);
+        });
+  }
+
+  @Test
+  void refusesANewMeterPastTheLimit() {
+    Instant now = Instant.now();
+    importState(
+        transaction -> {
+          for (int index = 0; index < Usage.MAX_METER_COUNT; index++) {
+            Usage.RECORD.execute(transaction, UsageEvent.of("m" + index, 1, now));
+          }
+        });
+    assertThat(submitWrite(Usage.RECORD, UsageEvent.of("new", 1, now)).join().errorCode())
+        .isEqualTo("limit_exceeded");
+    assertThat(submitWrite(Usage.RECORD, UsageEvent.of("m7", 1, now)).join().isSaved()).isTrue();
+    assertThat(runQuery(Usage.READ, Empty.INSTANCE).meters()).hasSize(Usage.MAX_METER_COUNT);
+  }
+
+  @Test
+  void billsEachUnitOnceWhenBillingRunsOverlapWithUsage() {
+    Instant now = Instant.now();
+    List<CompletableFuture<? extends WriteResult<?>>> writes = new ArrayList<>();
+    for (int index = 0; index < 500; index++) {
+      writes.add(
+          submitWrite(Usage.RECORD, UsageEvent.of("a", 1, now.minusSeconds(1000 + 97L * index))));
+      if (index % 10 == 0) {
+        writes.add(submitWrite(Invoices.CREATE, newRequest("run" + index / 20, now, METERS)));
+      }
+    }
+    writes.forEach(CompletableFuture::join);
+    submitWrite(Invoices.CREATE, newRequest("last", now, METERS)).join();
+    List<Invoice> invoices = listInvoices();
+    assertThat(invoices).hasSize(26);
+    assertThat(invoices.get(0).getNumber()).isEqualTo(26);
+    assertThat(invoices.stream().mapToLong(Invoice::getTotal).sum()).isEqualTo(500);
+  }
+
+  @Test
+  void catchesUpEachMissedRunWithItsScheduledTimeAfterAStopOfTheFleet() throws Exception {
+    JobDefinition job =
+        JobDefinition.newBuilder()
+            .setId("j")
+            .setCron("0 * * * *")
+            .setTimezone("UTC")
+            .setInvoice(newRequest("", Instant.EPOCH, METERS))
+            .build();
+    Instant firstRun =
+        Instant.ofEpochMilli(submitWrite(Jobs.PUT, job).join().requireValue().getNextRunAtMillis());
+    cluster.stop(cluster.getReplica(0));
+    cluster.advanceClock(Duration.between(Instant.now(), firstRun.plusSeconds(4 * 3600 + 600)));
+    cluster.addReplica(builder -> builder.addApplication(Ledger.newApplication()));
+
+    // Store reads, so that the organization gets no traffic.
+    while (cluster.getStoreReader().query(ORG, Jobs.GET, "j").join().requireValue().getRunCount()
+        < 5) {
+      Thread.sleep(20);
+    }
+    List<Invoice> invoices = listInvoices();
+    assertThat(invoices).hasSize(5);
+    for (Invoice invoice : invoices) {
+      Instant scheduledTime = firstRun.plus(Duration.ofHours(invoice.getNumber() - 1));
+      assertThat(invoice.getId()).isEqualTo("j-" + scheduledTime);
+      assertThat(invoice.getUsageBeforeMillis()).isEqualTo(scheduledTime.toEpochMilli());
+    }
+    assertThat(submitWrite(Jobs.FIRE, Empty.INSTANCE).join().errorCode()).isEqualTo("invalid");
+  }
+
+  /** Creates the invoice, and removes from {@code unbilled} what it must have billed. */
+  private static void checkInvoice(
+      Transaction transaction, InvoiceRequest request, List<UsageEvent> unbilled) {
+    Invoice invoice = Invoices.CREATE.execute(transaction, request);
+    Instant before =
+        Instant.ofEpochMilli(Math.floorDiv(request.getUsageBeforeMillis(), 900_000) * 900_000);
+    List<String> priced = request.getUnitPricesList().stream().map(UnitPrice::getMeter).toList();
+    Map<String, BigDecimal> due =
+        sumByMeter(unbilled.stream().filter(event -> event.timestamp().isBefore(before)).toList());
+    assertThat(invoice.getUnpricedMetersList())
+        .containsExactlyElementsOf(
+            due.keySet().stream().filter(meter -> !priced.contains(meter)).toList());
+    due.keySet().retainAll(priced);
+    assertThat(
+            invoice.getLinesList().stream()
+                .collect(
+                    Collectors.toMap(
+                        InvoiceLine::getMeter,
+                        line -> new BigDecimal(line.getQuantity()).stripTrailingZeros())))
+        .isEqualTo(due);
+    unbilled.removeIf(
+        event -> priced.contains(event.meter()) && event.timestamp().isBefore(before));
+  }
+
+  /** Omits the meters whose sum is zero. */
+  private static Map<String, BigDecimal> sumByMeter(List<UsageEvent> events) {
+    Map<String, BigDecimal> sums = new TreeMap<>();
+    events.forEach(event -> sums.merge(event.meter(), event.quantity(), BigDecimal::add));
+    sums.values().removeIf(sum -> sum.signum() == 0);
+    sums.replaceAll((meter, sum) -> sum.stripTrailingZeros());
+    return sums;
+  }
+
+  private static InvoiceRequest newRequest(String id, Instant before, List<String> pricedMeters) {
+    InvoiceRequest.Builder request =
+        InvoiceRequest.newBuilder()
+            .setId(id)
+            .setCurrency("USD")
+            .setUsageBeforeMillis(before.toEpochMilli());
+    pricedMeters.forEach(
+        meter -> request.addUnitPrices(UnitPrice.newBuilder().setMeter(meter).setPrice("1")));
+    return request.build();
+  }
+
+  /** Runs many commands in one transaction, which is faster than submitting each. */
+  private void importState(Consumer<Transaction> content) {
+    cluster.getStoreWriter().importKey(ORG, content::accept).join();
+  }
+
+  private List<Invoice> listInvoices() {
+    return runQuery(Invoices.LIST, PageRequest.newBuilder().setLimit(100).build())
+        .getInvoicesList();
+  }
+
+  private <I, R> CompletableFuture<WriteResult<R>> submitWrite(Command<I, R> command, I input) {
+    return cluster.getReplica(0).submit(ORG, RequestId.random(), command, input);
+  }
+
+  private <I, R> R runQuery(Query<I, R> query, I input) {
+    return cluster.getReplica(0).query(ORG, query, input).join().requireValue();
+  }
+}
