@@ -232,8 +232,9 @@ class OrgledgerClientTest {
             new ClientAccess("api", "admin", request -> levels.get(request.getOperation())));
 
     assertThat(getErrorCodes(createClient(replica, "api")))
-        .containsExactly("", "forbidden", "forbidden");
-    assertThat(getErrorCodes(createClient(replica, "admin"))).containsExactly("", "", "forbidden");
+        .containsExactly("", "forbidden", "unsupported_command");
+    assertThat(getErrorCodes(createClient(replica, "admin")))
+        .containsExactly("", "", "unsupported_command");
     assertThat(getErrorCodes(createClient(replica, "wrong")))
         .containsOnly(OrgledgerClient.UNAUTHENTICATED);
     assertThat(getErrorCodes(createClient(replica, "")))

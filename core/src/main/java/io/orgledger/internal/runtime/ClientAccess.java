@@ -10,7 +10,9 @@ public final class ClientAccess {
   final @Nullable String adminToken;
   final Function<Request, Level> requiredLevel;
 
-  /** In increasing order of privilege. No client has {@code INTERNAL}. */
+  /**
+   * In increasing order of privilege. No client has {@code INTERNAL}, which covers unknown names.
+   */
   public enum Level {
     API,
     ADMIN,

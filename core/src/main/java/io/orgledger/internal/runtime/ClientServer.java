@@ -132,12 +132,21 @@ final class ClientServer {
 
     private void submitRequest(long attemptId, Request request, int timeoutMillis) {
       String problem = findProblem(request, timeoutMillis);
+      Level requiredLevel = access.requiredLevel.apply(request);
       Response sizeViolation = Messages.findSizeViolation(request);
       if (problem != null) {
         rejectRequest(attemptId, ErrorCodes.INVALID, problem);
       } else if (sizeViolation != null) {
         addResponse(attemptId, sizeViolation);
-      } else if (access.requiredLevel.apply(request).compareTo(level) > 0) {
+      } else if (requiredLevel == Level.INTERNAL) {
+        // During a rolling deploy another replica may have the command, so the client should retry.
+        addResponse(
+            attemptId,
+            Messages.createError(
+                Response.Status.STATUS_UNAVAILABLE,
+                ErrorCodes.UNSUPPORTED_COMMAND,
+                "this replica does not offer operation " + request.getOperation() + " to clients"));
+      } else if (requiredLevel.compareTo(level) > 0) {
         rejectRequest(
             attemptId,
             ClientProtocol.FORBIDDEN,
