@@ -1,13 +1,13 @@
 package io.orgledger.client;
 
 import io.orgledger.api.ErrorCodes;
+import io.orgledger.internal.embedded.ResponseBatcher.Receiver;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.membership.View;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One request, and what its attempts have shown so far. */
@@ -20,7 +20,10 @@ final class Call {
   final int requestBytes;
   final long deadlineNanos;
   final Executor executor;
-  final Consumer<Response> callback;
+  final Receiver receiver;
+
+  /** The position in the submitted list. */
+  final int index;
 
   /** The position in the table of pending calls. */
   int tableIndex;
@@ -29,17 +32,18 @@ final class Call {
   long currentAttemptId = NO_ATTEMPT;
 
   int failureCount;
-  @Nullable Response result;
+  boolean completed;
 
   private int openAttemptCount;
   private boolean hasUnknownAttempt;
   private @Nullable Response lastError;
 
-  Call(Request request, long deadlineNanos, Executor executor, Consumer<Response> callback) {
+  Call(Request request, long deadlineNanos, Executor executor, Receiver receiver, int index) {
     this.request = request;
     this.deadlineNanos = deadlineNanos;
     this.executor = executor;
-    this.callback = callback;
+    this.receiver = receiver;
+    this.index = index;
     keyHash = View.hashText(request.getKey());
     requestBytes = request.getSerializedSize();
   }

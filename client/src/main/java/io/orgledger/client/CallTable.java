@@ -1,25 +1,21 @@
 package io.orgledger.client;
 
 import io.orgledger.api.ErrorCodes;
+import io.orgledger.internal.embedded.ResponseBatcher;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.runtime.Callbacks;
 import io.orgledger.internal.runtime.EventLoop;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Admits calls, and gives each exactly one result. {@link #submitCalls} and {@link #stopAdmission}
  * are thread-safe; the other methods belong to the event loop.
  */
 final class CallTable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(CallTable.class);
 
   private final EventLoop loop;
   private final long maxPendingBytes;
@@ -32,43 +28,38 @@ final class CallTable {
 
   // Event loop.
   private final List<Call> pendingCalls = new ArrayList<>();
-  private IdentityHashMap<Executor, List<Call>> completedCalls = new IdentityHashMap<>();
+  private final ResponseBatcher results;
   private long completedBytes;
   private long earliestDeadlineNanos;
 
   CallTable(EventLoop loop, long maxPendingBytes) {
     this.loop = loop;
     this.maxPendingBytes = maxPendingBytes;
+    results = new ResponseBatcher(loop);
     earliestDeadlineNanos = loop.getNanos();
   }
 
-  /** Passes {@code calls}, which share an executor, to {@code router}, or refuses them. */
+  /** Passes each call to {@code router}, or refuses it. */
   void submitCalls(List<Call> calls, Router router) {
-    List<Call> refusedCalls = new ArrayList<>();
+    List<Runnable> refusals = new ArrayList<>();
     synchronized (this) {
       boolean wasEmpty = submittedCalls.isEmpty();
       for (Call call : calls) {
-        call.result = Messages.findSizeViolation(call.request);
-        if (call.result == null && closed) {
-          call.result = call.createFailure(ErrorCodes.UNAVAILABLE, "the client is closed");
-        } else if (call.result == null && pendingBytes >= maxPendingBytes) {
-          call.result =
-              call.createFailure(
-                  OrgledgerClient.OVERLOADED, "pending requests exceed maxPendingBytes");
-        }
-        if (call.result == null) {
+        Response refusal = findRefusal(call);
+        if (refusal == null) {
           pendingBytes += call.getHeapBytes();
           submittedCalls.add(call);
         } else {
-          refusedCalls.add(call);
+          refusals.add(() -> call.receiver.onResponse(call.index, refusal));
         }
       }
       if (wasEmpty && !submittedCalls.isEmpty()) {
         loop.execute(() -> router.dispatchCalls(registerSubmittedCalls()));
       }
     }
-    if (!refusedCalls.isEmpty()) {
-      deliverResults(refusedCalls.get(0).executor, refusedCalls);
+    if (!refusals.isEmpty()) {
+      // The calls of one submission share an executor.
+      Callbacks.execute(calls.get(0).executor, () -> refusals.forEach(Callbacks::run));
     }
   }
 
@@ -81,16 +72,16 @@ final class CallTable {
 
   /** Sets the result; its callback runs after the other results of this loop turn are known. */
   void completeCall(Call call, Response result) {
-    call.result = result;
+    call.completed = true;
     Call lastCall = pendingCalls.remove(pendingCalls.size() - 1);
     if (lastCall != call) {
       lastCall.tableIndex = call.tableIndex;
       pendingCalls.set(call.tableIndex, lastCall);
     }
-    if (completedCalls.isEmpty()) {
+    if (completedBytes == 0) {
       loop.execute(this::flushResults);
     }
-    completedCalls.computeIfAbsent(call.executor, unused -> new ArrayList<>()).add(call);
+    results.add(call.executor, call.receiver, call.index, result);
     completedBytes += call.getHeapBytes();
   }
 
@@ -142,12 +133,11 @@ final class CallTable {
     }
   }
 
+  /** Releases the bytes first, so that a callback can submit the next request. */
   private void flushResults() {
-    IdentityHashMap<Executor, List<Call>> callsByExecutor = completedCalls;
-    completedCalls = new IdentityHashMap<>(2);
     releaseBytes(completedBytes);
     completedBytes = 0;
-    callsByExecutor.forEach(CallTable::deliverResults);
+    results.flush();
   }
 
   private synchronized void releaseBytes(long byteCount) {
@@ -157,22 +147,14 @@ final class CallTable {
     }
   }
 
-  private static void deliverResults(Executor executor, List<Call> calls) {
-    try {
-      executor.execute(() -> runCallbacks(calls));
-    } catch (RejectedExecutionException e) {
-      // A result that is never delivered would block its caller for ever.
-      runCallbacks(calls);
+  private synchronized @Nullable Response findRefusal(Call call) {
+    if (closed) {
+      return call.createFailure(ErrorCodes.UNAVAILABLE, "the client is closed");
     }
-  }
-
-  private static void runCallbacks(List<Call> calls) {
-    for (Call call : calls) {
-      try {
-        call.callback.accept(Objects.requireNonNull(call.result));
-      } catch (RuntimeException e) {
-        LOGGER.warn("a result listener threw", e);
-      }
+    if (pendingBytes >= maxPendingBytes) {
+      return call.createFailure(
+          OrgledgerClient.OVERLOADED, "pending requests exceed maxPendingBytes");
     }
+    return Messages.findSizeViolation(call.request);
   }
 }

@@ -11,6 +11,7 @@ import io.orgledger.api.Write;
 import io.orgledger.api.WriteListener;
 import io.orgledger.api.WriteResult;
 import io.orgledger.internal.execution.Messages;
+import io.orgledger.internal.runtime.Callbacks;
 import io.orgledger.internal.runtime.EventLoop;
 import io.orgledger.internal.runtime.Transport;
 import java.time.Duration;
@@ -18,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ForkJoinPool;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -91,14 +91,16 @@ public final class OrgledgerClient implements AutoCloseable {
     long deadlineNanos = computeDeadline(timeout);
     List<Call> newCalls = new ArrayList<>(writes.size());
     for (Write<R> write : writes) {
-      int index = newCalls.size();
+
       Codec<R> codec = write.command().getResultCodec();
       newCalls.add(
           new Call(
               Messages.encodeWrite(write),
               deadlineNanos,
               executor,
-              response -> listener.onResult(index, Messages.decodeWriteResult(response, codec))));
+              (index, response) ->
+                  listener.onResult(index, Messages.decodeWriteResult(response, codec)),
+              newCalls.size()));
     }
     calls.submitCalls(newCalls, router);
   }
@@ -121,8 +123,9 @@ public final class OrgledgerClient implements AutoCloseable {
             Messages.encodeQuery(key, query, input),
             computeDeadline(timeout),
             callbackExecutor,
-            response ->
-                future.complete(Messages.decodeQueryResult(response, query.getResultCodec())));
+            (index, response) ->
+                future.complete(Messages.decodeQueryResult(response, query.getResultCodec())),
+            0);
     calls.submitCalls(List.of(call), router);
     return future;
   }
@@ -165,7 +168,7 @@ public final class OrgledgerClient implements AutoCloseable {
     private String token = "";
     private @Nullable TlsSettings tls;
     private Duration requestTimeout = Duration.ofSeconds(10);
-    private Executor callbackExecutor = ForkJoinPool.commonPool();
+    private Executor callbackExecutor = Callbacks.createPool();
     private long maxPendingBytes = 128 << 20;
 
     private Builder() {}
@@ -198,7 +201,7 @@ public final class OrgledgerClient implements AutoCloseable {
       return this;
     }
 
-    /** Sets where futures complete. Default: the common fork-join pool. */
+    /** Sets where futures complete. Default: a pool of daemon threads. */
     public Builder setCallbackExecutor(Executor callbackExecutor) {
       this.callbackExecutor = callbackExecutor;
       return this;

@@ -133,7 +133,7 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
     List<Call> calls = new ArrayList<>();
     callsByAttemptId.forEach(
         (attemptId, call) -> {
-          if (call.result == null && call.currentAttemptId == attemptId) {
+          if (!call.completed && call.currentAttemptId == attemptId) {
             calls.add(call);
           }
         });

@@ -54,7 +54,7 @@ final class Router {
   void dispatchCalls(List<Call> newCalls) {
     long nowNanos = loop.getNanos();
     for (Call call : newCalls) {
-      if (call.result != null || nowNanos - call.deadlineNanos >= 0) {
+      if (call.completed || nowNanos - call.deadlineNanos >= 0) {
         continue;
       }
       ReplicaLink link = selectLink(call);
@@ -69,7 +69,7 @@ final class Router {
   }
 
   void handleResponse(Call call, long attemptId, Response response) {
-    if (call.result != null) {
+    if (call.completed) {
       return;
     }
     if (call.finishAttempt(response)) {

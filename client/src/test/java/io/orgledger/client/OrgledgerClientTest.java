@@ -289,7 +289,9 @@ class OrgledgerClientTest {
         .map(
             name ->
                 client
-                    .submit("org", RequestId.random(), createCommand(name), "")
+                    .submit(
+                        Write.of("org", RequestId.random(), createCommand(name), ""),
+                        name.equals("internal") ? SHORT_TIMEOUT : LONG_TIMEOUT)
                     .join()
                     .errorCode())
         .toList();

@@ -11,14 +11,14 @@ import java.util.concurrent.Executor;
  * Collects the responses of one turn of the protocol thread, and hands them to each executor as one
  * task. A commit answers thousands of writes, and a task for each would cost more than the write.
  */
-final class ResponseBatcher {
+public final class ResponseBatcher {
   private final Executor loop;
   private final Runnable flush = this::flush;
   private final IdentityHashMap<Executor, Batch> batchesByExecutor = new IdentityHashMap<>();
   private List<Batch> batches = new ArrayList<>();
 
   /** Receives the response to the request at {@code index} of a submission. */
-  interface Receiver {
+  public interface Receiver {
     void onResponse(int index, Response response);
   }
 
@@ -47,11 +47,11 @@ final class ResponseBatcher {
     }
   }
 
-  ResponseBatcher(Executor loop) {
+  public ResponseBatcher(Executor loop) {
     this.loop = loop;
   }
 
-  void add(Executor executor, Receiver receiver, int index, Response response) {
+  public void add(Executor executor, Receiver receiver, int index, Response response) {
     if (batches.isEmpty()) {
       loop.execute(flush);
     }
@@ -64,7 +64,7 @@ final class ResponseBatcher {
     batch.add(receiver, index, response);
   }
 
-  void flush() {
+  public void flush() {
     List<Batch> ready = batches;
     batches = new ArrayList<>();
     for (Batch batch : ready) {

@@ -84,6 +84,11 @@ final class S3Exchange {
     if (length >= MIN_BYTES_PER_MILLISECOND) {
       setDeadline(baseTimeoutMillis, length);
     }
+    if (response.statusCode() == 412) {
+      // MinIO closes the connection after a rejected put without announcing it, which would fail
+      // the next request. A graceful shutdown removes the connection from the pool now.
+      response.request().connection().shutdown();
+    }
     ByteBuf body = Unpooled.buffer((int) Math.min(length, MAX_INITIAL_BUFFER_BYTES));
     response
         .exceptionHandler(promise::tryFail)

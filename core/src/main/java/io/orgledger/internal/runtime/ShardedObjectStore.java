@@ -62,7 +62,7 @@ final class ShardedObjectStore implements ObjectStore {
             prefix,
             shardToken.isEmpty() ? null : shardToken,
             result ->
-                callback.accept(result instanceof Listed page ? extendToken(index, page) : result));
+                callback.accept(result instanceof Listed page ? convertPage(index, page) : result));
   }
 
   @Override
@@ -86,11 +86,14 @@ final class ShardedObjectStore implements ObjectStore {
         (index, shardNames) -> shards.get(index).delete(shardNames, collectResult));
   }
 
-  private Listed extendToken(int index, Listed page) {
+  private Listed convertPage(int index, Listed page) {
+    // Each shard has its own cluster object, but only the first is visible through this store.
+    List<String> names =
+        page.names().stream().filter(name -> getObjectShard(name) == index).toList();
     if (page.continuationToken() != null) {
-      return new Listed(page.names(), index + ":" + page.continuationToken());
+      return new Listed(names, index + ":" + page.continuationToken());
     }
-    return new Listed(page.names(), index + 1 < shards.size() ? (index + 1) + ":" : null);
+    return new Listed(names, index + 1 < shards.size() ? (index + 1) + ":" : null);
   }
 
   private int getObjectShard(String name) {
