@@ -7,7 +7,7 @@ goes to the log, and every entry that it reads can miss a page, which costs a st
 
 ## Options
 
-These were compared by counting reads and writes; only the chosen one was built.
+These were compared by counting reads and writes; only the last was built.
 
 | Layout | Steady event | First event of a quarter hour |
 | --- | --- | --- |
@@ -24,8 +24,19 @@ a second entry. The entry stores `billed`, not `unbilled`, because that is one b
 and an event never changes it. With 1,800 events over two quarter hours the value has 12 bytes
 (`LedgerTest`).
 
-The cost falls on billing: an invoice deletes one entry per active quarter hour, up to about 3,000 per meter
-and month. It is refused above 500,000.
+I first kept one entry per quarter hour until it was billed, and guessed that an invoice could afford that.
+It could not: an invoice runs on the protocol thread. `MeterHistory` now merges a day's entries when the
+slots leave that day. That is one scan per meter and day, which can miss a page, at a time of day that
+depends on the key.
+
+One run each, through HTTP, with a month of events in every quarter hour, on a shared machine at a load
+average of 34 to 42. The 10-meter invoice was the JVM's first, so it includes class loading.
+
+| | One entry per quarter hour | Merged by day |
+| --- | --- | --- |
+| Invoice for 10 meters | 0.41 s | 0.21 s |
+| Invoice for 100 meters | 1.04 s | 0.16 s, of which 73 ms on the protocol thread |
+| Log bytes of that key after the invoice | 6.4 MB | 0.29 MB |
 
 `BigDecimal` is the only arithmetic. It computes in a `long` until that overflows, so a separate `long` path
 would have been the same logic twice.
