@@ -32,8 +32,18 @@ writes in flight, 8 vCPUs of a shared machine (load average 26). The methods ran
 | 2 | 725,656 | 0.20 µs | 451,268 | 0.55 µs |
 | 3 | 806,624 | 0.14 µs | 475,431 | 0.59 µs |
 
-`submitAll` meets the target. `submit` from one thread missed it in two of three runs. Neither was
-profiled or tuned. These runs preceded the switch to the replica's response batcher and callback pool.
+After the switch to the replica's response batcher and callback pool (load average 52; not alternated
+with the earlier version, so the difference may be noise):
+
+| Run | `submitAll` of 100: writes/s | Protocol threads | `submit`: writes/s | Protocol threads |
+| --- | --- | --- | --- | --- |
+| Warm-up | 163,262 | 1.12 µs | 361,574 | 0.55 µs |
+| 1 | 862,655 | 0.16 µs | 555,503 | 0.29 µs |
+| 2 | 808,598 | 0.13 µs | 609,456 | 0.29 µs |
+| 3 | 714,859 | 0.18 µs | 473,866 | 0.39 µs |
+
+`submitAll` meets the target. `submit` from one thread missed it in three of six runs. Neither was
+profiled or tuned.
 
 ## Wrong guess
 
