@@ -15,6 +15,8 @@ final class IdReader {
   private final String key;
   private final PageStore pages;
   private final IdBuffer buffer;
+  private List<IdRun> runs = List.of();
+  private RecentIdRuns recentRuns = new RecentIdRuns(runs, 0);
 
   IdReader(String key, PageStore pages, IdBuffer buffer) {
     this.key = key;
@@ -22,8 +24,14 @@ final class IdReader {
     this.buffer = buffer;
   }
 
+  /** Until the next call, lookups treat the runs that are recent at {@code ageSeconds} as such. */
+  void setRuns(List<IdRun> newRuns, long ageSeconds) {
+    runs = newRuns;
+    recentRuns = new RecentIdRuns(newRuns, ageSeconds);
+  }
+
   RequestLookup findRequest(
-      Layout layout, long ageSeconds, Request request, long nowMillis, PagePins pins) {
+      long floorMillis, Request request, long nowMillis, PagePins pins) {
     // The sentinel must not stand for a supplied timestamp, which would then escape its window.
     long timestampMillis =
         request.hasIdTimestampMillis()
@@ -33,7 +41,7 @@ final class IdReader {
     if (!IdWindows.isPastGracePeriod(timestampMillis, nowMillis)) {
       match = buffer.find(request.getIdHigh(), request.getIdLow());
       if (match == null) {
-        match = findInRuns(layout.idRuns(), ageSeconds, request, timestampMillis, pins);
+        match = findInRuns(request, timestampMillis, pins);
       }
     }
     if (match != null && (match.late() || !IdWindows.isTooOld(timestampMillis, nowMillis))) {
@@ -42,19 +50,26 @@ final class IdReader {
           ? new RequestLookup.Duplicate(stored.version(), stored.result())
           : new RequestLookup.Conflict(stored.version());
     }
-    String refusal = IdWindows.findRefusal(timestampMillis, nowMillis, layout.idFloorMillis());
+    String refusal = IdWindows.findRefusal(timestampMillis, nowMillis, floorMillis);
     return refusal == null ? NEW : new RequestLookup.OutsideWindow(refusal);
   }
 
   private IdRecords.@Nullable Match findInRuns(
-      List<IdRun> runs, long ageSeconds, Request request, long timestampMillis, PagePins pins) {
+      Request request, long timestampMillis, PagePins pins) {
     long sortKey = IdRecords.computeSortKey(request.getIdHigh(), request.getIdLow());
+    boolean mayBeOlder =
+        timestampMillis != StoredRequest.NO_TIMESTAMP
+            && timestampMillis <= recentRuns.olderMaxTimestampMillis;
+    if (!mayBeOlder && recentRuns.excludes(sortKey)) {
+      return null;
+    }
     IdRecords.Match match = null;
     // A miss does not end the search, so that the filters of all runs load in parallel.
     boolean missed = false;
     for (int index = runs.size() - 1; index >= 0 && match == null; index--) {
       IdRun run = runs.get(index);
-      if (!IdWindows.mustSearch(run, timestampMillis, ageSeconds)) {
+      boolean isRecent = index >= recentRuns.firstRunIndex;
+      if (!isRecent && !IdWindows.coversTimestamp(run, timestampMillis)) {
         continue;
       }
       PageAddress address = PageAddress.ofFilter(key, run.getRound(), findPage(run, sortKey));
@@ -62,6 +77,9 @@ final class IdReader {
         match = findInPage(address, sortKey, request, pins);
       } catch (PageMissException e) {
         missed = true;
+      }
+      if (isRecent) {
+        recentRuns.setFilter(index, sortKey, pages.getCache().findProtected(address));
       }
     }
     if (missed) {
@@ -108,9 +126,9 @@ final class IdReader {
   }
 
   /** Returns the page with index {@code cursor}, counted over all runs, or else the buffer. */
-  RequestBatch scan(Layout layout, long cursor, PagePins pins) {
+  RequestBatch scan(long cursor, PagePins pins) {
     long pageIndex = cursor;
-    for (IdRun run : layout.idRuns()) {
+    for (IdRun run : runs) {
       if (pageIndex < run.getPagesCount()) {
         PageAddress address =
             PageAddress.ofFilter(key, run.getRound(), run.getPages((int) pageIndex)).toIdPage();

@@ -69,11 +69,10 @@ final class IdWindows {
     return ageSeconds - run.getLastAgeSeconds() <= RECENT_AGE_SECONDS;
   }
 
-  static boolean mustSearch(IdRun run, long timestampMillis, long ageSeconds) {
-    return isRecent(run, ageSeconds)
-        || (run.hasMinTimestampMillis()
-            && timestampMillis >= run.getMinTimestampMillis()
-            && timestampMillis <= run.getMaxTimestampMillis());
+  static boolean coversTimestamp(IdRun run, long timestampMillis) {
+    return run.hasMinTimestampMillis()
+        && timestampMillis >= run.getMinTimestampMillis()
+        && timestampMillis <= run.getMaxTimestampMillis();
   }
 
   static boolean isExpired(IdRun run, long ageSeconds, long nowMillis) {

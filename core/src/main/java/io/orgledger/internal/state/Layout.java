@@ -9,7 +9,7 @@ import java.util.List;
 /** The part of a snapshot that references pages. A checkpoint replaces it as a whole. */
 record Layout(Node root, List<IdRun> idRuns, long idFloorMillis) {
   private static final int RUN_HEAP_BYTES = 150;
-  private static final int ID_PAGE_HEAP_BYTES = 60;
+  private static final int ID_PAGE_HEAP_BYTES = 72;
 
   static Layout decode(String objectName, Snapshot snapshot) throws CorruptObjectException {
     Node root = snapshot.hasRoot() ? Node.decode(objectName, snapshot.getRoot()) : Node.EMPTY_ROOT;

@@ -1,49 +1,66 @@
 package io.orgledger.internal.state;
 
-import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
-
+import static java.util.Objects.requireNonNull;
 /**
- * A segmented LRU cache with a byte limit. A page enters the probationary segment and is protected
- * only once a point read uses it again, so scans, flushes and retries evict no filter.
+ * A segmented cache with a byte limit. A page enters the probationary segment and is protected only
+ * once a point read uses it again, so scans, flushes and retries evict no filter. Each segment is a
+ * FIFO queue; in the protected one, a page that was used since it was queued is queued again.
  */
 final class PageCache {
   /** Heap of an address, a map entry and a page's object headers. */
-  private static final int ENTRY_OVERHEAD_BYTES = 200;
+  private static final int ENTRY_OVERHEAD_BYTES = 220;
 
   private final Segment probation = new Segment();
   private final Segment protectedPages = new Segment();
   private final long limitBytes;
   private final long protectedLimitBytes;
 
-  /** Pages in least recently used order. */
+  /** Access to a page without a map lookup, for as long as it stays in its segment. */
+  static final class Handle {
+    private @Nullable Page page;
+    private boolean used;
+
+    private Handle(Page page) {
+      this.page = page;
+    }
+
+    @Nullable Page usePage() {
+      used = true;
+      return page;
+    }
+  }
+
   private static final class Segment {
-    final LinkedHashMap<PageAddress, Page> pages = new LinkedHashMap<>(16, 0.75f, true);
+    final Map<PageAddress, Handle> handles = new LinkedHashMap<>();
     long sizeBytes;
 
     void add(PageAddress address, Page page) {
-      pages.put(address, page);
+      handles.put(address, new Handle(page));
       sizeBytes += getWeight(page);
     }
 
-    void remove(PageAddress address) {
-      Page page = pages.remove(address);
-      if (page != null) {
-        sizeBytes -= getWeight(page);
+    @Nullable Page remove(PageAddress address) {
+      Handle handle = handles.remove(address);
+      if (handle == null) {
+        return null;
       }
+      Page page = requireNonNull(handle.page);
+      handle.page = null;
+      sizeBytes -= getWeight(page);
+      return page;
     }
 
-    Map.Entry<PageAddress, Page> removeEldest() {
-      Map.Entry<PageAddress, Page> eldest = Map.Entry.copyOf(pages.entrySet().iterator().next());
-      remove(eldest.getKey());
-      return eldest;
+    PageAddress getEldest() {
+      return handles.keySet().iterator().next();
     }
   }
 
   PageCache(long limitBytes) {
     this.limitBytes = limitBytes;
-    this.protectedLimitBytes = limitBytes / 5 * 4;
+    this.protectedLimitBytes = limitBytes / 8 * 7;
   }
 
   private static long getWeight(Page page) {
@@ -51,14 +68,20 @@ final class PageCache {
   }
 
   @Nullable Page get(PageAddress address, boolean protect) {
-    Page page = protectedPages.pages.get(address);
-    if (page == null) {
-      page = probation.pages.get(address);
-      if (page != null && protect) {
-        put(address, page, protectedPages);
-      }
+    Handle handle = protectedPages.handles.get(address);
+    if (handle != null) {
+      return protect ? handle.usePage() : handle.page;
+    }
+    handle = probation.handles.get(address);
+    Page page = handle == null ? null : handle.page;
+    if (page != null && protect) {
+      put(address, page, protectedPages);
     }
     return page;
+  }
+
+  @Nullable Handle findProtected(PageAddress address) {
+    return protectedPages.handles.get(address);
   }
 
   /** Adds a page. A filter is protected at once, since every write to its key needs it. */
@@ -73,21 +96,24 @@ final class PageCache {
     }
     segment.add(address, page);
     while (protectedPages.sizeBytes > protectedLimitBytes) {
-      Map.Entry<PageAddress, Page> demoted = protectedPages.removeEldest();
-      probation.add(demoted.getKey(), demoted.getValue());
+      PageAddress eldest = protectedPages.getEldest();
+      Handle handle = requireNonNull(protectedPages.handles.get(eldest));
+      if (handle.used) {
+        handle.used = false;
+        protectedPages.handles.remove(eldest);
+        protectedPages.handles.put(eldest, handle);
+      } else {
+        probation.add(eldest, requireNonNull(protectedPages.remove(eldest)));
+      }
     }
     while (getSizeBytes() > limitBytes) {
-      probation.removeEldest();
+      probation.remove(probation.getEldest());
     }
   }
 
   void remove(PageAddress address) {
     probation.remove(address);
     protectedPages.remove(address);
-  }
-
-  boolean isProtected(PageAddress address) {
-    return protectedPages.pages.containsKey(address);
   }
 
   long getSizeBytes() {

@@ -66,6 +66,7 @@ final class PagedKeyState implements KeyState {
       throw new CorruptObjectException(headName, "an id is newer than version " + baseVersion);
     }
     advanceTo(buffer);
+    idReader.setRuns(layout.idRuns(), ageSeconds);
   }
 
   private void advanceTo(Delta delta) {
@@ -180,7 +181,7 @@ final class PagedKeyState implements KeyState {
             .filter(run -> IdWindows.isRecent(run, ageSeconds))
             .flatMap(run -> PageAddress.listFilters(key, run).stream());
     Stream<PageAddress> hotLeaf =
-        Stream.ofNullable(entryReader.getLastLeaf()).filter(context.pages.getCache()::isProtected);
+        Stream.ofNullable(entryReader.getLastLeaf()).filter(leaf -> context.pages.getCache().findProtected(leaf) != null);
     WarmHint.Builder hint = WarmHint.newBuilder();
     Stream.concat(hotLeaf, filters)
         .limit(MAX_WARM_PAGE_COUNT)
@@ -245,7 +246,7 @@ final class PagedKeyState implements KeyState {
 
   @Override
   public RequestLookup findRequest(Request request, long nowMillis, PagePins pins) {
-    return idReader.findRequest(beginRead(pins), ageSeconds, request, nowMillis, pins);
+    return idReader.findRequest(beginRead(pins).idFloorMillis(), request, nowMillis, pins);
   }
 
   @Override
@@ -289,7 +290,8 @@ final class PagedKeyState implements KeyState {
 
   @Override
   public RequestBatch scanRequests(long cursor, PagePins pins) {
-    return idReader.scan(beginRead(pins), cursor, pins);
+    beginRead(pins);
+    return idReader.scan(cursor, pins);
   }
 
   @Override
@@ -351,6 +353,7 @@ final class PagedKeyState implements KeyState {
     baseVersion = savedVersion;
     layout = result.layout();
     layoutHeapBytes = layout.computeHeapBytes();
+    idReader.setRuns(layout.idRuns(), ageSeconds);
     entries.rebase(savedVersion, result.items());
     ids.rebase(result.flushedIdCount(), bufferedIdBytes);
     context.pages.delete(result.droppedPages());
