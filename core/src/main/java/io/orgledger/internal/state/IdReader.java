@@ -30,8 +30,7 @@ final class IdReader {
     recentRuns = new RecentIdRuns(newRuns, ageSeconds);
   }
 
-  RequestLookup findRequest(
-      long floorMillis, Request request, long nowMillis, PagePins pins) {
+  RequestLookup findRequest(long floorMillis, Request request, long nowMillis, PagePins pins) {
     // The sentinel must not stand for a supplied timestamp, which would then escape its window.
     long timestampMillis =
         request.hasIdTimestampMillis()

@@ -1,9 +1,11 @@
 package io.orgledger.internal.state;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A segmented cache with a byte limit. A page enters the probationary segment and is protected only
  * once a point read uses it again, so scans, flushes and retries evict no filter. Each segment is a

@@ -181,7 +181,8 @@ final class PagedKeyState implements KeyState {
             .filter(run -> IdWindows.isRecent(run, ageSeconds))
             .flatMap(run -> PageAddress.listFilters(key, run).stream());
     Stream<PageAddress> hotLeaf =
-        Stream.ofNullable(entryReader.getLastLeaf()).filter(leaf -> context.pages.getCache().findProtected(leaf) != null);
+        Stream.ofNullable(entryReader.getLastLeaf())
+            .filter(leaf -> context.pages.getCache().findProtected(leaf) != null);
     WarmHint.Builder hint = WarmHint.newBuilder();
     Stream.concat(hotLeaf, filters)
         .limit(MAX_WARM_PAGE_COUNT)

@@ -1,9 +1,10 @@
 package io.orgledger.internal.state;
 
-import java.util.List;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import io.orgledger.internal.proto.IdRun;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The runs that every lookup searches, flattened into arrays. A write's time goes into CPU cache
  * misses, and this reaches a filter in three of them instead of eleven.

@@ -23,8 +23,9 @@ public record StateSettings(
   public static final int MAX_VALUE_BYTES = 8 << 20;
   public static final int MAX_RESULT_BYTES = 1 << 20;
 
+  /** For a heap of 512 MB; journal/paged-state.md has the measurements. */
   public static final StateSettings DEFAULT =
-      new StateSettings(192L << 20, 16 << 10, 64 << 10, 256, 64 << 10, 256L << 20, 16);
+      new StateSettings(170L << 20, 16 << 10, 64 << 10, 256, 64 << 10, 256L << 20, 16);
 
   /** Makes flushes, splits, merges, evictions and collections happen within a few writes. */
   public static final StateSettings TINY = new StateSettings(4096, 192, 128, 2, 32, 256L << 20, 2);

@@ -1,0 +1,114 @@
+package io.orgledger.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.api.StoreLocation;
+import io.orgledger.api.StoreWriter;
+import io.orgledger.emulator.Emulator;
+import io.orgledger.emulator.EmulatorOptions;
+import io.orgledger.internal.store.ObjectNames;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class FsckCommandTest {
+  private static final String STORE = "s3://ledger/test";
+
+  @TempDir Path dataDirectory;
+  private Emulator emulator;
+  private StringWriter output;
+
+  @BeforeEach
+  void startEmulator() throws IOException {
+    emulator = Emulator.start(new EmulatorOptions(dataDirectory, "ledger"));
+  }
+
+  @AfterEach
+  void stopEmulator() throws IOException {
+    emulator.close();
+  }
+
+  private int executeFsck(String... flags) {
+    List<String> arguments =
+        new ArrayList<>(List.of("fsck", "--store", STORE, "--endpoint=" + emulator.getEndpoint()));
+    arguments.addAll(List.of(flags));
+    output = new StringWriter();
+    PrintWriter writer = new PrintWriter(output, true);
+    return Main.execute(arguments, Map.of(), writer, writer);
+  }
+
+  private void importKey(String key) {
+    StoreLocation location =
+        StoreLocation.newBuilder()
+            .addUrl(STORE)
+            .addEndpoint(emulator.getEndpoint().toString())
+            .build();
+    try (StoreWriter writer = StoreWriter.open(location)) {
+      writer.importKey(key, transaction -> transaction.put("large", new byte[100_000])).join();
+    }
+  }
+
+  private void putText(String name) throws IOException, InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(emulator.getEndpoint() + "/ledger/test/" + name))
+            .version(HttpClient.Version.HTTP_1_1)
+            .PUT(HttpRequest.BodyPublishers.ofString("x"))
+            .build();
+    assertThat(
+            HttpClient.newHttpClient()
+                .send(request, HttpResponse.BodyHandlers.discarding())
+                .statusCode())
+        .isEqualTo(200);
+  }
+
+  @Test
+  void collectsGarbageAndFailsOnlyForDamage() throws Exception {
+    importKey("acme");
+    String garbage = ObjectNames.getPageName("acme", 0, 1);
+    putText(garbage);
+
+    assertThat(executeFsck("--collect")).isZero();
+    assertThat(output.toString().lines())
+        .containsExactly(
+            "collectable " + garbage + ": its key is at round 1",
+            "checked 1 keys, 3 pages, 0 logs and 0 runs: 0 damaged, 1 deleted");
+
+    String head = ObjectNames.getHeadName("acme");
+    putText(head);
+    assertThat(executeFsck("--json")).isEqualTo(1);
+    assertThat(output.toString().strip())
+        .isEqualTo(
+            """
+            {"key_count":1,"page_count":2,"log_count":0,"run_count":0,"damage_count":1,\
+            "deleted_count":0,"findings":[{"kind":"corrupt","object":"%s",\
+            "detail":"truncated to 1 bytes"}]}\
+            """
+                .formatted(head));
+  }
+
+  @Test
+  void failsForPrefixWithoutCluster() {
+    assertThat(executeFsck()).isEqualTo(1);
+    assertThat(output.toString()).contains(STORE);
+  }
+
+  @Test
+  void explainsInvalidParallelism() {
+    assertThat(executeFsck("--parallelism=0")).isEqualTo(2);
+    assertThat(output.toString()).contains("--parallelism must be from 1 to 1024, got 0");
+  }
+}
