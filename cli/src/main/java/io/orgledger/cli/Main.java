@@ -85,6 +85,7 @@ public final class Main implements Callable<Integer> {
     subcommands.put("bench", BenchCommand.class);
     subcommands.put("simulate", SimulateCommand.class);
     subcommands.put("model", ModelCommand.class);
+    subcommands.put("create-class-archive", ClassArchiveCommand.class);
     return subcommands;
   }
 

@@ -151,12 +151,22 @@ public final class Report {
     putRatio(afterFault, "steady_per_second", steadyCount, steadySeconds);
     afterFault.put("peak_second", peakCount);
     putRatio(afterFault, "peak_to_steady", peakCount * steadySeconds, steadyCount);
+    addRequestsPerMovedKey(Group.STORE, faultSecond);
+    addRequestsPerMovedKey(Group.STORE_DIRECTORY, faultSecond);
+  }
+
+  /** Adds the requests above the rate before the fault, divided by the number of moves. */
+  private void addRequestsPerMovedKey(Group group, long faultSecond) {
+    ObjectNode node = root.withObjectProperty("store_per_moved_key");
     long moveCount = run.measurements().getCount(Counter.ROUND_CHANGES);
-    Map<String, Long> steadyCounts = run.usage().getSums(Group.STORE, startSecond, faultSecond);
-    for (String kind : REQUEST_KINDS) {
-      double steadyRate = (double) steadyCounts.getOrDefault(kind, 0L) / steadySeconds;
-      double extraCount = counts.getOrDefault(kind, 0L) - steadyRate * (endSecond - startSecond);
-      putRatio(afterFault, kind + "_per_moved_key", extraCount, moveCount);
+    Map<String, Long> steadyCounts = run.usage().getSums(group, startSecond, faultSecond);
+    for (var series : run.usage().getSums(group, faultSecond, endSecond).entrySet()) {
+      double steadyRate =
+          (double) steadyCounts.getOrDefault(series.getKey(), 0L) / (faultSecond - startSecond);
+      double extraCount = series.getValue() - steadyRate * (endSecond - faultSecond);
+      if (series.getValue() > 0) {
+        putRatio(node, series.getKey(), extraCount, moveCount);
+      }
     }
   }
 

@@ -16,7 +16,8 @@ public final class ReportText {
           "replicas",
           "store",
           "store_by_directory",
-          "store_after_fault");
+          "store_after_fault",
+          "store_per_moved_key");
   private static final List<String> COLUMNS =
       List.of("count", "p50", "p90", "p99", "p99_9", "p99_99", "max");
   private static final String LABEL_FORMAT = "%-26s";

@@ -42,8 +42,8 @@ final class ReportTest {
     assertThat(report.at("/faults/0/recovery_s").asDouble()).isEqualTo(1);
     // (120 PUT * $5 + 100 GET * $0.40) per million requests, for 2,000 writes.
     assertThat(report.at("/store/dollars_per_million_writes").asDouble()).isEqualTo(0.32);
-    assertThat(report.at("/store_after_fault/PUT_per_moved_key").asDouble()).isEqualTo(1);
-    assertThat(report.at("/store_after_fault/GET_per_moved_key").asDouble()).isEqualTo(5);
+    assertThat(report.at("/store_per_moved_key/PUT").asDouble()).isEqualTo(1);
+    assertThat(report.at("/store_per_moved_key/GET").asDouble()).isEqualTo(5);
     assertThat(report.at("/store_after_fault/peak_to_steady").asDouble()).isEqualTo(13);
     assertThat(report.path("result").asText()).isEqualTo("unverified");
   }
