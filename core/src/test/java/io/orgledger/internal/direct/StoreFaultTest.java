@@ -1,0 +1,121 @@
+package io.orgledger.internal.direct;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.api.Codec;
+import io.orgledger.api.Empty;
+import io.orgledger.api.OrgledgerException;
+import io.orgledger.api.OrgledgerException.Reason;
+import io.orgledger.api.Query;
+import io.orgledger.api.QueryResult;
+import io.orgledger.api.StoreAccessSettings;
+import io.orgledger.internal.store.InMemoryObjectStore;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
+import java.time.Duration;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class StoreFaultTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final int VALUE_BYTES = 100_000;
+
+  private final NavigableMap<String, Found> objects = new ConcurrentSkipListMap<>();
+  private final StoreWorkers workers =
+      StoreWorkers.open(
+          StoreAccessSettings.DEFAULT, (loop, index) -> new InMemoryObjectStore(objects, loop, 10));
+
+  @AfterEach
+  void closeWorkers() {
+    workers.close();
+  }
+
+  @Test
+  void failsAsCorruptWhenReferencedPageIsMissing() {
+    importValue(VALUE_BYTES);
+    objects.keySet().removeIf(name -> name.startsWith(ObjectNames.PAGE_PREFIX));
+
+    assertFailure(readLength(() -> {}), Reason.CORRUPT, "pages/");
+  }
+
+  @Test
+  void failsAsCorruptWhenHeadIsDamaged() {
+    objects.put(ObjectNames.getHeadName("acme"), new Found(ByteString.copyFromUtf8("junk"), "1"));
+
+    assertFailure(readLength(() -> {}), Reason.CORRUPT, "heads/");
+  }
+
+  @Test
+  void readsNewerVersionWhenPagesAreDeletedDuringRead() {
+    importValue(VALUE_BYTES + 1);
+    Map<String, Found> newerObjects = Map.copyOf(objects);
+    objects.clear();
+    importValue(VALUE_BYTES);
+    AtomicBoolean replaced = new AtomicBoolean();
+
+    var result =
+        readLength(
+            () -> {
+              if (!replaced.getAndSet(true)) {
+                objects.clear();
+                objects.putAll(newerObjects);
+              }
+            });
+
+    assertThat(result.join().requireValue()).isEqualTo(VALUE_BYTES + 1);
+  }
+
+  @Test
+  void timesOutEachQueuedOperationWhenStoreIsSilent() {
+    var settings = new StoreAccessSettings(1, 1, Duration.ofMillis(20));
+    var silent =
+        StoreWorkers.open(settings, (loop, index) -> new InMemoryObjectStore(objects, task -> {}, 10));
+    try (var reader = new DirectStoreReader(silent)) {
+      var first = reader.listKeys(null, 1);
+      var second = reader.listKeys(null, 1);
+
+      assertFailure(first, Reason.TIMEOUT, "cannot list keys");
+      assertFailure(second, Reason.TIMEOUT, "20 ms");
+    }
+  }
+
+  /** Uses its own workers, so that the reader's cache stays empty. */
+  private void importValue(int byteCount) {
+    var writerWorkers =
+        StoreWorkers.open(
+            StoreAccessSettings.DEFAULT, (loop, index) -> new InMemoryObjectStore(objects, loop, 10));
+    try (var writer = new DirectStoreWriter(writerWorkers)) {
+      writer.importKey("acme", content -> content.put("value", new byte[byteCount])).join();
+    }
+  }
+
+  private CompletableFuture<QueryResult<Long>> readLength(Runnable beforeRead) {
+    Query<Empty, Long> query =
+        Query.of(
+            "length",
+            1,
+            Codec.EMPTY,
+            Codec.LONG,
+            (view, input) -> {
+              beforeRead.run();
+              return (long) view.get("value").length;
+            });
+    return new DirectStoreReader(workers).query("acme", query, Empty.INSTANCE);
+  }
+
+  private static void assertFailure(CompletableFuture<?> future, Reason reason, String messagePart) {
+    assertThat(future)
+        .failsWithin(TIMEOUT)
+        .withThrowableThat()
+        .havingCause()
+        .withMessageContaining(messagePart)
+        .isInstanceOfSatisfying(
+            OrgledgerException.class, e -> assertThat(e.getReason()).isEqualTo(reason));
+  }
+}
