@@ -310,5 +310,12 @@
         </plugins>
       </build>
     </profile>
+    <profile>
+      <!-- Off by default, so that the main build does not download Spring Boot. -->
+      <id>examples</id>
+      <modules>
+        <module>examples/spring-boot</module>
+      </modules>
+    </profile>
   </profiles>
 </project>

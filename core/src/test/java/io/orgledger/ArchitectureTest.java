@@ -123,7 +123,8 @@ class ArchitectureTest {
                     StoreWriter.class)))
         .should()
         .dependOnClassesThat(
-            resideInAPackage(INTERNAL + ".").and(DescribedPredicate.not(resideInAPackage(INTERNAL + "base"))))
+            resideInAPackage(INTERNAL + ".")
+                .and(DescribedPredicate.not(resideInAPackage(INTERNAL + "base"))))
         .check(CLASSES);
   }
 
@@ -151,7 +152,11 @@ class ArchitectureTest {
 
   @Test
   void determinismRuleRejectsAdapters() {
-    assertThat(createDeterminismRule(ADAPTER_PACKAGES).evaluate(CLASSES).getFailureReport().getDetails())
+    assertThat(
+            createDeterminismRule(ADAPTER_PACKAGES)
+                .evaluate(CLASSES)
+                .getFailureReport()
+                .getDetails())
         .anyMatch(detail -> detail.contains("nanoTime"))
         .anyMatch(detail -> detail.contains("io.vertx"));
   }
@@ -161,7 +166,8 @@ class ArchitectureTest {
         .that(resideInAnyPackage(toPackageNames(packages)))
         .should()
         .accessTargetWhere(
-            DescribedPredicate.describe("is nondeterministic", ArchitectureTest::isNondeterministic));
+            DescribedPredicate.describe(
+                "is nondeterministic", ArchitectureTest::isNondeterministic));
   }
 
   private static boolean isNondeterministic(JavaAccess<?> access) {

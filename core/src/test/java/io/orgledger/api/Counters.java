@@ -12,11 +12,16 @@ import java.util.stream.IntStream;
 /** The application of this package's tests, and their helpers. */
 final class Counters {
   static final Duration TIMEOUT = Duration.ofSeconds(30);
-  static final List<String> KEYS = IntStream.range(0, 40).mapToObj(index -> "key-" + index).toList();
+  static final List<String> KEYS =
+      IntStream.range(0, 40).mapToObj(index -> "key-" + index).toList();
 
   static final Command<Long, Long> ADD =
       Command.of(
-          "add", 1, Codec.LONG, Codec.LONG, (transaction, amount) -> transaction.add("sum", amount));
+          "add",
+          1,
+          Codec.LONG,
+          Codec.LONG,
+          (transaction, amount) -> transaction.add("sum", amount));
 
   /** Sets a timer that adds 1 at the given epoch milliseconds. */
   static final Command<Long, Long> SCHEDULE =
@@ -55,7 +60,10 @@ final class Counters {
   private Counters() {}
 
   static <I, R> R save(Replica replica, String key, Command<I, R> command, I input) {
-    return replica.submit(Write.of(key, RequestId.random(), command, input), TIMEOUT).join().requireValue();
+    return replica
+        .submit(Write.of(key, RequestId.random(), command, input), TIMEOUT)
+        .join()
+        .requireValue();
   }
 
   static <I> void saveToAllKeys(Replica replica, Command<I, ?> command, I input) {

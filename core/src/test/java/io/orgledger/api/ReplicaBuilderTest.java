@@ -62,7 +62,8 @@ class ReplicaBuilderTest {
   void keepsFingerprintAndRequestHashStable() {
     RequestId id = RequestId.of("order-17");
 
-    assertThat(id + " " + Write.of("acme", id, ADD, 5L).requestHash()).isEqualTo("PINNED");
+    assertThat(id + " " + Write.of("acme", id, ADD, 5L).requestHash())
+        .isEqualTo("2e75e6f9518966ca69e49478 -28328422474542812");
   }
 
   private static ReplicaBuilder newBuilder() {
@@ -74,6 +75,8 @@ class ReplicaBuilderTest {
   }
 
   private static void assertRefused(ThrowingCallable call, String expectedMessagePart) {
-    assertThatIllegalArgumentException().isThrownBy(call).withMessageContaining(expectedMessagePart);
+    assertThatIllegalArgumentException()
+        .isThrownBy(call)
+        .withMessageContaining(expectedMessagePart);
   }
 }

@@ -114,7 +114,8 @@ class ReplicaTest {
 
   @Test
   void rejectsOversizedInputBeforeSendingIt() {
-    var write = new Write<>("acme", RequestId.random(), ADD, new byte[Limits.MAX_INPUT_BYTES + 1], 1);
+    var write =
+        new Write<>("acme", RequestId.random(), ADD, new byte[Limits.MAX_INPUT_BYTES + 1], 1);
 
     assertThat(addReplica().submit(write, TIMEOUT).join().errorCode())
         .isEqualTo(ErrorCodes.LIMIT_EXCEEDED);
@@ -156,7 +157,8 @@ class ReplicaTest {
   void reportsFatalErrorWhenAnotherProcessTakesName() {
     CompletableFuture<OrgledgerException> fatalError = new CompletableFuture<>();
     Replica superseded =
-        cluster.addReplica(builder -> builder.setName("a").setFatalErrorHandler(fatalError::complete));
+        cluster.addReplica(
+            builder -> builder.setName("a").setFatalErrorHandler(fatalError::complete));
 
     cluster.addReplica(builder -> builder.setName("a"));
 
@@ -182,7 +184,10 @@ class ReplicaTest {
     assertThat(replica.isReady()).isFalse();
     assertThat(replica.submit("acme", RequestId.random(), ADD, 1L).join().status())
         .isEqualTo(Status.UNAVAILABLE);
-    assertThat(replica.getMetrics()).failsWithin(TIMEOUT).withThrowableThat().withCauseInstanceOf(OrgledgerException.class);
+    assertThat(replica.getMetrics())
+        .failsWithin(TIMEOUT)
+        .withThrowableThat()
+        .withCauseInstanceOf(OrgledgerException.class);
     assertThat(replica.getStoreReader().listKeys(null, 1)).isCompletedExceptionally();
   }
 
@@ -209,7 +214,8 @@ class ReplicaTest {
 
   private static List<Write<Long>> createWrites(int count) {
     return IntStream.range(0, count)
-        .mapToObj(index -> Write.of(KEYS.get(index % KEYS.size()), RequestId.of("id-" + index), ADD, 1L))
+        .mapToObj(
+            index -> Write.of(KEYS.get(index % KEYS.size()), RequestId.of("id-" + index), ADD, 1L))
         .toList();
   }
 }

@@ -52,7 +52,9 @@ class RollingDeployTest {
 
       Replica replica = cluster.getReplica(0);
       for (String id : requestIds) {
-        assertThat(submitToAllKeys(replica, RequestId.of(id), (key, i) -> Write.of(key, i, CHARGE_V2, "5")))
+        assertThat(
+                submitToAllKeys(
+                    replica, RequestId.of(id), (key, i) -> Write.of(key, i, CHARGE_V2, "5")))
             .allMatch(result -> result.status() == Status.DUPLICATE);
       }
       saveToAllKeys(replica, CHARGE_V2, "7");

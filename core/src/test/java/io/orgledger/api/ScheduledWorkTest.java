@@ -39,7 +39,8 @@ class ScheduledWorkTest {
   @Test
   void firesTimersOfIdleKeysOnceAfterWholeFleetIsReplaced() {
     try (var cluster = InMemoryCluster.start(APPLICATION, 2)) {
-      saveToAllKeys(cluster.getReplica(0), SCHEDULE, Instant.now().plusSeconds(3600).toEpochMilli());
+      saveToAllKeys(
+          cluster.getReplica(0), SCHEDULE, Instant.now().plusSeconds(3600).toEpochMilli());
       cluster.getReplicas().forEach(cluster::kill);
       cluster.addReplica(builder -> builder.addApplication(APPLICATION));
       assertThat(KEYS).allMatch(key -> readStoredSum(cluster, key) == 0);

@@ -50,7 +50,8 @@ class StoreAccessTest {
 
     assertThat(importKey("acme", content -> content.add("sum", 5)))
         .isEqualTo(ImportStatus.ALREADY_IMPORTED);
-    assertThat(importKey("acme", content -> content.add("sum", 9))).isEqualTo(ImportStatus.CONFLICT);
+    assertThat(importKey("acme", content -> content.add("sum", 9)))
+        .isEqualTo(ImportStatus.CONFLICT);
     assertThat(readStoredSum(cluster, "acme")).isEqualTo(6);
   }
 
@@ -58,7 +59,8 @@ class StoreAccessTest {
   void leavesKeyWithOtherWritesUnchanged() {
     save(replica, "acme", ADD, 1L);
 
-    assertThat(importKey("acme", content -> content.add("sum", 5))).isEqualTo(ImportStatus.CONFLICT);
+    assertThat(importKey("acme", content -> content.add("sum", 5)))
+        .isEqualTo(ImportStatus.CONFLICT);
     assertThat(readStoredSum(cluster, "acme")).isEqualTo(1);
   }
 
@@ -79,7 +81,10 @@ class StoreAccessTest {
   void writesNothingWhenImportFunctionThrows() {
     var future = cluster.getStoreWriter().importKey("acme", content -> content.add("", 1));
 
-    assertThat(future).failsWithin(TIMEOUT).withThrowableThat().withCauseInstanceOf(RejectedException.class);
+    assertThat(future)
+        .failsWithin(TIMEOUT)
+        .withThrowableThat()
+        .withCauseInstanceOf(RejectedException.class);
     assertThat(reader.listKeys(null, 10).join().keys()).isEmpty();
   }
 

@@ -75,7 +75,8 @@ class StoreFaultTest {
   void timesOutEachQueuedOperationWhenStoreIsSilent() {
     var settings = new StoreAccessSettings(1, 1, Duration.ofMillis(20));
     var silent =
-        StoreWorkers.open(settings, (loop, index) -> new InMemoryObjectStore(objects, task -> {}, 10));
+        StoreWorkers.open(
+            settings, (loop, index) -> new InMemoryObjectStore(objects, task -> {}, 10));
     try (var reader = new DirectStoreReader(silent)) {
       var first = reader.listKeys(null, 1);
       var second = reader.listKeys(null, 1);
@@ -89,7 +90,8 @@ class StoreFaultTest {
   private void importValue(int byteCount) {
     var writerWorkers =
         StoreWorkers.open(
-            StoreAccessSettings.DEFAULT, (loop, index) -> new InMemoryObjectStore(objects, loop, 10));
+            StoreAccessSettings.DEFAULT,
+            (loop, index) -> new InMemoryObjectStore(objects, loop, 10));
     try (var writer = new DirectStoreWriter(writerWorkers)) {
       writer.importKey("acme", content -> content.put("value", new byte[byteCount])).join();
     }
@@ -109,7 +111,8 @@ class StoreFaultTest {
     return new DirectStoreReader(workers).query("acme", query, Empty.INSTANCE);
   }
 
-  private static void assertFailure(CompletableFuture<?> future, Reason reason, String messagePart) {
+  private static void assertFailure(
+      CompletableFuture<?> future, Reason reason, String messagePart) {
     assertThat(future)
         .failsWithin(TIMEOUT)
         .withThrowableThat()

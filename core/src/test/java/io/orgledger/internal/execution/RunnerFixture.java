@@ -52,7 +52,8 @@ final class RunnerFixture implements Scheduler {
       new PriorityQueue<>(Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::number));
   private final SplittableRandom random = new SplittableRandom(1);
   private final StoreClient client =
-      new StoreClient(new InMemoryObjectStore(new TreeMap<>(), this::execute, 10), this, () -> true);
+      new StoreClient(
+          new InMemoryObjectStore(new TreeMap<>(), this::execute, 10), this, () -> true);
   private Consumer<Transaction> script = transaction -> {};
   private final Command<Empty, Empty> scriptCommand =
       Command.of(

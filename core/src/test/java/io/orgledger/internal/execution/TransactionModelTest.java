@@ -111,7 +111,8 @@ class TransactionModelTest {
     int limit = random.nextInt(8) == 0 ? Integer.MAX_VALUE : random.nextInt(6);
     assertThat(transaction.scan(range, limit).stream().map(TransactionModelTest::formatEntry))
         .containsExactlyElementsOf(select(model.entries, filter, limit));
-    assertThat(transaction.scanReverse(range, limit).stream().map(TransactionModelTest::formatEntry))
+    assertThat(
+            transaction.scanReverse(range, limit).stream().map(TransactionModelTest::formatEntry))
         .containsExactlyElementsOf(select(model.entries.descendingMap(), filter, limit));
     assertThat(transaction.listTimers(range, limit).stream().map(TransactionModelTest::formatTimer))
         .containsExactlyElementsOf(select(model.dueMillisByTimer, filter, limit));
