@@ -50,7 +50,7 @@ public record Outbox<M, A>(
   @FunctionalInterface
   public interface Handler<M, A> {
     /**
-     * Starts one attempt, on the callback executor. Throwing, completing exceptionally or exceeding
+     * Starts one attempt, on the callback executor, and should return without blocking. Throwing, completing exceptionally or exceeding
      * the attempt timeout leads to another attempt. Attempts can overlap, so the receiver must
      * deduplicate by key and id.
      */
@@ -101,7 +101,7 @@ public record Outbox<M, A>(
             Duration.ofMinutes(10),
             Duration.ofHours(20));
 
-    /** Validates that all durations are positive. */
+    /** Validates that all durations are positive and at most 100 years. */
     public RetryPolicy {
       Arguments.checkPositive("attemptTimeout", attemptTimeout);
       Arguments.checkPositive("initialBackoff", initialBackoff);

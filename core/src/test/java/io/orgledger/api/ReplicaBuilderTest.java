@@ -37,6 +37,7 @@ class ReplicaBuilderTest {
 
   @Test
   void namesInvalidSetting() {
+    assertRefused(() -> newBuilder().setStartTimeout(Duration.ofDays(40_000)), "100 years");
     assertRefused(Replica.newBuilder()::build, "store must be set");
     assertRefused(newBuilder().setListenAddress("7000")::build, "must be HOST:PORT, got 7000");
     assertRefused(

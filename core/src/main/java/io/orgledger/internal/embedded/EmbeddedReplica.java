@@ -70,7 +70,7 @@ public final class EmbeddedReplica implements Replica {
     }
     try {
       replica.start(
-          limitTimeout(settings.startTimeout()).minusNanos(System.nanoTime() - startNanos));
+          settings.startTimeout().minusNanos(System.nanoTime() - startNanos));
     } catch (RuntimeException e) {
       replica.close();
       throw e;

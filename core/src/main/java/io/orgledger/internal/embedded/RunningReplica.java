@@ -128,7 +128,8 @@ final class RunningReplica implements Engine.Listener {
     try {
       if (!loop.isStopped()) {
         loop.execute(() -> stop(createStoppedException()));
-        waitUntilDone(stopped, GRACE_PERIOD);
+        // Not interruptible, since closing the loop first would leave requests unanswered.
+        stopped.copy().completeOnTimeout(null, GRACE_PERIOD.toNanos(), NANOSECONDS).join();
         adapters.closeNetwork().run();
       }
     } finally {
