@@ -50,9 +50,9 @@ public record Outbox<M, A>(
   @FunctionalInterface
   public interface Handler<M, A> {
     /**
-     * Starts one attempt, on the callback executor, and should return without blocking. Throwing, completing exceptionally or exceeding
-     * the attempt timeout leads to another attempt. Attempts can overlap, so the receiver must
-     * deduplicate by key and id.
+     * Starts one attempt, on the callback executor, and should return without blocking. Throwing,
+     * completing exceptionally or exceeding the attempt timeout leads to another attempt. Attempts
+     * can overlap, so the receiver must deduplicate by key and id.
      */
     CompletionStage<A> deliver(Delivery<M> delivery);
   }

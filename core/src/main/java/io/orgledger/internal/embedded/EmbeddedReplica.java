@@ -69,8 +69,7 @@ public final class EmbeddedReplica implements Replica {
           Reason.STOPPED, "replica " + getName() + " cannot start: " + e.getMessage(), e);
     }
     try {
-      replica.start(
-          settings.startTimeout().minusNanos(System.nanoTime() - startNanos));
+      replica.start(settings.startTimeout().minusNanos(System.nanoTime() - startNanos));
     } catch (RuntimeException e) {
       replica.close();
       throw e;

@@ -1,0 +1,30 @@
+# Timers and the outbox as entries of the state
+
+## Problem
+
+A timer must fire on an idle key after any handoff, with one effect. A payment must be attempted only
+after its write is saved, and not after the provider has forgotten its idempotency key. One bad timer
+must not stop the others. These choices were made by argument; no alternative was measured.
+
+## Decisions
+
+- **Two entries for each timer**: the record under its id, and an empty entry under its due time. Both
+  are saved, paged and handed off like any entry. The earliest due time is recomputed only by writes that
+  change a timer.
+- **A failed firing is a write that postpones the timer.** Skipping it in memory would cost no version,
+  but the key's saved due time would stay in the past, each new holder would run it again at once, and a
+  store read could not list the error.
+- **An attempt is saved before it starts**, with its next due time already past the timeout. A crash
+  then needs no recovery step, and the handler's round is one that the store has accepted. The cost is
+  three writes for a delivery, and the message is rewritten by each attempt.
+- **The outbox has its own due queue.** With one queue, a key's timers would wait behind an entry that
+  waits for a free delivery slot.
+- **A slot is freed by its timeout**, since a fenced replica never runs the callback of an unsaved attempt.
+- **The maximum age counts from the first attempt**, when the provider first sees the key. Counted from
+  the enqueue, a paused import or a long stop would park entries that were never sent.
+- **An answer carries the version that enqueued its entry**, so it cannot complete a later entry with
+  the same id. An answer after the timeout is still saved; an error counts only from the latest attempt.
+- **The pause is one flag for the key.** A flag on each entry would let new jobs run during the pause,
+  but resuming would be a write of unbounded size.
+- **An import stores its content hash as an entry.** The head's nonce could hold it, but the first
+  takeover replaces that, and a repeated import would then report a conflict.
