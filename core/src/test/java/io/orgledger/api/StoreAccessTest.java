@@ -125,6 +125,33 @@ class StoreAccessTest {
   }
 
   @Test
+  void clearsColdKeyOfTwentyMegabytesButKeepsItsIds() {
+    Command<Empty, Empty> erase =
+        Command.of(
+            "erase",
+            1,
+            Codec.EMPTY,
+            Codec.EMPTY,
+            (transaction, input) -> {
+              transaction.clear();
+              return input;
+            });
+    cluster.stop(replica);
+    Replica eraser = cluster.addReplica(builder -> builder.addCommand(erase));
+    importKey(
+        "acme",
+        content -> {
+          IntStream.range(0, 50_000).forEach(index -> content.put("entry-" + index, new byte[400]));
+          content.enqueue(NOTICES, "notice", 7L);
+          content.addRequestId(RequestId.of("event-1"));
+        });
+
+    save(eraser, "acme", erase, Empty.INSTANCE);
+
+    assertThat(exportKey("acme").items).hasSize(3).startsWith("version 2, paused false");
+  }
+
+  @Test
   void listsEachKeyOnceWhileKeysAreCreated() {
     List<String> expected =
         IntStream.range(0, 2100).mapToObj(index -> "k/../\ud83d\ude00" + index).toList();
@@ -166,6 +193,8 @@ class StoreAccessTest {
 
     @Override
     public void onStart(long round, long version, boolean paused, long requestFloorMillis) {
+      items.clear();
+      steps.clear();
       items.add("version " + version + ", paused " + paused);
       steps.add(content -> content.setVersion(version));
     }
