@@ -114,7 +114,7 @@ final class ReplicaCommand implements Callable<Integer> {
                 + replica.getAddress());
     stopRequest.join();
     // HTTP stays open during the handoff, and its requests are forwarded to the new owners.
-    replica.drain(Duration.ofSeconds(drainTimeoutSeconds));
+    replica.handOffKeys(Duration.ofSeconds(drainTimeoutSeconds));
   }
 
   private void stopOnSignal() {

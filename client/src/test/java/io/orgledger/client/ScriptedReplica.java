@@ -66,6 +66,11 @@ final class ScriptedReplica implements Engine {
   }
 
   @Override
+  public void handOffKeys(long timeoutNanos, Runnable onDone) {
+    onDone.run();
+  }
+
+  @Override
   public void drain(long timeoutNanos, Runnable onDrained) {
     onDrained.run();
   }

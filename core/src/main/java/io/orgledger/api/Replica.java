@@ -102,6 +102,13 @@ public interface Replica extends AutoCloseable {
   StoreReader getStoreReader();
 
   /**
+   * Stops being ready, and blocks until other replicas hold all keys or {@code timeout} has passed.
+   * Requests are still forwarded, so a server can call this, then finish its own requests, and then
+   * {@link #close} without refusing any. Do not call it from a callback.
+   */
+  void handOffKeys(Duration timeout);
+
+  /**
    * Stops being ready, hands all keys to other replicas, and blocks until the replica has left the
    * cluster. Keys that are left after {@code timeout} are recovered as after a crash, without loss.
    * Call it on shutdown before {@link #close}, and not from a callback.

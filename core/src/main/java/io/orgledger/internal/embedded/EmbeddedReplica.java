@@ -173,6 +173,14 @@ public final class EmbeddedReplica implements Replica {
   }
 
   @Override
+  public void handOffKeys(Duration timeout) {
+    RunningReplica replica = running;
+    if (replica != null) {
+      replica.handOffKeys(limitTimeout(timeout));
+    }
+  }
+
+  @Override
   public void drain(Duration timeout) {
     RunningReplica replica = running;
     if (replica != null) {

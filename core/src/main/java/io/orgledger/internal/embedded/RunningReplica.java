@@ -107,6 +107,14 @@ final class RunningReplica implements Engine.Listener {
     return ready && !draining && !stopped.isDone();
   }
 
+  void handOffKeys(Duration timeout) {
+    checkNotOnProtocolThread();
+    CompletableFuture<Void> handedOff = new CompletableFuture<>();
+    drained.whenComplete((unused, error) -> handedOff.complete(null));
+    loop.execute(() -> engine.handOffKeys(timeout.toNanos(), () -> handedOff.complete(null)));
+    waitUntilDone(handedOff, timeout.plus(GRACE_PERIOD));
+  }
+
   void drain(Duration timeout) {
     checkNotOnProtocolThread();
     boolean first;

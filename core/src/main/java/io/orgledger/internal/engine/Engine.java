@@ -18,6 +18,9 @@ public interface Engine {
    */
   void submit(Request request, long timeoutNanos, Consumer<Response> callback);
 
+  /** Stops being ready and hands off all keys for up to {@code timeoutNanos}, but keeps routing. */
+  void handOffKeys(long timeoutNanos, Runnable onDone);
+
   /** Hands off all keys for up to {@code timeoutNanos}, seals the log, and answers all requests. */
   void drain(long timeoutNanos, Runnable onDrained);
 

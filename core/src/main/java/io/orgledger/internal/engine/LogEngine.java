@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * fenced, and drains.
  *
  * <ul>
- *   <li>RUNNING to DRAINING: {@link #drain}.
+ *   <li>RUNNING to DRAINING: {@link #handOffKeys} or {@link #drain}.
  *   <li>DRAINING to STOPPED: the keys are handed off or the timeout has passed, and the log is
  *       sealed.
  *   <li>Any to STOPPED: a fatal error.
@@ -117,22 +117,27 @@ public final class LogEngine implements Engine {
   }
 
   @Override
+  public void handOffKeys(long timeoutNanos, Runnable onDone) {
+    if (state == State.RUNNING) {
+      state = State.DRAINING;
+      membership.startDrain();
+      if (current != null) {
+        current.owner().startDrain();
+      }
+    }
+    waitUntil(() -> current == null || current.owner().isDrained(), timeoutNanos, onDone);
+  }
+
+  @Override
   public void drain(long timeoutNanos, Runnable onDrained) {
     if (state == State.STOPPED) {
       scheduler.execute(onDrained);
       return;
     }
     stopCallbacks.add(onDrained);
-    if (state == State.DRAINING) {
-      return;
+    if (stopCallbacks.size() == 1) {
+      handOffKeys(timeoutNanos, this::closeRouter);
     }
-    state = State.DRAINING;
-    membership.startDrain();
-    if (current != null) {
-      current.owner().startDrain();
-    }
-    waitUntil(
-        () -> current == null || current.owner().isDrained(), timeoutNanos, this::closeRouter);
   }
 
   private void closeRouter() {
@@ -146,6 +151,9 @@ public final class LogEngine implements Engine {
   }
 
   private void leave() {
+    if (state == State.STOPPED) {
+      return;
+    }
     leaving = true;
     closeLog();
     router.close();
@@ -156,10 +164,7 @@ public final class LogEngine implements Engine {
   }
 
   private void waitUntil(BooleanSupplier condition, long timeoutNanos, Runnable next) {
-    if (state == State.STOPPED) {
-      return;
-    }
-    if (timeoutNanos <= 0 || condition.getAsBoolean()) {
+    if (state == State.STOPPED || timeoutNanos <= 0 || condition.getAsBoolean()) {
       next.run();
       return;
     }

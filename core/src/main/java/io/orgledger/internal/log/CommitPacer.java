@@ -1,8 +1,6 @@
 package io.orgledger.internal.log;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
-/** Decides when the next root put starts and when it is hedged, trading latency against cost. */
+/** Decides when the next root put starts, trading latency against cost. */
 final class CommitPacer {
   /** A put with this many writes costs two cents per million writes, so waiting saves nothing. */
   private static final int FULL_BATCH_WRITES = 256;
@@ -14,15 +12,11 @@ final class CommitPacer {
   private static final double INTERACTIVE_BATCH_WRITES = 4;
 
   private static final double AVERAGE_WEIGHT = 0.1;
-  private static final double QUANTILE_STEP = 0.1;
-  private static final double MIN_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(10);
-  private static final double MAX_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(1000);
 
   private final LogSettings settings;
   private long lastStartNanos;
   private double averageWrites;
   private double averageSpacingNanos;
-  private double hedgeDelayNanos = MILLISECONDS.toNanos(60);
 
   CommitPacer(LogSettings settings, long nowNanos) {
     this.settings = settings;
@@ -52,18 +46,6 @@ final class CommitPacer {
     averageWrites += AVERAGE_WEIGHT * (writeCount - averageWrites);
     averageSpacingNanos += AVERAGE_WEIGHT * (spacing - averageSpacingNanos);
     lastStartNanos = nowNanos;
-  }
-
-  /** Moves the hedge delay toward the latency that {@code hedgeFraction} of the puts exceed. */
-  void recordCompletion(long nowNanos) {
-    double exceeded = nowNanos - lastStartNanos > hedgeDelayNanos ? 1 : 0;
-    hedgeDelayNanos *= 1 + QUANTILE_STEP * (exceeded - settings.hedgeFraction());
-    hedgeDelayNanos =
-        Math.max(MIN_HEDGE_DELAY_NANOS, Math.min(MAX_HEDGE_DELAY_NANOS, hedgeDelayNanos));
-  }
-
-  long getHedgeDelayNanos() {
-    return settings.hedgeFraction() == 0 ? 0 : (long) hedgeDelayNanos;
   }
 
   long getLastStartNanos() {

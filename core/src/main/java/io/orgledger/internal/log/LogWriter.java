@@ -14,6 +14,7 @@ import io.orgledger.internal.proto.RecordBatch;
 import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.HedgePolicy;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
@@ -41,6 +42,7 @@ public final class LogWriter {
   private final StoreClient store;
   private final Listener listener;
   private final CommitPacer pacer;
+  private final HedgePolicy hedging;
   private final RunSet runSet;
   private final Metrics.Counter commitCount;
   private final Metrics.Counter savedWriteCount;
@@ -80,6 +82,7 @@ public final class LogWriter {
     rootName = ObjectNames.getRootName(logId);
     store = new StoreClient(stores.getStore(Priority.COMMIT), scheduler, () -> !closed);
     pacer = new CommitPacer(settings, scheduler.getNanos());
+    hedging = new HedgePolicy(settings.hedgeFraction());
     runSet =
         new RunSet(
             logId,
@@ -147,9 +150,8 @@ public final class LogWriter {
     return committing ? scheduler.getNanos() - pacer.getLastStartNanos() : 0;
   }
 
-  /** Returns the delay after which a put counts as slow; 0 if hedging is off. */
-  public long getHedgeDelayNanos() {
-    return pacer.getHedgeDelayNanos();
+  public LogSettings getSettings() {
+    return settings;
   }
 
   public void close() {
@@ -213,14 +215,14 @@ public final class LogWriter {
         rootName,
         body,
         rootEtag,
-        pacer.getHedgeDelayNanos(),
+        hedging.startPut(),
         result -> {
           if (result instanceof StoreClient.Superseded superseded) {
             handleForeignRoot(superseded.current());
             return;
           }
           rootEtag = ((StoreClient.Swapped) result).etag();
-          pacer.recordCompletion(scheduler.getNanos());
+          hedging.finishPut(getCommitStallNanos());
           commitCount.increment();
           savedWriteCount.add(writeCount);
           runSet.deleteRuns(droppedRuns);

@@ -7,6 +7,7 @@ import io.orgledger.internal.membership.View;
 import io.orgledger.internal.proto.Acquired;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.store.HedgePolicy;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreScheduler.Priority;
 import java.util.Collection;
@@ -34,6 +35,7 @@ public final class Owner {
   final PeerOutbox outbox;
   final StoreClient takeoverStore;
   final StoreClient backgroundStore;
+  final HedgePolicy headHedging;
   final LogReaderCache logReaders;
   final ViewStability stability;
   final Checkpointer checkpointer;
@@ -57,6 +59,7 @@ public final class Owner {
     outbox = context.router().getOutbox();
     takeoverStore = createStoreClient(context, Priority.TAKEOVER);
     backgroundStore = createStoreClient(context, Priority.BACKGROUND);
+    headHedging = new HedgePolicy(log.getSettings().hedgeFraction());
     logReaders = new LogReaderCache(takeoverStore, context.settings().maxLogBytes());
     stability = new ViewStability(context.scheduler(), context.settings().settleNanos());
     checkpointer = new Checkpointer(this);

@@ -321,13 +321,16 @@ final class Takeover {
             .setPutCount(previous.getPutCount() + 1)
             .setSnapshot(keyState.encodeSnapshot())
             .build();
+    long startNanos = owner.getNanos();
+    long hedgeDelayNanos = owner.headHedging.startPut();
     getStore()
         .compareAndSwap(
             headName,
             ObjectFormat.HEAD.encode(head),
             etag,
-            isUrgent() ? owner.log.getHedgeDelayNanos() : 0,
+            isUrgent() ? hedgeDelayNanos : 0,
             result -> {
+              owner.headHedging.finishPut(owner.getNanos() - startNanos);
               if (result instanceof StoreClient.Swapped swapped) {
                 startRound(new StoredHead(head, swapped.etag()), previous.getLogId(), cause);
               } else {

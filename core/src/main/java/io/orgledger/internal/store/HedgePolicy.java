@@ -1,0 +1,36 @@
+package io.orgledger.internal.store;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * Tracks the latency that a given fraction of one kind of put exceeds. Hedging at that latency adds
+ * that fraction of requests, also when the store or the replica is overloaded.
+ */
+public final class HedgePolicy {
+  private static final double QUANTILE_STEP = 0.1;
+  private static final double MIN_DELAY_NANOS = MILLISECONDS.toNanos(10);
+  private static final double MAX_DELAY_NANOS = MILLISECONDS.toNanos(5000);
+
+  /** A burst starts before any of its latencies is known, so only this many puts may be hedged. */
+  private static final int MAX_HEDGED_PUTS = 32;
+
+  private final double fraction;
+  private double delayNanos = MILLISECONDS.toNanos(60);
+  private int pendingCount;
+
+  /** Creates a policy that hedges {@code fraction} of the puts; 0 turns hedging off. */
+  public HedgePolicy(double fraction) {
+    this.fraction = fraction;
+  }
+
+  /** Returns the hedge delay of a put that starts now, or 0 for none. */
+  public long startPut() {
+    return ++pendingCount > MAX_HEDGED_PUTS || fraction == 0 ? 0 : (long) delayNanos;
+  }
+
+  public void finishPut(long latencyNanos) {
+    pendingCount--;
+    delayNanos *= 1 + QUANTILE_STEP * ((latencyNanos > delayNanos ? 1 : 0) - fraction);
+    delayNanos = Math.max(MIN_DELAY_NANOS, Math.min(MAX_DELAY_NANOS, delayNanos));
+  }
+}
