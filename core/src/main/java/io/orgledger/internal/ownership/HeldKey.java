@@ -20,6 +20,7 @@ import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.ObjectStore.GetResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -43,6 +44,7 @@ final class HeldKey {
   private long headPutCount;
   private List<Call> blockedCalls = new ArrayList<>(0);
   private List<Offer> unacknowledgedOffers = new ArrayList<>(0);
+  private List<Runnable> reloadCallbacks = new ArrayList<>(0);
   private boolean reloading;
   private int loadingCallCount;
   private long lastUseNanos;
@@ -236,8 +238,17 @@ final class HeldKey {
     return unused;
   }
 
+  /**
+   * Starts a reload, and runs {@code onDone} in the event that ends it. Any later, the state could
+   * be unloaded again. The round must be serving.
+   */
+  void reloadState(Runnable onDone) {
+    reloadCallbacks.add(onDone);
+    reloadState();
+  }
+
   /** Reads an unloaded state back from the head, then runs the blocked calls. */
-  void reloadState() {
+  private void reloadState() {
     if (reloading || !listing.isServing()) {
       return;
     }
@@ -247,22 +258,27 @@ final class HeldKey {
         GetRequest.of(headName),
         result -> {
           reloading = false;
-          if (!listing.isServing()) {
-            return;
+          if (listing.isServing()) {
+            openReloadedHead(headName, result);
           }
-          try {
-            if (!(result instanceof Found found) || !found.etag().equals(headEtag)) {
-              throw new CorruptObjectException(headName, "changed during its round");
-            }
-            listing.replaceState(
-                StoredHead.decode(getKey(), found)
-                    .replayDeltas(owner.context.stateStore(), List.of()));
-            lastUseNanos = owner.getNanos();
-            unblockCalls(router::route);
-          } catch (CorruptObjectException e) {
-            owner.log.confirmOpen(() -> failBlockedCalls(String.valueOf(e.getMessage())));
-          }
+          List<Runnable> callbacks = reloadCallbacks;
+          reloadCallbacks = new ArrayList<>(0);
+          callbacks.forEach(Runnable::run);
         });
+  }
+
+  private void openReloadedHead(String headName, GetResult result) {
+    try {
+      if (!(result instanceof Found found) || !found.etag().equals(headEtag)) {
+        throw new CorruptObjectException(headName, "changed during its round");
+      }
+      listing.replaceState(
+          StoredHead.decode(getKey(), found).replayDeltas(owner.context.stateStore(), List.of()));
+      lastUseNanos = owner.getNanos();
+      unblockCalls(router::route);
+    } catch (CorruptObjectException e) {
+      owner.log.confirmOpen(() -> failBlockedCalls(String.valueOf(e.getMessage())));
+    }
   }
 
   private void failBlockedCalls(String reason) {

@@ -114,13 +114,12 @@ final class TimerQueue {
       return;
     }
     if (state == null) {
-      held.reloadState();
-      loadingCount++;
-      suspendKey(held, SHORT_RETRY_MILLIS, () -> loadingCount--);
+      startLoad(held);
+      held.reloadState(() -> finishLoad(held, pins, held.getListing().getState() != null));
       return;
     }
     if (owner.checkpointer.isLogFull(state)) {
-      suspendKey(held, RETRY_MILLIS, () -> {});
+      suspendKey(held, RETRY_MILLIS);
       return;
     }
     Outcome outcome = owner.context.runner().fireTimer(held.getKey(), held.getRound(), state, pins);
@@ -129,34 +128,36 @@ final class TimerQueue {
     } else if (completed.response().getStatus() == Status.STATUS_SAVED) {
       held.complete(completed, null, owner.getNanos());
     } else {
-      suspendKey(held, SHORT_RETRY_MILLIS, () -> {});
+      suspendKey(held, SHORT_RETRY_MILLIS);
     }
   }
 
   private void loadPages(HeldKey held, KeyState state, PagePins pins) {
-    suspendedKeys.add(held);
-    loadingCount++;
-    held.loadPages(
-        state,
-        pins,
-        failure -> {
-          suspendedKeys.remove(held);
-          loadingCount--;
-          if (failure == null) {
-            fireTimer(held, pins);
-          } else {
-            suspendKey(held, RETRY_MILLIS, () -> {});
-          }
-        });
+    startLoad(held);
+    held.loadPages(state, pins, failure -> finishLoad(held, pins, failure == null));
   }
 
-  private void suspendKey(HeldKey held, long millis, Runnable onResumed) {
+  private void startLoad(HeldKey held) {
+    suspendedKeys.add(held);
+    loadingCount++;
+  }
+
+  private void finishLoad(HeldKey held, PagePins pins, boolean loaded) {
+    suspendedKeys.remove(held);
+    loadingCount--;
+    if (loaded) {
+      fireTimer(held, pins);
+    } else {
+      suspendKey(held, RETRY_MILLIS);
+    }
+  }
+
+  private void suspendKey(HeldKey held, long millis) {
     suspendedKeys.add(held);
     owner.schedule(
         MILLISECONDS.toNanos(millis),
         () -> {
           suspendedKeys.remove(held);
-          onResumed.run();
           updateKey(held);
         });
   }
