@@ -46,6 +46,9 @@ final class Takeover {
   private static final long BACKOFF_STEP_NANOS = MILLISECONDS.toNanos(20);
   private static final int MAX_BACKOFF_STEPS = 10;
 
+  /** After forwarding for this long, a call that is sent again has the holder's log read first. */
+  private static final long RECHECK_NANOS = SECONDS.toNanos(2);
+
   private enum State {
     IDLE,
     READING,
@@ -69,6 +72,7 @@ final class Takeover {
   private long holderLogId;
   private int holderRefusalCount;
   private long activityNanos;
+  private long forwardingStartNanos;
   private @Nullable String unusableEtag;
 
   Takeover(Owner owner, String key) {
@@ -91,8 +95,12 @@ final class Takeover {
   void addCall(Call call) {
     if (state == State.FORWARDING && isLive(holderLogId)) {
       activityNanos = owner.getNanos();
-      router.forwardCall(call, holderLogId, true);
-      return;
+      if (call.attempt == 0 || activityNanos - forwardingStartNanos < RECHECK_NANOS) {
+        router.forwardCall(call, holderLogId, true);
+        return;
+      }
+      // A holder with a damaged root is never sealed, and only a read of its log names the cause.
+      holderRefusalCount++;
     }
     calls.add(call);
     if (!isRunning()) {
@@ -295,6 +303,7 @@ final class Takeover {
   private void forwardCalls(long logId) {
     transitionTo(State.FORWARDING);
     holderLogId = logId;
+    forwardingStartNanos = owner.getNanos();
     // The holder has a higher round than the offers, and can acknowledge them itself.
     offers.forEach(offer -> owner.offers.passOffer(offer, logId));
     offers.clear();
