@@ -1,0 +1,84 @@
+package io.orgledger.testkit.simulation.mutation;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * Edits of the production source that remove one rule; mutants.txt describes the syntax.
+ *
+ * @param expectedFailure matches the message of the check that must catch the mutant
+ */
+record Mutant(String name, Pattern expectedFailure, List<Edit> edits) {
+  private static final Path DEFINITIONS = Path.of("src/test/resources/mutants.txt");
+  private static final Path SOURCE_ROOT = Path.of("../core/src/main/java/io/orgledger/internal");
+  private static final Pattern HEADER = Pattern.compile("(\\S+)\\nexpect: (.+)\\n");
+  private static final Pattern EDIT =
+      Pattern.compile("file: (.+)\\n((?:- .*\\n)+)((?:\\+ .*\\n)*)");
+
+  record Edit(String file, String search, String replacement) {}
+
+  static List<Mutant> loadAll() throws IOException {
+    String text = Files.readString(DEFINITIONS).replaceAll("(?m)^#.*\\R", "");
+    List<Mutant> mutants = new ArrayList<>();
+    for (String section : text.strip().split("(?m)^mutant: ")) {
+      Matcher header = HEADER.matcher(section);
+      if (header.lookingAt()) {
+        List<Edit> edits =
+            EDIT.matcher(section + "\n")
+                .results()
+                .map(e -> new Edit(e.group(1), stripMarks(e.group(2)), stripMarks(e.group(3))))
+                .toList();
+        mutants.add(new Mutant(header.group(1), Pattern.compile(header.group(2)), edits));
+      } else if (!section.isEmpty()) {
+        throw new IOException(DEFINITIONS + " has a malformed section: " + section);
+      }
+    }
+    return mutants;
+  }
+
+  private static String stripMarks(String lines) {
+    return lines.replaceAll("(?m)^[-+] ", "");
+  }
+
+  /** Returns the edited sources, by their path below the package {@code io.orgledger.internal}. */
+  Map<String, String> applyEdits() throws IOException {
+    Map<String, String> sources = new LinkedHashMap<>();
+    for (Edit edit : edits) {
+      String source =
+          sources.containsKey(edit.file)
+              ? sources.get(edit.file)
+              : Files.readString(SOURCE_ROOT.resolve(edit.file));
+      // White space is ignored, so that reformatting the source does not break a definition.
+      Pattern search =
+          Pattern.compile(
+              edit.search
+                  .replaceAll("\\s", "")
+                  .chars()
+                  .mapToObj(character -> Pattern.quote(Character.toString(character)))
+                  .collect(Collectors.joining("\\s*")));
+      long matchCount = search.matcher(source).results().count();
+      if (matchCount != 1) {
+        throw new IOException(
+            "mutant %s: expected one match in %s, found %d; update %s for: %s"
+                .formatted(name, edit.file, matchCount, DEFINITIONS, edit.search));
+      }
+      sources.put(
+          edit.file,
+          search.matcher(source).replaceFirst(Matcher.quoteReplacement(edit.replacement)));
+    }
+    return sources;
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

@@ -1,0 +1,71 @@
+package io.orgledger.testkit.simulation.mutation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
+import io.orgledger.testkit.simulation.swarm.Simulation;
+import java.io.IOException;
+import java.lang.reflect.Method;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Shows that the simulator fails, for the right reason, when a rule is removed from the code. */
+class MutationTest {
+  private static final int MAX_SEED = 5000;
+
+  @TempDir Path outputDirectory;
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("io.orgledger.testkit.simulation.mutation.Mutant#loadAll")
+  @EnabledIfSystemProperty(named = "mutants", matches = "true")
+  void catchesMutant(Mutant mutant) throws Exception {
+    Set<String> otherFailures = new TreeSet<>();
+    try (var loader = MutantClassLoader.compileMutant(mutant, outputDirectory)) {
+      Method run =
+          loader.loadClass(Simulation.class.getName()).getMethod("run", long.class, Consumer.class);
+      for (long seed = 1; seed <= MAX_SEED; seed++) {
+        Object result = run.invoke(null, seed, null);
+        if (result.getClass().getMethod("failure").invoke(result) instanceof Throwable failure) {
+          String message = String.valueOf(failure.getMessage());
+          if (mutant.expectedFailure().matcher(message).find()) {
+            System.out.printf("%s: caught by seed %d: %.120s%n", mutant, seed, message);
+            return;
+          }
+          otherFailures.add(message.replaceAll("[0-9a-f]{16}|\\d{3,}|key-\\d+", "_"));
+        }
+      }
+    }
+    fail(
+        "no seed up to %d fails with \"%s\"; other failures: %s",
+        MAX_SEED, mutant.expectedFailure(), otherFailures.stream().limit(5).toList());
+  }
+
+  @Test
+  void definesMutantForEachSafetyRuleAndEachMutantOfModel() throws IOException {
+    List<String> names = Mutant.loadAll().stream().map(Mutant::name).toList();
+    List<String> modelNames =
+        Pattern.compile("MUTANT_[A-Z_]+")
+            .matcher(Files.readString(Path.of("../model/fencing.pml")))
+            .results()
+            .map(MatchResult::group)
+            .toList();
+
+    assertThat(modelNames)
+        .isNotEmpty()
+        .allMatch(modelName -> names.stream().anyMatch(name -> name.endsWith(modelName)));
+    assertThat(IntStream.rangeClosed(1, 12))
+        .allMatch(rule -> names.stream().anyMatch(name -> name.startsWith("rule" + rule + "/")));
+  }
+}
