@@ -1,5 +1,6 @@
 package io.orgledger.cli;
 
+import io.orgledger.testkit.simulation.cluster.RollingDeploy;
 import io.orgledger.testkit.simulation.swarm.SeedRunner;
 import io.orgledger.testkit.simulation.swarm.Simulation;
 import java.io.PrintWriter;
@@ -24,7 +25,8 @@ import picocli.CommandLine.Spec;
       "",
       "Example:",
       "  orgledger simulate --seed 1 --count 1000",
-      "  orgledger simulate --seed 17 --trace"
+      "  orgledger simulate --seed 17 --trace",
+      "  orgledger simulate --deploy 400"
     })
 final class SimulateCommand implements Callable<Integer> {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
@@ -57,6 +59,12 @@ final class SimulateCommand implements Callable<Integer> {
       description = "Print every request, message and fault of one seed, and the replicas' logs.")
   boolean trace;
 
+  @Option(
+      names = "--deploy",
+      paramLabel = "REPLICAS",
+      description = "Instead of random faults, run one rolling deploy with views up to 5 s late.")
+  @Nullable Integer deployReplicaCount;
+
   @Spec CommandSpec spec;
 
   private long startNanos;
@@ -81,6 +89,13 @@ final class SimulateCommand implements Callable<Integer> {
       throw new ParameterException(spec.commandLine(), "--trace needs one seed, as in --seed 17");
     }
     long firstSeed = seed != null ? seed : ThreadLocalRandom.current().nextLong(MAX_RANDOM_SEED);
+    if (!trace) {
+      // Thousands of replicas would log the faults that they are given on purpose.
+      System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "off");
+    }
+    if (deployReplicaCount != null) {
+      return runDeploy(firstSeed, deployReplicaCount);
+    }
     startNanos = System.nanoTime();
     lastProgressNanos = startNanos;
     if (trace) {
@@ -90,8 +105,6 @@ final class SimulateCommand implements Callable<Integer> {
       }
       recordResult(result);
     } else {
-      // Thousands of replicas would log the faults that they are given on purpose.
-      System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "off");
       SeedRunner.runSeeds(firstSeed, seedCount, threadCount, this::recordResult);
     }
     getOut()
@@ -107,6 +120,37 @@ final class SimulateCommand implements Callable<Integer> {
             Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(),
             digest);
     return failureCount == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private int runDeploy(long deploySeed, int replicaCount) {
+    if (replicaCount < 1 || trace || count != null) {
+      throw new ParameterException(
+          spec.commandLine(), "--deploy needs a positive number, and excludes --trace and --count");
+    }
+    PrintWriter out = getOut();
+    out.printf("seed %d: replacing %d replicas%n", deploySeed, replicaCount);
+    RollingDeploy.Report report = new RollingDeploy(deploySeed, replicaCount).run();
+    out.printf(
+        "writes: %d, %d failed, p99 %d ms, max %d ms%n",
+        report.writeCount(),
+        report.failedWriteCount(),
+        report.p99Latency().toMillis(),
+        report.maxLatency().toMillis());
+    out.printf("seals of replicas that had not left: %d%n", report.suspicionSealCount());
+    out.printf(
+        "keys: %d, changes of preferred owner: %d, rounds: %d, rounds per change: %.2f%n",
+        report.keyCount(),
+        report.placementChangeCount(),
+        report.roundCount(),
+        (double) report.roundCount() / report.placementChangeCount());
+    out.println("store requests, in total and per round, including those of the load:");
+    report
+        .requestCounts()
+        .forEach(
+            (kind, total) ->
+                out.printf(
+                    "  %-18s %9d %8.3f%n", kind, total, (double) total / report.roundCount()));
+    return report.failedWriteCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
   private boolean recordResult(Simulation.Result result) {

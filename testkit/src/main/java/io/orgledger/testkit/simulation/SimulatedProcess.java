@@ -32,6 +32,7 @@ public final class SimulatedProcess implements Scheduler {
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
   private State state = State.RUNNING;
   private long wallOffsetMillis;
+  private long lastTaskNanos;
 
   SimulatedProcess(SimulatedWorld world, String address, RandomGenerator random) {
     this.world = world;
@@ -119,12 +120,13 @@ public final class SimulatedProcess implements Scheduler {
 
   @Override
   public void execute(Runnable task) {
-    world.schedule(0, () -> runTask(task));
+    lastTaskNanos = Math.max(lastTaskNanos, world.getNanos() + world.sampleTaskDelayNanos());
+    world.schedule(lastTaskNanos - world.getNanos(), () -> runTask(task));
   }
 
   @Override
   public Cancellable schedule(long delayNanos, Runnable task) {
-    return new Timer(delayNanos, task);
+    return new Timer(Math.min(delayNanos, Long.MAX_VALUE / 2) + world.sampleTaskDelayNanos(), task);
   }
 
   /** Runs {@code task} in the current event, defers it during a pause, or drops it if dead. */

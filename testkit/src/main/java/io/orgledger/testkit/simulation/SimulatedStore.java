@@ -49,6 +49,7 @@ public final class SimulatedStore {
   private InMemoryObjectStore bucket = new InMemoryObjectStore(objects, Runnable::run, 1000);
   private Function<StoreRequest, StoreFault> faultSelector = request -> StoreFault.NONE;
   private StoreLatency latency = StoreLatency.S3_STANDARD;
+  private int maxConcurrency;
   private long timeoutNanos = Duration.ofSeconds(2).toNanos();
   private long maxDelayNanos = Duration.ofSeconds(5).toNanos();
 
@@ -137,6 +138,11 @@ public final class SimulatedStore {
     return requestCounts[method.ordinal()];
   }
 
+  /** Returns the most requests that one process has had in flight. */
+  public int getMaxConcurrency() {
+    return maxConcurrency;
+  }
+
   ObjectStore createClient(SimulatedProcess process) {
     return new Client(process);
   }
@@ -168,6 +174,9 @@ public final class SimulatedStore {
   private void scheduleCall(StoreCall<?> call, StoreFault fault, long totalNanos) {
     long applyNanos = (long) (totalNanos * random.nextDouble(0.2, 0.9));
     long returnNanos = totalNanos - applyNanos;
+    if (totalNanos > timeoutNanos) {
+      call.scheduleFailure(timeoutNanos, TIMEOUT);
+    }
     switch (fault) {
       case NONE -> world.schedule(applyNanos, () -> call.applyAndRespond(returnNanos));
       case FAIL -> call.scheduleFailure(totalNanos, CONFLICT);
@@ -210,6 +219,7 @@ public final class SimulatedStore {
 
   private final class Client implements ObjectStore {
     private final SimulatedProcess process;
+    private int inFlightCount;
 
     Client(SimulatedProcess process) {
       this.process = process;
@@ -282,7 +292,14 @@ public final class SimulatedStore {
         Function<Failed, T> failureMapper,
         Consumer<T> callback) {
       if (process.isAlive()) {
-        dispatchCall(new StoreCall<>(world, process, request, operation, failureMapper, callback));
+        maxConcurrency = Math.max(maxConcurrency, ++inFlightCount);
+        Consumer<T> onResponse =
+            result -> {
+              inFlightCount--;
+              callback.accept(result);
+            };
+        dispatchCall(
+            new StoreCall<>(world, process, request, operation, failureMapper, onResponse));
       }
     }
   }

@@ -27,6 +27,7 @@ public final class SimulatedWorld {
   private final SimulatedStore store;
   private final SimulatedNetwork network;
   private @Nullable Consumer<String> traceSink;
+  private long maxTaskDelayNanos;
   private long nowNanos;
   private long nextSequence;
   private long eventCount;
@@ -45,6 +46,15 @@ public final class SimulatedWorld {
     SimulatedProcess process = new SimulatedProcess(this, address, random.split());
     network.bindAddress(process);
     return process;
+  }
+
+  /** Delays each task of a process by up to {@code delay}, so that I/O can come before it. */
+  public void setMaxTaskDelay(Duration delay) {
+    maxTaskDelayNanos = delay.toNanos();
+  }
+
+  long sampleTaskDelayNanos() {
+    return maxTaskDelayNanos == 0 || random.nextBoolean() ? 0 : random.nextLong(maxTaskDelayNanos);
   }
 
   public SimulatedStore getStore() {

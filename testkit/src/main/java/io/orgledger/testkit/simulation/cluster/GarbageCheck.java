@@ -47,7 +47,11 @@ public final class GarbageCheck {
       if (!isLive && root.getState() != LogState.LOG_STATE_RETIRED) {
         return "rule 9: the dead log %016x is still %s".formatted(root.getLogId(), root.getState());
       }
-      List<String> runs = audit.findUnreferencedRuns(root.getLogId());
+      List<String> runs =
+          listObjects(ObjectNames.getRunPrefix(root.getLogId())).stream()
+              .filter(
+                  name -> !audit.referencesRun(root.getLogId(), name) && !audit.hasLandedLate(name))
+              .toList();
       if (runs.size() > (isLive ? MAX_PENDING_RUN_COUNT : 0)) {
         return "rule 12: the unreferenced runs " + runs + " still exist";
       }
@@ -68,7 +72,7 @@ public final class GarbageCheck {
       Set<String> reachable = findReachablePages(head);
       List<String> garbage =
           listObjects(ObjectNames.getPagePrefix(key) + head.getRound() + "-").stream()
-              .filter(name -> !reachable.contains(name))
+              .filter(name -> !reachable.contains(name) && !audit.hasLandedLate(name))
               .toList();
       if (sumSizes(garbage) > 2 * sumSizes(reachable)) {
         return "rule 12: key=%s has %d reachable pages, and %d unreachable ones of its round"

@@ -114,11 +114,24 @@ public final class SimulatedCluster {
 
   public Call submitWrite(SimulatedReplica replica, ClientWrite write, Duration timeout) {
     Action action = write.action().withAttemptId(nextAttemptId++);
-    Call call =
-        new Call(
-            world,
-            action + " of " + write.key() + " via " + replica.getAddress(),
-            model.startWrite(write.key(), action));
+    return submitAction(replica, write, action, model.startWrite(write.key(), action), timeout);
+  }
+
+  /** Submits other contents under the request id of the acknowledged write {@code saved}. */
+  public Call submitConflict(SimulatedReplica replica, ClientWrite saved, Duration timeout) {
+    Action action = new Action(Action.Kind.ERASE, nextActionId++, nextAttemptId++, 0, 0);
+    Consumer<Response> checker = model.startConflictingWrite(saved.key(), action);
+    return submitAction(replica, saved, action, checker, timeout);
+  }
+
+  private Call submitAction(
+      SimulatedReplica replica,
+      ClientWrite write,
+      Action action,
+      Consumer<Response> checker,
+      Duration timeout) {
+    String description = action + " of " + write.key() + " via " + replica.getAddress();
+    Call call = new Call(world, description, checker);
     replica.submit(application.encodeWrite(write.key(), write.requestId(), action), timeout, call);
     return call;
   }

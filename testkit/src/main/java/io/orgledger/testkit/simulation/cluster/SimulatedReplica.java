@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** One process that runs the production engine, membership, state and application runner. */
 public final class SimulatedReplica {
@@ -30,7 +29,6 @@ public final class SimulatedReplica {
   private final List<Call> calls = new ArrayList<>();
   private boolean draining;
   private boolean fatalErrorAllowed;
-  private @Nullable String fatalError;
 
   public SimulatedReplica(
       SimulatedWorld world,
@@ -119,8 +117,8 @@ public final class SimulatedReplica {
     fatalErrorAllowed = true;
   }
 
-  public @Nullable String getFatalError() {
-    return fatalError;
+  public boolean isFatalErrorAllowed() {
+    return fatalErrorAllowed;
   }
 
   /** Checks that no request that this replica has received is still without a response. */
@@ -152,7 +150,6 @@ public final class SimulatedReplica {
     @Override
     public void onFatalError(String reason) {
       Violation.check(fatalErrorAllowed, "%s stopped: %s", getAddress(), reason);
-      fatalError = reason;
       exitProcess();
     }
 

@@ -17,20 +17,24 @@ import io.orgledger.internal.store.ObjectStore.Found;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.stream.Stream;
 
-/** The version ranges and listings that one root makes visible, decoded for the audit. */
+/**
+ * The version ranges and listings that a log's current root makes visible, decoded for the audit.
+ */
 final class LogContents {
-  static final LogContents EMPTY = new LogContents(Root.getDefaultInstance());
-
   private static final Comparator<Range> RANGE_ORDER =
       Comparator.comparingLong(Range::round).thenComparingLong(Range::afterVersion);
 
-  private final Root root;
-  private final Map<String, List<Range>> rangesByRunName = new HashMap<>();
-  private final Map<String, List<Range>> rangesByKey = new TreeMap<>();
+  private final Map<String, List<Range>> rangesByKey = new HashMap<>();
+  private Root root = Root.getDefaultInstance();
+
+  /** A source is the name of a run, or the bytes of a batch. */
+  private Map<Object, List<Range>> rangesBySource = Map.of();
 
   /** One record, without its mutations. */
   record Range(
@@ -52,30 +56,50 @@ final class LogContents {
     }
   }
 
-  private LogContents(Root root) {
-    this.root = root;
-  }
-
-  /** Decodes the root that follows this one; runs that both reference are decoded once. */
-  LogContents decodeSuccessor(Root nextRoot, Map<String, Found> objects)
+  /**
+   * Advances to {@code nextRoot}, and decodes only what it adds.
+   *
+   * @return the keys whose records have changed, each with its {@link #getListedRound} from before
+   */
+  Map<String, Long> replaceRoot(Root nextRoot, Map<String, Found> objects)
       throws CorruptObjectException, InvalidProtocolBufferException {
-    LogContents next = new LogContents(nextRoot);
+    Map<Object, List<Range>> sources = new LinkedHashMap<>();
     for (RunReference run : nextRoot.getRunsList()) {
       String name = ObjectNames.getRunName(nextRoot.getLogId(), run.getRunId());
       Found object = objects.get(name);
       if (object == null) {
         throw new Violation("rule 12: a new root references the absent run " + name);
       }
-      List<Range> ranges = rangesByRunName.get(name);
-      ranges = ranges != null ? ranges : decodeRun(name, object.body(), run.getIndexLength());
-      next.rangesByRunName.put(name, ranges);
-      ranges.forEach(next::addRange);
+      List<Range> known = rangesBySource.get(name);
+      sources.put(
+          name, known != null ? known : decodeRun(name, object.body(), run.getIndexLength()));
     }
     for (ByteString batch : nextRoot.getBatchesList()) {
-      RecordBatch.parseFrom(batch).getRecordsList().forEach(r -> next.addRange(Range.of(r)));
+      List<Range> known = rangesBySource.get(batch);
+      sources.put(batch, known != null ? known : decodeBatch(batch));
     }
-    next.rangesByKey.values().forEach(ranges -> ranges.sort(RANGE_ORDER));
-    return next;
+    List<Range> removed = selectRanges(rangesBySource, sources.keySet());
+    List<Range> added = selectRanges(sources, rangesBySource.keySet());
+    Map<String, Long> previousRounds = new LinkedHashMap<>();
+    Stream.concat(removed.stream(), added.stream())
+        .forEach(range -> previousRounds.computeIfAbsent(range.key(), this::getListedRound));
+    removed.forEach(range -> getRanges(range.key()).remove(range));
+    added.forEach(range -> getRanges(range.key()).add(range));
+    previousRounds.keySet().forEach(key -> getRanges(key).sort(RANGE_ORDER));
+    root = nextRoot;
+    rangesBySource = sources;
+    return previousRounds;
+  }
+
+  private static List<Range> selectRanges(Map<Object, List<Range>> sources, Set<Object> excluded) {
+    return sources.entrySet().stream()
+        .filter(source -> !excluded.contains(source.getKey()))
+        .flatMap(source -> source.getValue().stream())
+        .toList();
+  }
+
+  private static List<Range> decodeBatch(ByteString batch) throws InvalidProtocolBufferException {
+    return RecordBatch.parseFrom(batch).getRecordsList().stream().map(Range::of).toList();
   }
 
   private static List<Range> decodeRun(String name, ByteString body, int indexLength)
@@ -110,10 +134,6 @@ final class LogContents {
     return ranges;
   }
 
-  private void addRange(Range range) {
-    rangesByKey.computeIfAbsent(range.key(), key -> new ArrayList<>()).add(range);
-  }
-
   Root getRoot() {
     return root;
   }
@@ -123,19 +143,19 @@ final class LogContents {
   }
 
   boolean referencesRun(String name) {
-    return rangesByRunName.containsKey(name);
+    return rangesBySource.containsKey(name);
   }
 
-  /** Returns each key's ranges, by round and then by first version. */
-  Map<String, List<Range>> getRangesByKey() {
-    return rangesByKey;
+  /** Returns the ranges of {@code key}, by round and then by first version. */
+  List<Range> getRanges(String key) {
+    return rangesByKey.computeIfAbsent(key, unused -> new ArrayList<>());
   }
 
   /** Returns the highest round of {@code key} unless it is dropped, and 0 otherwise. */
   long getListedRound(String key) {
     long highestRound = 0;
     long droppedRound = 0;
-    for (Range range : rangesByKey.getOrDefault(key, List.of())) {
+    for (Range range : getRanges(key)) {
       highestRound = range.round();
       droppedRound = range.listing() == Listing.LISTING_DROPPED ? range.round() : droppedRound;
     }
@@ -145,7 +165,7 @@ final class LogContents {
   /** Returns the version that the records of {@code round} reach from {@code baseVersion}. */
   long getReachableVersion(String key, long round, long baseVersion) {
     long version = baseVersion;
-    for (Range range : rangesByKey.getOrDefault(key, List.of())) {
+    for (Range range : getRanges(key)) {
       if (range.round() == round && range.afterVersion() <= version) {
         version = Math.max(version, range.lastVersion());
       }

@@ -32,6 +32,24 @@ public final class ReferenceModel {
     };
   }
 
+  /** Returns the checker of a write that reuses a saved request id with other contents. */
+  public Consumer<Response> startConflictingWrite(String key, Action action) {
+    getHistory(key).addRefusal(action);
+    return response ->
+        check(
+            switch (response.getStatus()) {
+              case STATUS_REJECTED ->
+                  response.getErrorCode().equals(ErrorCodes.ID_CONFLICT)
+                      || response.getErrorCode().equals(ErrorCodes.OUTSIDE_WINDOW);
+              case STATUS_UNAVAILABLE, STATUS_UNKNOWN -> true;
+              default -> false;
+            },
+            "promise 6: key=%s: %s reuses a saved id, and got %s",
+            key,
+            action,
+            response);
+  }
+
   /** Notes the start of an owner read or store read, and returns the checker of its response. */
   public Consumer<Response> startRead(String key) {
     long minVersion = audit.getSavedVersion(key);

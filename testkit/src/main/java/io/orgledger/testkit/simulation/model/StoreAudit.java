@@ -19,10 +19,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,12 +28,12 @@ import org.jspecify.annotations.Nullable;
  * safety rules that are visible in the bucket at the moment that they break.
  */
 public final class StoreAudit implements SimulatedStore.Observer {
-  private final NavigableMap<String, Found> objects;
-  private final Map<String, AuditedKey> keys = new TreeMap<>();
+  private final Map<String, Found> objects;
+  private final Map<String, AuditedKey> keys = new HashMap<>();
   private final Map<Long, LogContents> logs = new TreeMap<>();
-  private final Map<Long, Set<String>> heldKeysByLogId = new HashMap<>();
   private final Set<String> mutableObjectVersions = new HashSet<>();
-  private final Set<String> lateRunNames = new HashSet<>();
+  private final Set<String> deletedNames = new HashSet<>();
+  private final Set<String> lateNames = new HashSet<>();
 
   private static final class AuditedKey {
     /** Element {@code r - 1} is the version that round {@code r} started from. */
@@ -48,7 +46,7 @@ public final class StoreAudit implements SimulatedStore.Observer {
     boolean released;
   }
 
-  public StoreAudit(NavigableMap<String, Found> objects) {
+  public StoreAudit(Map<String, Found> objects) {
     this.objects = objects;
   }
 
@@ -82,15 +80,14 @@ public final class StoreAudit implements SimulatedStore.Observer {
     return getLog(logId).getListedRound(key) > 0;
   }
 
-  /**
-   * Returns the stored runs of a log that its root does not reference, except for those that landed
-   * after its retirement, which no recoverer could have listed.
-   */
-  public List<String> findUnreferencedRuns(long logId) {
-    String prefix = ObjectNames.getRunPrefix(logId);
-    return objects.subMap(prefix, prefix + Character.MAX_VALUE).keySet().stream()
-        .filter(name -> !getLog(logId).referencesRun(name) && !lateRunNames.contains(name))
-        .toList();
+  /** Returns whether the stored root of a log references the run {@code name}. */
+  public boolean referencesRun(long logId, String name) {
+    return getLog(logId).referencesRun(name);
+  }
+
+  /** Returns whether a put created the object after its deletion or its log's retirement. */
+  public boolean hasLandedLate(String name) {
+    return lateNames.contains(name);
   }
 
   /** Returns the round at which the saved {@code version} landed. */
@@ -119,9 +116,10 @@ public final class StoreAudit implements SimulatedStore.Observer {
             previous == null || previous.body().equals(current.body()),
             "the immutable object %s is overwritten",
             name);
-        if (name.startsWith(ObjectNames.LOG_PREFIX)
-            && getRoot(parseLogId(name)).getState() == LogState.LOG_STATE_RETIRED) {
-          lateRunNames.add(name);
+        if (deletedNames.contains(name)
+            || (name.startsWith(ObjectNames.LOG_PREFIX)
+                && getRoot(parseLogId(name)).getState() == LogState.LOG_STATE_RETIRED)) {
+          lateNames.add(name);
         }
       }
     } catch (CorruptObjectException | InvalidProtocolBufferException e) {
@@ -131,6 +129,7 @@ public final class StoreAudit implements SimulatedStore.Observer {
 
   @Override
   public void onDeleted(String clientAddress, String name) {
+    deletedNames.add(name);
     check(
         !name.startsWith(ObjectNames.HEAD_PREFIX) && !isRootName(name),
         "rule 11: %s deleted %s",
@@ -175,8 +174,6 @@ public final class StoreAudit implements SimulatedStore.Observer {
           audited.savedVersion);
     } else {
       auditTakeover(audited, head);
-      getHeldKeys(previous.getLogId()).remove(key);
-      getHeldKeys(head.getLogId()).add(key);
       audited.roundBaseVersions.add(getBaseVersion(head));
       audited.released = false;
     }
@@ -207,32 +204,34 @@ public final class StoreAudit implements SimulatedStore.Observer {
 
   private void auditRoot(Root root) throws CorruptObjectException, InvalidProtocolBufferException {
     long logId = root.getLogId();
-    LogContents previous = getLog(logId);
-    auditTransition(previous.getRoot(), root);
-    LogContents current = previous.decodeSuccessor(root, objects);
-    logs.put(logId, current);
-    current.getRangesByKey().forEach((key, ranges) -> auditRecords(logId, getKey(key), ranges));
-    for (String key : previous.getRangesByKey().keySet()) {
-      long round = previous.getListedRound(key);
-      check(
-          current.getListedRound(key) >= round || getKey(key).highestListedRound > round,
-          "rule 9: key=%s: log %016x drops round %d, but no log has listed a higher one",
-          key,
-          logId,
-          round);
-    }
-    for (String key : getHeldKeys(logId)) {
-      AuditedKey audited = getKey(key);
-      long reachableVersion =
-          current.getReachableVersion(key, audited.head.getRound(), getBaseVersion(audited.head));
-      check(
-          reachableVersion == audited.savedVersion,
-          "rule 6: key=%s: its head and log %016x reach version %d, but version %d is saved",
-          key,
-          logId,
-          reachableVersion,
-          audited.savedVersion);
-    }
+    LogContents log = logs.computeIfAbsent(logId, unused -> new LogContents());
+    auditTransition(log.getRoot(), root);
+    log.replaceRoot(root, objects)
+        .forEach(
+            (key, previousRound) -> {
+              auditRecords(logId, getKey(key), log.getRanges(key));
+              auditRetention(log, key, previousRound);
+            });
+  }
+
+  private void auditRetention(LogContents log, String key, long previousRound) {
+    long logId = log.getRoot().getLogId();
+    AuditedKey audited = getKey(key);
+    check(
+        log.getListedRound(key) >= previousRound || audited.highestListedRound > previousRound,
+        "rule 9: key=%s: log %016x drops round %d, but no log has listed a higher one",
+        key,
+        logId,
+        previousRound);
+    long reachableVersion =
+        log.getReachableVersion(key, audited.head.getRound(), getBaseVersion(audited.head));
+    check(
+        audited.head.getLogId() != logId || reachableVersion == audited.savedVersion,
+        "rule 6: key=%s: its head and log %016x reach version %d, but version %d is saved",
+        key,
+        logId,
+        reachableVersion,
+        audited.savedVersion);
   }
 
   private static void auditTransition(Root previous, Root root) {
@@ -299,10 +298,7 @@ public final class StoreAudit implements SimulatedStore.Observer {
   }
 
   private LogContents getLog(long logId) {
-    return logs.getOrDefault(logId, LogContents.EMPTY);
-  }
-
-  private Set<String> getHeldKeys(long logId) {
-    return heldKeysByLogId.computeIfAbsent(logId, unused -> new TreeSet<>());
+    LogContents log = logs.get(logId);
+    return log != null ? log : new LogContents();
   }
 }

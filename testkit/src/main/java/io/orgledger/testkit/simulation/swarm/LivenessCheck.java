@@ -44,17 +44,22 @@ final class LivenessCheck {
 
   void run(ProcessFaults processes, boolean jobsMustRun) {
     waitUntilResolved(this::findExitingReplica, EXIT_TIMEOUT);
+    // A process whose name a dead one has taken stops at whatever time it learns of that.
+    for (SimulatedReplica replica : cluster.getLiveReplicas()) {
+      if (replica.isFatalErrorAllowed()) {
+        processes.crashReplica(replica);
+      }
+    }
     if (cluster.getLiveReplicas().isEmpty()) {
       processes.startNewReplica();
     }
     world.runFor(STABLE_PERIOD);
-    for (SimulatedReplica replica : cluster.getLiveReplicas()) {
-      check(replica.isReady(), "promise 5: %s is not ready", replica.getAddress());
-      replica.checkCallsAnswered();
-    }
+    cluster.getLiveReplicas().forEach(SimulatedReplica::checkCallsAnswered);
     // A write would wake a key whose timer is orphaned, so keys with jobs get theirs afterwards.
     List<String> keysWithJobs = keys.stream().filter(this::hasJobs).toList();
     checkWrites(keys.stream().filter(key -> !keysWithJobs.contains(key)).toList());
+    // An idle replica finds a seal that nobody has announced only at its next commit.
+    waitUntilResolved(this::findUnreadyReplica, WRITE_TIMEOUT);
     if (jobsMustRun) {
       waitUntilResolved(this::findKeyWithJobs, JOB_TIMEOUT);
     }
@@ -95,6 +100,14 @@ final class LivenessCheck {
       names.add(replica.getName());
     }
     return null;
+  }
+
+  private @Nullable String findUnreadyReplica() {
+    return cluster.getLiveReplicas().stream()
+        .filter(replica -> !replica.isReady())
+        .map(replica -> "promise 5: " + replica.getAddress() + " is still not ready")
+        .findFirst()
+        .orElse(null);
   }
 
   private boolean hasJobs(String key) {

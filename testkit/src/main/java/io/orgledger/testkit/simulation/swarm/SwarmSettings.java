@@ -31,6 +31,7 @@ final class SwarmSettings {
         .getNetwork()
         .setLatency(
             sampler.sampleElement(List.of(new LatencyModel(0.3, 2), new LatencyModel(3, 40))));
+    world.setMaxTaskDelay(Duration.ofMillis(sampler.sampleElement(List.of(0, 1, 10))));
     EngineSettings engine =
         sampler.sampleBoolean(0.1)
             ? ClusterSettings.DEFAULT.engine()

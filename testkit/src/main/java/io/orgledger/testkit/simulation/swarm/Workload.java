@@ -142,6 +142,8 @@ final class Workload {
                   || (call.isDone() && call.getStatus() == Status.STATUS_REJECTED);
           if (!isFinal && attemptNumber < MAX_ATTEMPT_COUNT && sampler.sampleBoolean(0.7)) {
             sendAttempt(write, attemptNumber + 1);
+          } else if (call.isAcknowledged() && !stopped && sampler.sampleBoolean(0.03)) {
+            cluster.submitConflict(sampler.sampleElement(replicas), write, sampleTimeout());
           }
         });
   }
