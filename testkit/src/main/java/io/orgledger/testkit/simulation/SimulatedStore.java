@@ -174,8 +174,10 @@ public final class SimulatedStore {
   private void scheduleCall(StoreCall<?> call, StoreFault fault, long totalNanos) {
     long applyNanos = (long) (totalNanos * random.nextDouble(0.2, 0.9));
     long returnNanos = totalNanos - applyNanos;
-    if (totalNanos > timeoutNanos) {
-      call.scheduleFailure(timeoutNanos, TIMEOUT);
+    long limitNanos =
+        timeoutNanos + 4 * StoreLatency.getTransferNanos(call.getRequest().body().size());
+    if (totalNanos > limitNanos) {
+      call.scheduleFailure(limitNanos, TIMEOUT);
     }
     switch (fault) {
       case NONE -> world.schedule(applyNanos, () -> call.applyAndRespond(returnNanos));

@@ -44,7 +44,7 @@ final class StoreCall<T> {
   T applyAndRespond(long delayNanos) {
     T result = applyRequest();
     long downloadNanos =
-        result instanceof Found found ? StoreLatency.getDownloadNanos(found.body().size()) : 0;
+        result instanceof Found found ? StoreLatency.getTransferNanos(found.body().size()) : 0;
     scheduleResponse(delayNanos + downloadNanos, result);
     return result;
   }

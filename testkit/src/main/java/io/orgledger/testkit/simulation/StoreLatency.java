@@ -21,7 +21,7 @@ public record StoreLatency(LatencyModel put, LatencyModel get, double smallPutNa
     return put.sampleNanos(random) + (long) transferNanos;
   }
 
-  static long getDownloadNanos(int sizeBytes) {
+  static long getTransferNanos(int sizeBytes) {
     return (long) (sizeBytes * TRANSFER_NANOS_PER_BYTE);
   }
 }

@@ -33,13 +33,15 @@ final class Workload {
   private final double storeReadShare;
   private final double replayShare;
   private final double timestampShare;
+  private final boolean hasReadOnlyReplicas;
   private boolean stopped;
 
   Workload(SimulatedCluster cluster, Sampler sampler) {
     this.cluster = cluster;
     this.sampler = sampler;
     world = cluster.getWorld();
-    keys = IntStream.range(0, sampler.sampleMagnitude(1, 24)).mapToObj(i -> "key-" + i).toList();
+    int keyCount = sampler.sampleMagnitude(1, sampler.sampleBoolean(0.03) ? 200 : 24);
+    keys = IntStream.range(0, keyCount).mapToObj(i -> "key-" + i).toList();
     kinds.addAll(
         sampler.sampleSubset(
             List.of(
@@ -56,9 +58,11 @@ final class Workload {
     kinds.addAll(sampler.sampleSubset(List.of(Kind.ERASE), 0.3));
     meanGap = sampler.sampleMillis(15, 300);
     entryCount = sampler.sampleMagnitude(1, 30);
-    maxValueBytes = sampler.sampleBoolean(0.1) ? 200_000 : sampler.sampleMagnitude(8, 2000);
+    int largeValueBytes = sampler.sampleBoolean(0.03) ? 6_000_000 : 200_000;
+    maxValueBytes = sampler.sampleBoolean(0.1) ? largeValueBytes : sampler.sampleMagnitude(8, 2000);
     readShare = sampler.sampleElement(List.of(0.0, 0.1, 0.3, 0.6));
     storeReadShare = sampler.sampleElement(List.of(0.02, 0.1, 0.3));
+    hasReadOnlyReplicas = readShare > 0 && sampler.sampleBoolean(0.6);
     replayShare = sampler.sampleElement(List.of(0.0, 0.05, 0.3));
     timestampShare = sampler.sampleElement(List.of(0.0, 0.5, 1.0));
   }
@@ -131,7 +135,10 @@ final class Workload {
     if (stopped || replicas.isEmpty()) {
       return;
     }
-    Call call = cluster.submitWrite(sampler.sampleElement(replicas), write, sampleTimeout());
+    // A stale holder with unsaved writes answers no read, so some replicas get reads only.
+    List<SimulatedReplica> writable =
+        replicas.subList(hasReadOnlyReplicas ? replicas.size() / 2 : 0, replicas.size());
+    Call call = cluster.submitWrite(sampler.sampleElement(writable), write, sampleTimeout());
     writeCalls.add(call);
     // The client's own timeout may end before the replica's, so attempts overlap.
     world.schedule(

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -118,18 +119,20 @@ class FencingScenarioTest {
     assertThat(scenario.readStoredVersion(KEY)).isEqualTo(keyExists ? 6 : 5);
   }
 
-  @Test
-  void resumesWritesWhileHolderIsStopped() {
-    scenario.saveWrites(b, 5);
+  /** Until a replica has been busy for 2 s it gets 1.5 s more, in case its JVM is still cold. */
+  @ParameterizedTest
+  @CsvSource({"5, 3500", "100, 2000"})
+  void resumesWritesWhileHolderIsStopped(int earlierWriteCount, int maxLatencyMillis) {
+    scenario.saveWrites(b, earlierWriteCount);
     a.getProcess().pause();
 
     Call write = scenario.saveWrite(b, scenario.createWrite(KEY));
 
-    assertThat(write.getLatency()).isLessThan(Duration.ofSeconds(2));
+    assertThat(write.getLatency()).isLessThan(Duration.ofMillis(maxLatencyMillis));
     scenario.world.runFor(Duration.ofSeconds(30));
     a.getProcess().resume();
     scenario.saveWrites(a, 1);
-    assertThat(scenario.readStoredVersion(KEY)).isEqualTo(7);
+    assertThat(scenario.readStoredVersion(KEY)).isEqualTo(earlierWriteCount + 2);
   }
 
   @Test
