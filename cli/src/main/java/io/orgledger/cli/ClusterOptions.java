@@ -125,7 +125,7 @@ final class ClusterOptions {
         replicaLauncher == null
             ? ProcessSettings.getCurrentLauncher()
             : List.of(replicaLauncher.toAbsolutePath().toString());
-    // A fixed size, because a heap that grows under load is collected far more often until then.
+    // A fixed size, so that the growth of the heap is not part of a measurement.
     List<String> javaOptions =
         new ArrayList<>(List.of("-Xms" + replicaHeap, "-Xmx" + replicaHeap, GcSummary.LOG_OPTION));
     javaOptions.addAll(replicaJavaOptions);

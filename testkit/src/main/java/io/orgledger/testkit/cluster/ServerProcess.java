@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** One run of a replica or emulator as a child process. It is killed when this JVM exits. */
 public final class ServerProcess {
@@ -22,10 +23,7 @@ public final class ServerProcess {
   private static final int POLL_INTERVAL_MILLIS = 20;
   private static final int REPORTED_LOG_LENGTH = 2_000;
   private static final Set<Process> RUNNING_PROCESSES = ConcurrentHashMap.newKeySet();
-
-  static {
-    Runtime.getRuntime().addShutdownHook(new Thread(ServerProcess::killRunningProcesses));
-  }
+  private static final AtomicBoolean HAS_SHUTDOWN_HOOK = new AtomicBoolean();
 
   private final String name;
   private final int index;
@@ -67,6 +65,9 @@ public final class ServerProcess {
     builder.environment().put("JAVA_OPTS", String.join(" ", settings.javaOptions()));
     builder.environment().put("AWS_EC2_METADATA_DISABLED", "true");
     builder.environment().putAll(environment);
+    if (!HAS_SHUTDOWN_HOOK.getAndSet(true)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(ServerProcess::killRunningProcesses));
+    }
     process = builder.start();
     RUNNING_PROCESSES.add(process);
     process.onExit().thenAccept(RUNNING_PROCESSES::remove);
