@@ -109,6 +109,7 @@ final class RunningReplica implements Engine.Listener {
 
   void handOffKeys(Duration timeout) {
     checkNotOnProtocolThread();
+    draining = true;
     CompletableFuture<Void> handedOff = new CompletableFuture<>();
     drained.whenComplete((unused, error) -> handedOff.complete(null));
     loop.execute(() -> engine.handOffKeys(timeout.toNanos(), () -> handedOff.complete(null)));
@@ -117,14 +118,8 @@ final class RunningReplica implements Engine.Listener {
 
   void drain(Duration timeout) {
     checkNotOnProtocolThread();
-    boolean first;
-    synchronized (drained) {
-      first = !draining;
-      draining = true;
-    }
-    if (first) {
-      loop.execute(() -> engine.drain(timeout.toNanos(), () -> drained.complete(null)));
-    }
+    draining = true;
+    loop.execute(() -> engine.drain(timeout.toNanos(), () -> drained.complete(null)));
     if (!waitUntilDone(drained, timeout.plus(GRACE_PERIOD))) {
       LOG.warn("replica {} did not drain within {}", settings.name(), timeout);
     }
