@@ -37,6 +37,9 @@ that reordering. Without the filter the duplication scenario fails for 20 of 20 
 - **A slow first packet looks like a partition.** Treating all links alike made a replica seal itself in 20 of 20
   seeds of the delayed-packet scenario. Only the loss of a link that was working triggers the rule
   at once; otherwise it waits 7 or 15 s.
+- **That wait stranded the interior of the losing side.** In 1 of 250 seeds of a split of 16 against 15, three members
+  had all their peers on their own side, lost no link, and stayed for 16 s. Census pings now report the
+  lost link to everyone they reach. Over 1,500 seeds that split now ends after p50 1.6 s and at most 4.5 s.
 - **The self-seal competed with the replica's own commits.** From the cut to the seal in every view took
   p99 1,600 ms and at most 1,740 ms with 16 replicas, against a budget of 1,650 ms. The replica now stops committing first,
   and a rival's root is polled every 100 ms instead of 200 ms. Together they give p99 1,260 ms and at most 1,350 ms; they were not measured separately.

@@ -96,7 +96,9 @@ final class FailureDetector {
     watch.readRoot();
     links.searchRelays(link);
     long ackCount = links.getAckCount();
-    overlay.getPeers().forEach(peer -> links.pingOnce(links.getLink(peer)));
+    overlay
+        .getPeers()
+        .forEach(peer -> links.pingOnce(links.getLink(peer), /* reportsPartition= */ false));
     context.schedule(
         (rank + 1) * REFUSAL_WAIT_NANOS,
         () -> {

@@ -27,6 +27,7 @@ final class PartitionRule {
   private static final int CENSUS_INTERVAL_TICKS = 10;
   private static final int CENSUS_SETTLE_TICKS = 4;
   private static final int REACHED_TICKS = 25;
+  private static final int REPORT_TICKS = 80;
 
   /** A total order in which the best replica never yields, so one side always stays. */
   private static final Comparator<Side> SIDE_ORDER =
@@ -73,7 +74,10 @@ final class PartitionRule {
       }
       return null;
     }
-    if (!lostWarmLink && longestSilenceTicks < COLD_CENSUS_TICKS) {
+    // A replica whose peers were all on its own side has lost no link, and relies on their reports.
+    boolean isConfirmed =
+        lostWarmLink || context.getTicksSince(links.getLastPartitionReportTick()) <= REPORT_TICKS;
+    if (!isConfirmed && longestSilenceTicks < COLD_CENSUS_TICKS) {
       return null;
     }
     updateCensus();
@@ -82,7 +86,7 @@ final class PartitionRule {
     }
     long coldTicks =
         reachability.getMemberCount() == 1 ? COLD_ISOLATED_YIELD_TICKS : COLD_YIELD_TICKS;
-    long minSilentTicks = lostWarmLink ? context.sealWaitTicks : coldTicks;
+    long minSilentTicks = isConfirmed ? context.sealWaitTicks : coldTicks;
     Side ownSide = new Side(reachability, context.getSelf().logId());
     for (RootWatch rival : rivals) {
       Side otherSide = new Side(rival.getPublishedReachability(), rival.link.logId);
@@ -109,7 +113,7 @@ final class PartitionRule {
       }
       Link link = links.getLink(member);
       if (isPingDue) {
-        links.pingOnce(link);
+        links.pingOnce(link, lostWarmLink);
       }
       if (link.lastAckTick >= oldestAckTick) {
         memberCount++;

@@ -53,6 +53,7 @@ final class PeerLinks {
   private String lastWorkingRelay = Link.DIRECT;
   private long sentMessageCount;
   private long ackCount;
+  private long lastPartitionReportTick = NEVER;
 
   PeerLinks(
       MembershipContext context,
@@ -80,6 +81,10 @@ final class PeerLinks {
 
   long getAckCount() {
     return ackCount;
+  }
+
+  long getLastPartitionReportTick() {
+    return lastPartitionReportTick;
   }
 
   Collection<Link> getProbedLinks() {
@@ -116,6 +121,9 @@ final class PeerLinks {
     }
     if (ack.getWrongProcess()) {
       return;
+    }
+    if (message.getPing().getReportsPartition()) {
+      lastPartitionReportTick = context.tick;
     }
     if (message.getPing().getFromNeighbor()) {
       link.lastNeighborPingTick = context.tick;
@@ -157,8 +165,10 @@ final class PeerLinks {
   }
 
   /** Sends one ping on the current route, whose loss starts no suspicion. */
-  void pingOnce(Link link) {
-    sendPing(link, link.relayAddress, /* isNeighbor= */ false);
+  void pingOnce(Link link, boolean reportsPartition) {
+    Ping.Builder ping =
+        Ping.newBuilder().setRelayAddress(link.relayAddress).setReportsPartition(reportsPartition);
+    send(link, PeerMessage.newBuilder().setPing(ping));
   }
 
   void onTick() {

@@ -7,6 +7,7 @@ import io.orgledger.testkit.simulation.SimulatedNetwork;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** Cut links are relayed, and one side of a partition stays. All times are simulated. */
 class PartitionTest {
@@ -56,6 +57,12 @@ class PartitionTest {
     assertThat(fleet.getSealCount("partition")).isEqualTo(fleet.getSealCount()).isEqualTo(1);
     fleet.world.getNetwork().heal();
     fleet.waitUntilConverged();
+  }
+
+  /** With this seed, three members of the smaller side have no overlay peer on the other side. */
+  @Test
+  void membersThatLostNoLinkYieldWithTheirSide() {
+    keepsLargerSide(226);
   }
 
   @SeededTest
