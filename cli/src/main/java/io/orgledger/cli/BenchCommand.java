@@ -112,12 +112,7 @@ final class BenchCommand implements Callable<Integer> {
     keys.getSizes();
     boolean isStoreGiven = cluster.storeOptions.isGiven();
     Flags.checkUsage(spec, replicaUrls.isEmpty() || isStoreGiven, "--replica-url needs --store");
-    for (URI url : replicaUrls) {
-      Flags.checkUsage(
-          spec,
-          "http".equals(url.getScheme()) && url.getHost() != null && url.getPort() > 0,
-          "--replica-url must be http://HOST:PORT, got " + url);
-    }
+    Flags.checkReplicaUrls(spec, replicaUrls);
     Scenario scenario = workload.scenario;
     int minimumCount = scenario.getMinimumReplicaCount();
     Flags.checkUsage(

@@ -121,6 +121,11 @@ final class ClusterOptions {
   }
 
   void startReplicas(Deployment deployment) throws IOException, InterruptedException {
+    startReplicas(deployment, LocalCluster.Routing.DIRECT);
+  }
+
+  void startReplicas(Deployment deployment, LocalCluster.Routing routing)
+      throws IOException, InterruptedException {
     List<String> launcher =
         replicaLauncher == null
             ? ProcessSettings.getCurrentLauncher()
@@ -131,6 +136,6 @@ final class ClusterOptions {
     javaOptions.addAll(replicaJavaOptions);
     var settings = new ProcessSettings(launcher, javaOptions, replicaCpuLists, replicaFlags);
     deployment.startReplicas(
-        new LocalCluster(getDirectory(), deployment.getStore(), settings), replicaCount);
+        new LocalCluster(getDirectory(), deployment.getStore(), settings, routing), replicaCount);
   }
 }

@@ -1,6 +1,8 @@
 package io.orgledger.cli;
 
+import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -27,6 +29,15 @@ final class Flags {
         spec,
         value == null || (value.doubleValue() >= minimum && value.doubleValue() <= maximum),
         flag + " must be " + minimum + " to " + maximum + ", got " + value);
+  }
+
+  static void checkReplicaUrls(CommandSpec spec, List<URI> replicaUrls) {
+    for (URI url : replicaUrls) {
+      checkUsage(
+          spec,
+          "http".equals(url.getScheme()) && url.getHost() != null && url.getPort() > 0,
+          "--replica-url must be http://HOST:PORT, got " + url);
+    }
   }
 
   /** Returns the value of {@code parser}, and reports its refusal as a usage error. */

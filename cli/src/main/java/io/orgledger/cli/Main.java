@@ -83,6 +83,8 @@ public final class Main implements Callable<Integer> {
     subcommands.put("get", GetCommand.class);
     subcommands.put("fsck", FsckCommand.class);
     subcommands.put("bench", BenchCommand.class);
+    subcommands.put("chaos", ChaosCommand.class);
+    subcommands.put("check", CheckCommand.class);
     subcommands.put("simulate", SimulateCommand.class);
     subcommands.put("model", ModelCommand.class);
     subcommands.put("create-class-archive", ClassArchiveCommand.class);

@@ -9,6 +9,7 @@ import io.orgledger.testkit.cluster.ServerProcess;
 import io.orgledger.testkit.cluster.StoreAddress;
 import java.io.IOException;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -112,6 +113,19 @@ public final class Deployment implements AutoCloseable {
 
   public List<ServerProcess> getStoreProcesses() {
     return localStore == null ? List.of() : localStore.getProcesses();
+  }
+
+  /** Describes each local process that exited without a signal from this one. */
+  public List<String> findCrashes() throws IOException {
+    List<String> crashes = new ArrayList<>();
+    for (var processes : List.of(getReplicaProcesses(), getStoreProcesses())) {
+      for (ServerProcess process : processes) {
+        if (process.hasCrashed()) {
+          crashes.add(process.describeProblem("exited by itself"));
+        }
+      }
+    }
+    return crashes;
   }
 
   @Override

@@ -1,13 +1,11 @@
 package io.orgledger.testkit.bench;
 
-import io.orgledger.testkit.cluster.ServerProcess;
 import io.orgledger.testkit.load.EpochClock;
 import io.orgledger.testkit.load.LoadGenerator;
 import io.orgledger.testkit.load.MeasuredPeriod;
 import io.orgledger.testkit.load.Workload;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -41,7 +39,7 @@ public record LoadRun(
       progress.accept("Writing to every key, so that each is held");
       generator.writeEveryKey(SWEEP_CONCURRENCY).join();
     }
-    MeasuredPeriod period = choosePeriod();
+    MeasuredPeriod period = MeasuredPeriod.startAt(startTime, durationSeconds, warmUpSeconds);
     progress.accept(
         "Sending load: %d s of warm-up, then %d s from %s, seed %d"
             .formatted(
@@ -74,18 +72,7 @@ public record LoadRun(
         usage,
         timeline,
         GcSummary.readLogs(deployment.getReplicaProcesses(), period),
-        findCrashes(deployment));
-  }
-
-  private MeasuredPeriod choosePeriod() {
-    if (startTime == null) {
-      return MeasuredPeriod.startSoon(durationSeconds, warmUpSeconds);
-    }
-    var period = new MeasuredPeriod(startTime.getEpochSecond(), durationSeconds, warmUpSeconds);
-    if (period.getStartNanos() < EpochClock.getNanos()) {
-      throw new IllegalStateException("--start-at " + startTime + " passed during the preparation");
-    }
-    return period;
+        deployment.findCrashes());
   }
 
   private static ScheduledExecutorService startProgressPrinter(
@@ -103,18 +90,5 @@ public record LoadRun(
     printer.scheduleAtFixedRate(
         printLine, PROGRESS_INTERVAL_SECONDS, PROGRESS_INTERVAL_SECONDS, TimeUnit.SECONDS);
     return printer;
-  }
-
-  private static List<String> findCrashes(Deployment deployment) throws IOException {
-    List<String> crashes = new ArrayList<>();
-    for (var processes :
-        List.of(deployment.getReplicaProcesses(), deployment.getStoreProcesses())) {
-      for (ServerProcess process : processes) {
-        if (process.hasCrashed()) {
-          crashes.add(process.describeProblem("exited by itself"));
-        }
-      }
-    }
-    return crashes;
   }
 }

@@ -19,10 +19,25 @@ public final class LocalCluster implements AutoCloseable {
   private final Path logDirectory;
   private final StoreAddress store;
   private final ProcessSettings settings;
+  private final Routing routing;
   private final List<ServerProcess> processes = new CopyOnWriteArrayList<>();
   private int nextNameIndex;
 
-  public LocalCluster(Path directory, StoreAddress store, ProcessSettings settings) {
+  /** Decides how a replica reaches the store, and how its peers reach it. */
+  public interface Routing {
+    Routing DIRECT = (name, peerPort, store) -> store.toFlags();
+
+    /**
+     * Returns the store flags, and any {@code --advertise}, of a replica that is about to start.
+     */
+    List<String> createFlags(String name, int peerPort, StoreAddress store) throws IOException;
+
+    default void onProcessStarted(ServerProcess process) {}
+  }
+
+  public LocalCluster(
+      Path directory, StoreAddress store, ProcessSettings settings, Routing routing) {
+    this.routing = routing;
     this.logDirectory = directory.resolve("logs");
     this.store = store;
     this.settings = settings;
@@ -46,12 +61,20 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Starts a replica on new ports, and returns before it is ready. */
-  public synchronized ServerProcess startReplica(String name) throws IOException {
+  public ServerProcess startReplica(String name) throws IOException {
+    return startReplica(name, List.of());
+  }
+
+  /** Like {@link #startReplica(String)}, with further flags for this process only. */
+  public synchronized ServerProcess startReplica(String name, List<String> flags)
+      throws IOException {
+    int peerPort = FreePorts.findPort();
     URI url = URI.create("http://127.0.0.1:" + FreePorts.findPort());
     List<String> arguments = new ArrayList<>(List.of("replica", "--name", name));
-    arguments.addAll(List.of("--listen", "127.0.0.1:" + FreePorts.findPort()));
+    arguments.addAll(List.of("--listen", "127.0.0.1:" + peerPort));
     arguments.addAll(List.of("--http", url.getAuthority()));
-    arguments.addAll(store.toFlags());
+    arguments.addAll(routing.createFlags(name, peerPort, store));
+    arguments.addAll(flags);
     var replica =
         new ServerProcess(
             name,
@@ -62,6 +85,7 @@ public final class LocalCluster implements AutoCloseable {
             store.environment().apply(name),
             logDirectory);
     processes.add(replica);
+    routing.onProcessStarted(replica);
     return replica;
   }
 

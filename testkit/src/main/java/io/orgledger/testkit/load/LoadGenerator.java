@@ -69,6 +69,11 @@ public final class LoadGenerator implements AutoCloseable {
         workload.retriesRefusals());
   }
 
+  /** Starts no further operation, so that the current phase ends after its last answer. */
+  public void stopArrivals() {
+    workers.forEach(LoadWorker::stopArrivals);
+  }
+
   /** Returns the number of writes acknowledged so far. Callable during a phase. */
   public long getAcknowledgedCount() {
     return recorders.stream().mapToLong(AnswerRecorder::getAcknowledgedCount).sum();

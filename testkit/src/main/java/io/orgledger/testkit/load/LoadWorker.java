@@ -65,6 +65,11 @@ final class LoadWorker {
     return completion;
   }
 
+  /** Ends the arrivals of the current phase. Callable from any thread. */
+  void stopArrivals() {
+    eventLoop.execute(() -> source = (worker, nowNanos) -> false);
+  }
+
   void closeTransport() {
     transport.close();
   }
@@ -164,7 +169,7 @@ final class LoadWorker {
   private void handleAnswer(Operation operation, Answer answer) {
     long nowNanos = EpochClock.getNanos();
     recorder.recordAnswer(operation, answer, nowNanos);
-    if (isRetryable(answer.status())
+    if (isRetryable(operation, answer.status())
         && nowNanos - operation.scheduledNanos < settings.retryTimeout().toNanos()) {
       int doublings = Math.min(operation.attemptCount - 1, MAX_BACKOFF_DOUBLINGS);
       long backoffNanos = MIN_BACKOFF_NANOS << doublings;
@@ -175,10 +180,12 @@ final class LoadWorker {
     }
   }
 
-  private boolean isRetryable(Status status) {
+  private boolean isRetryable(Operation operation, Status status) {
     return switch (status) {
       case SAVED, DUPLICATE, READ, REJECTED -> false;
-      case UNAVAILABLE, NOT_SENT -> retriesRefusals;
+      // Only an acknowledgement resolves an earlier attempt of unknown outcome.
+      case UNAVAILABLE, NOT_SENT ->
+          retriesRefusals || (operation.event != null && operation.event.isUncertain);
       case UNKNOWN, DISCONNECTED -> true;
     };
   }

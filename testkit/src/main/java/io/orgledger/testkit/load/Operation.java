@@ -25,4 +25,9 @@ public final class Operation {
   public long getAttemptNanos() {
     return attemptNanos;
   }
+
+  /** Returns the {@link EpochClock} time for which the first attempt was scheduled. */
+  public long getScheduledNanos() {
+    return scheduledNanos;
+  }
 }

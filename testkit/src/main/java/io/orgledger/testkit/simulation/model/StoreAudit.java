@@ -91,7 +91,7 @@ public final class StoreAudit implements SimulatedStore.Observer {
   }
 
   /** Returns the round at which the saved {@code version} landed. */
-  long getSavedRound(String key, long version) {
+  public long getSavedRound(String key, long version) {
     List<Long> baseVersions = getKey(key).roundBaseVersions;
     int round = baseVersions.size();
     while (round > 1 && baseVersions.get(round - 1) >= version) {
@@ -102,7 +102,11 @@ public final class StoreAudit implements SimulatedStore.Observer {
 
   @Override
   public void onPutAccepted(StoreRequest request, @Nullable Found previous, Found current) {
-    String name = request.name();
+    auditPut(request.name(), previous, current);
+  }
+
+  /** Audits an accepted put, which the map of objects already has. */
+  public void auditPut(String name, @Nullable Found previous, Found current) {
     try {
       if (name.startsWith(ObjectNames.HEAD_PREFIX)) {
         checkEtagIsNew(name, current);
@@ -123,7 +127,7 @@ public final class StoreAudit implements SimulatedStore.Observer {
         }
       }
     } catch (CorruptObjectException | InvalidProtocolBufferException e) {
-      throw new Violation(request + " wrote a damaged object: " + e.getMessage());
+      throw new Violation("a put of " + name + " wrote a damaged object: " + e.getMessage());
     }
   }
 
@@ -161,6 +165,10 @@ public final class StoreAudit implements SimulatedStore.Observer {
     String key = head.getKey();
     AuditedKey audited = getKey(key);
     Head previous = audited.head;
+    if (previous.getRound() == 0 && head.getLogId() == 0) {
+      // An import saves its writes with the first head.
+      audited.savedVersion = getBaseVersion(head);
+    }
     if (head.getRound() == previous.getRound()) {
       check(
           head.getLogId() == previous.getLogId()
@@ -175,7 +183,7 @@ public final class StoreAudit implements SimulatedStore.Observer {
     } else {
       auditTakeover(audited, head);
       audited.roundBaseVersions.add(getBaseVersion(head));
-      audited.released = false;
+      audited.released = head.getLogId() == 0;
     }
     audited.head = head;
   }

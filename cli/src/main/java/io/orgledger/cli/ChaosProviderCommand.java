@@ -1,0 +1,49 @@
+package io.orgledger.cli;
+
+import io.orgledger.testkit.chaos.PaymentProvider;
+import io.vertx.core.net.HostAndPort;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Runs the mock payment provider of a chaos run on a given cluster, until it is signalled. */
+@Command(
+    name = "provider",
+    description = "Serve a mock payment provider that records every webhook.",
+    footer = {"", "Example:", "  orgledger chaos provider --listen 127.0.0.1:7000 --data-dir run"})
+final class ChaosProviderCommand implements Callable<Integer> {
+  @Option(names = "--listen", required = true, paramLabel = "HOST:PORT", description = "Address.")
+  String listenAddress;
+
+  @Option(
+      names = "--data-dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "Receives provider.history.")
+  Path directory;
+
+  @Spec CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    HostAndPort address = HostAndPort.parseAuthority(listenAddress, -1);
+    Flags.checkUsage(
+        spec,
+        address != null && address.port() >= 0,
+        "--listen must be HOST:PORT, got " + listenAddress);
+    try (var provider =
+        new PaymentProvider(
+            new InetSocketAddress(address.host(), address.port()),
+            Files.createDirectories(directory))) {
+      spec.commandLine().getOut().println("Serving on port " + provider.getPort());
+      Thread.currentThread().join();
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,125 @@
+package io.orgledger.testkit.chaos;
+
+import static java.util.Objects.requireNonNull;
+
+import io.orgledger.emulator.admin.AdminClient;
+import io.orgledger.emulator.admin.FaultRule;
+import io.orgledger.emulator.admin.FaultRule.Action;
+import io.orgledger.emulator.admin.RequestType;
+import io.orgledger.testkit.bench.Deployment;
+import io.orgledger.testkit.cluster.LocalStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Injects faults into the emulators and the network. */
+final class InfrastructureFaults implements FaultInjector {
+  private static final double ERROR_PROBABILITY = 0.1;
+  private static final int MAX_PUT_DELAY_MILLIS = 8_000;
+  private static final int THROTTLED_REQUESTS_PER_SECOND = 50;
+
+  private final Deployment deployment;
+  private final ProxyNetwork network;
+
+  InfrastructureFaults(Deployment deployment, ProxyNetwork network) {
+    this.deployment = deployment;
+    this.network = network;
+  }
+
+  @Override
+  public String injectFault(FaultKind kind, Duration duration, Random random)
+      throws IOException, InterruptedException {
+    return switch (kind) {
+      case STORE_ERRORS ->
+          applyRules(duration, createPutRule(Action.CONFLICT), createRule(Action.ERROR));
+      case STORE_LOST_RESPONSES ->
+          applyRules(
+              duration, createRule(Action.DROP_RESPONSE), createPutRule(Action.ERROR_AFTER_APPLY));
+      case STORE_LATE_PUTS ->
+          applyRules(
+              duration,
+              FaultRule.ofDelay(Duration.ofMillis(random.nextInt(MAX_PUT_DELAY_MILLIS)))
+                  .withMethod(RequestType.PUT)
+                  .withProbability(ERROR_PROBABILITY),
+              createPutRule(Action.HOLD));
+      case STORE_THROTTLE ->
+          applyRules(duration, FaultRule.ofRateLimit(THROTTLED_REQUESTS_PER_SECOND));
+      case STORE_OUTAGE ->
+          applyRules(
+              duration, FaultRule.of(random.nextBoolean() ? Action.TIMEOUT : Action.DISCONNECT));
+      case KILL_STORE -> killStore(duration);
+      default -> partitionNetwork(kind, duration, random);
+    };
+  }
+
+  /** Returns the links that {@code kind} cuts around {@code side}. */
+  static BiPredicate<String, String> selectLinks(FaultKind kind, Set<String> side, String bridge) {
+    BiPredicate<String, String> crossing = (from, to) -> side.contains(from) != side.contains(to);
+    BiPredicate<String, String> peers = crossing.and((from, to) -> !to.equals(ProxyNetwork.STORE));
+    return switch (kind) {
+      case PARTITION -> crossing;
+      case PARTITION_ONE_WAY -> peers.and((from, to) -> side.contains(from));
+      case PARTITION_BRIDGE -> peers.and((from, to) -> !from.equals(bridge) && !to.equals(bridge));
+      case PARTITION_PEERS -> peers;
+      case PARTITION_STORE -> crossing.and(peers.negate());
+      default -> throw new IllegalArgumentException(kind + " is not a partition");
+    };
+  }
+
+  private String partitionNetwork(FaultKind kind, Duration duration, Random random)
+      throws InterruptedException {
+    // Replica faults run concurrently, so the number of live replicas must not affect the draws.
+    Random targets = new Random(random.nextLong());
+    List<String> names = new ArrayList<>();
+    requireNonNull(deployment.getLocalCluster()).getReplicas().forEach(r -> names.add(r.getName()));
+    if (names.size() < 2) {
+      return "skipped: fewer than 2 replicas run";
+    }
+    Collections.shuffle(names, targets);
+    String bridge = names.remove(0);
+    int sizeBound = kind == FaultKind.PARTITION_BRIDGE ? names.size() - 1 : names.size();
+    Set<String> side = new TreeSet<>(names.subList(0, 1 + targets.nextInt(Math.max(1, sizeBound))));
+    network.cutLinks(selectLinks(kind, side, bridge));
+    Thread.sleep(duration.toMillis());
+    network.restoreLinks();
+    return String.join(" ", side) + (kind == FaultKind.PARTITION_BRIDGE ? " via " + bridge : "");
+  }
+
+  private String killStore(Duration downtime) throws IOException, InterruptedException {
+    LocalStore store = requireNonNull(deployment.getLocalStore());
+    store.kill();
+    Thread.sleep(downtime.toMillis());
+    store.start();
+    return "all shards";
+  }
+
+  private String applyRules(Duration duration, FaultRule... rules)
+      throws IOException, InterruptedException {
+    for (AdminClient emulator : deployment.getEmulators()) {
+      for (FaultRule rule : rules) {
+        emulator.addFault(rule);
+      }
+    }
+    Thread.sleep(duration.toMillis());
+    for (AdminClient emulator : deployment.getEmulators()) {
+      emulator.clearFaults();
+    }
+    return Stream.of(rules).map(rule -> rule.action().name()).collect(Collectors.joining(" "));
+  }
+
+  private static FaultRule createRule(Action action) {
+    return FaultRule.of(action).withProbability(ERROR_PROBABILITY);
+  }
+
+  private static FaultRule createPutRule(Action action) {
+    return createRule(action).withMethod(RequestType.PUT);
+  }
+}

@@ -1,0 +1,157 @@
+package io.orgledger.testkit.chaos;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.orgledger.testkit.cluster.FreePorts;
+import io.orgledger.testkit.cluster.LocalCluster;
+import io.orgledger.testkit.cluster.ServerProcess;
+import io.orgledger.testkit.cluster.StoreAddress;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Routes each replica's store and peer connections through proxies, so that any directed link can
+ * be cut without privileges. Clients' connections are never cut. Thread safe.
+ */
+public final class ProxyNetwork implements LocalCluster.Routing, AutoCloseable {
+  /** The destination of a link from a replica to the store. */
+  static final String STORE = "store";
+
+  private static final int THREAD_COUNT = 2;
+
+  private final EventLoopGroup eventLoops =
+      new MultiThreadIoEventLoopGroup(
+          THREAD_COUNT,
+          new DefaultThreadFactory("proxy", /* daemon= */ true),
+          NioIoHandler.newFactory());
+
+  /** Owns the maps and {@link #isCut}, and keeps reads of {@code /proc} off the event loops. */
+  private final ExecutorService controller =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("partition", /* daemon= */ true));
+
+  private final List<Route> routes = new ArrayList<>();
+  private final Map<String, Long> pidsByName = new HashMap<>();
+  private @Nullable BiPredicate<String, String> isCut;
+
+  /** A name keeps its advertised port across restarts, as it does on a fixed host. */
+  private final Map<String, Integer> advertisedPortsByName = new ConcurrentHashMap<>();
+
+  private final Map<String, List<TcpProxy>> proxiesByName = new ConcurrentHashMap<>();
+
+  /** A proxy of the replica {@code name}: for its own store requests, or for its peers. */
+  private record Route(String name, boolean isToStore, TcpProxy proxy) {}
+
+  @Override
+  public List<String> createFlags(String name, int peerPort, StoreAddress store)
+      throws IOException {
+    proxiesByName.getOrDefault(name, List.of()).forEach(TcpProxy::close);
+    List<TcpProxy> proxies = new ArrayList<>();
+    advertisedPortsByName.putIfAbsent(name, FreePorts.findPort());
+    int advertisedPort = requireNonNull(advertisedPortsByName.get(name));
+    proxies.add(openProxy(name, /* isToStore= */ false, advertisedPort, peerPort));
+    List<String> flags = new ArrayList<>(store.toFlags());
+    for (URI endpoint : store.getEndpoints()) {
+      int port = FreePorts.findPort();
+      proxies.add(openProxy(name, /* isToStore= */ true, port, endpoint.getPort()));
+      Collections.replaceAll(flags, endpoint.toString(), "http://127.0.0.1:" + port);
+    }
+    proxiesByName.put(name, proxies);
+    flags.addAll(List.of("--advertise", "127.0.0.1:" + advertisedPort));
+    return flags;
+  }
+
+  @Override
+  public void onProcessStarted(ServerProcess process) {
+    String name = process.getName();
+    List<TcpProxy> proxies = requireNonNull(proxiesByName.get(name));
+    controller.execute(() -> pidsByName.put(name, process.getPid()));
+    // Peers must get "connection refused" from a dead replica, as they do without the proxy.
+    ProcessHandle.of(process.getPid())
+        .map(ProcessHandle::onExit)
+        .orElse(CompletableFuture.completedFuture(null))
+        .thenRunAsync(() -> proxies.forEach(TcpProxy::close), controller);
+  }
+
+  /**
+   * Cuts the links for which {@code predicate} holds, and restores all others. A replica sends only
+   * over connections that it opened, so a link is the connections from source to destination.
+   */
+  void cutLinks(@Nullable BiPredicate<String, String> predicate) {
+    CompletableFuture.runAsync(
+            () -> {
+              isCut = predicate;
+              SocketOwners owners = findOwners();
+              for (Route route : routes) {
+                for (TcpProxy.Connection connection : route.proxy().getConnections()) {
+                  updateConnection(route.name(), route.isToStore(), connection, owners);
+                }
+              }
+            },
+            controller)
+        .join();
+  }
+
+  void restoreLinks() {
+    cutLinks(null);
+  }
+
+  @Override
+  public void close() {
+    controller.shutdownNow();
+    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  private TcpProxy openProxy(String name, boolean isToStore, int port, int targetPort) {
+    Consumer<TcpProxy.Connection> onAccept =
+        connection ->
+            controller.execute(
+                () ->
+                    updateConnection(name, isToStore, connection, isToStore ? null : findOwners()));
+    var proxy = new TcpProxy(eventLoops, port, targetPort, onAccept);
+    controller.execute(() -> routes.add(new Route(name, isToStore, proxy)));
+    return proxy;
+  }
+
+  private void updateConnection(
+      String name,
+      boolean isToStore,
+      TcpProxy.Connection connection,
+      @Nullable SocketOwners owners) {
+    if (isCut == null) {
+      connection.setBlocked(false);
+    } else if (isToStore) {
+      connection.setBlocked(isCut.test(name, STORE));
+    } else {
+      String source =
+          owners == null ? null : owners.findOwner(connection.sourcePort, connection.proxyPort);
+      connection.setBlocked(source != null && isCut.test(source, name));
+    }
+  }
+
+  /** Returns null if no link is cut, since the owners do not matter then. */
+  private @Nullable SocketOwners findOwners() {
+    try {
+      return isCut == null ? null : new SocketOwners(pidsByName);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

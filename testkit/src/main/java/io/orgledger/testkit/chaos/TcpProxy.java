@@ -1,0 +1,155 @@
+package io.orgledger.testkit.chaos;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Forwards a loopback port. A blocked connection carries nothing in either direction, not even its
+ * close, and delivers what was sent meanwhile once it is unblocked, as TCP does after a partition.
+ */
+final class TcpProxy implements AutoCloseable {
+  private static final ChannelFutureListener CLOSE_ON_FAILURE =
+      ChannelFutureListener.CLOSE_ON_FAILURE;
+
+  private final InetSocketAddress target;
+  private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
+  private final Channel listener;
+
+  /** {@code onAccept} receives each new connection, which stays blocked until it is unblocked. */
+  TcpProxy(EventLoopGroup eventLoops, int port, int targetPort, Consumer<Connection> onAccept) {
+    target = new InetSocketAddress(InetAddress.getLoopbackAddress(), targetPort);
+    listener =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.AUTO_READ, false)
+            .childHandler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel inbound) {
+                    var connection = new Connection(inbound);
+                    connections.add(connection);
+                    inbound.closeFuture().addListener(unused -> connections.remove(connection));
+                    onAccept.accept(connection);
+                  }
+                })
+            .bind(InetAddress.getLoopbackAddress(), port)
+            .syncUninterruptibly()
+            .channel();
+  }
+
+  Set<Connection> getConnections() {
+    return connections;
+  }
+
+  /** Refuses further connections. The open ones end when either side closes them. */
+  @Override
+  public void close() {
+    listener.close().syncUninterruptibly();
+  }
+
+  /** An accepted connection and its counterpart to the target, confined to one event loop. */
+  final class Connection {
+    final int sourcePort;
+    final int proxyPort;
+    private final Channel inbound;
+    private boolean isDialed;
+    private @Nullable Channel outbound;
+    private boolean isBlocked = true;
+
+    private Connection(Channel inbound) {
+      this.inbound = inbound;
+      sourcePort = ((InetSocketAddress) inbound.remoteAddress()).getPort();
+      proxyPort = ((InetSocketAddress) inbound.localAddress()).getPort();
+    }
+
+    /** Callable from any thread. */
+    Future<?> setBlocked(boolean blocked) {
+      return inbound
+          .eventLoop()
+          .submit(
+              () -> {
+                isBlocked = blocked;
+                if (!blocked && !isDialed) {
+                  connectToTarget();
+                }
+                updateReading();
+              });
+    }
+
+    private void connectToTarget() {
+      isDialed = true;
+      ChannelFuture attempt =
+          new Bootstrap()
+              .group(inbound.eventLoop())
+              .channel(NioSocketChannel.class)
+              .option(ChannelOption.AUTO_READ, false)
+              .handler(new Relay(inbound))
+              .connect(target);
+      attempt.addListener(
+          unused -> {
+            if (attempt.isSuccess()) {
+              outbound = attempt.channel();
+              inbound.pipeline().addLast(new Relay(attempt.channel()));
+              updateReading();
+            } else {
+              inbound.close();
+            }
+          });
+    }
+
+    private void updateReading() {
+      if (outbound != null) {
+        inbound.config().setAutoRead(!isBlocked && outbound.isWritable());
+        outbound.config().setAutoRead(!isBlocked && inbound.isWritable());
+      }
+    }
+
+    private final class Relay extends ChannelInboundHandlerAdapter {
+      private final Channel destination;
+
+      Relay(Channel destination) {
+        this.destination = destination;
+      }
+
+      @Override
+      public void channelRead(ChannelHandlerContext context, Object data) {
+        destination.writeAndFlush(data).addListener(CLOSE_ON_FAILURE);
+      }
+
+      @Override
+      public void channelWritabilityChanged(ChannelHandlerContext context) {
+        updateReading();
+      }
+
+      @Override
+      public void channelInactive(ChannelHandlerContext context) {
+        destination.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+      }
+
+      @Override
+      public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        context.close();
+      }
+    }
+  }
+}

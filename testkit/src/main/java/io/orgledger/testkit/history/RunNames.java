@@ -1,0 +1,29 @@
+package io.orgledger.testkit.history;
+
+/** The names and limits that a run's recorders and its checker agree on. */
+public record RunNames(String meter) {
+  /** Transactions keep a balance from 0 to this limit. */
+  public static final long CREDIT_LIMIT = 1_000;
+
+  public String getBalanceName() {
+    return meter + "-balance";
+  }
+
+  /** Each job has a key of its own, so all jobs share one id. */
+  public String getJobId() {
+    return meter + "-job";
+  }
+
+  public String getJobMeter() {
+    return meter + "-jobs";
+  }
+
+  public String getInvoiceId(long index) {
+    return meter + "-" + index;
+  }
+
+  /** Returns whether this run, and not an earlier one, created the invoice or job. */
+  public boolean isOfThisRun(String id) {
+    return id.startsWith(meter + "-");
+  }
+}
