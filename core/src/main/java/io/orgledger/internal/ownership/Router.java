@@ -111,9 +111,14 @@ public final class Router {
   }
 
   public void onMessagesLost(long logId) {
-    pending
-        .selectCalls(call -> call.location == Location.FORWARDED && call.targetLogId == logId)
-        .forEach(this::delayCall);
+    List<Call> calls =
+        pending.selectCalls(
+            call -> call.location == Location.FORWARDED && call.targetLogId == logId);
+    if (!calls.isEmpty()) {
+      // Each retry restarts a call's wait, so the sweep would never report a log that has left.
+      membership.reportUnresponsive(logId);
+    }
+    calls.forEach(this::delayCall);
   }
 
   public int getPendingCount() {

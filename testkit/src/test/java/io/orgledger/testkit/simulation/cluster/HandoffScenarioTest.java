@@ -150,6 +150,7 @@ class HandoffScenarioTest {
 
     assertThat(report.failedWriteCount()).isZero();
     assertThat(report.suspicionSealCount()).isZero();
+    assertThat(report.maxLatency()).isLessThan(Duration.ofSeconds(1));
     assertThat(report.roundCount()).isBetween(200L, 2 * report.placementChangeCount());
   }
 
