@@ -16,6 +16,7 @@ import io.orgledger.testkit.simulation.model.Violation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,9 @@ final class LivenessCheck {
   private static final Duration JOB_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration CLEANUP_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+  /** Stays below the smallest limit on pending requests that a run can draw. */
+  private static final int BATCH_SIZE = 48;
 
   private final SimulatedCluster cluster;
   private final SimulatedWorld world;
@@ -43,7 +47,9 @@ final class LivenessCheck {
   }
 
   void run(ProcessFaults processes, boolean jobsMustRun) {
-    waitUntilResolved(this::findExitingReplica, EXIT_TIMEOUT);
+    waitUntilResolved(() -> findReplica(SimulatedReplica::isDraining, "draining"), EXIT_TIMEOUT);
+    // An idle process without peers learns of its successor only from its next listing.
+    waitUntilResolved(this::findDuplicateName, CLEANUP_TIMEOUT);
     // A process whose name a dead one has taken stops at whatever time it learns of that.
     for (SimulatedReplica replica : cluster.getLiveReplicas()) {
       if (replica.isFatalErrorAllowed()) {
@@ -59,7 +65,7 @@ final class LivenessCheck {
     List<String> keysWithJobs = keys.stream().filter(this::hasJobs).toList();
     checkWrites(keys.stream().filter(key -> !keysWithJobs.contains(key)).toList());
     // An idle replica finds a seal that nobody has announced only at its next commit.
-    waitUntilResolved(this::findUnreadyReplica, WRITE_TIMEOUT);
+    waitUntilResolved(() -> findReplica(replica -> !replica.isReady(), "not ready"), WRITE_TIMEOUT);
     if (jobsMustRun) {
       waitUntilResolved(this::findKeyWithJobs, JOB_TIMEOUT);
     }
@@ -88,12 +94,9 @@ final class LivenessCheck {
     }
   }
 
-  private @Nullable String findExitingReplica() {
+  private @Nullable String findDuplicateName() {
     List<String> names = new ArrayList<>();
     for (SimulatedReplica replica : cluster.getLiveReplicas()) {
-      if (replica.isDraining()) {
-        return replica.getAddress() + " is still draining";
-      }
       if (names.contains(replica.getName())) {
         return "two processes still have the name " + replica.getName();
       }
@@ -102,10 +105,10 @@ final class LivenessCheck {
     return null;
   }
 
-  private @Nullable String findUnreadyReplica() {
+  private @Nullable String findReplica(Predicate<SimulatedReplica> filter, String problem) {
     return cluster.getLiveReplicas().stream()
-        .filter(replica -> !replica.isReady())
-        .map(replica -> "promise 5: " + replica.getAddress() + " is still not ready")
+        .filter(filter)
+        .map(replica -> replica.getAddress() + " is still " + problem)
         .findFirst()
         .orElse(null);
   }
@@ -127,6 +130,7 @@ final class LivenessCheck {
     for (String key : targetKeys) {
       var write = cluster.createWrite(key, Action.Kind.ADD, 0, 1, /* timestamped= */ false);
       calls.add(cluster.submitWrite(sampleReplica(), write, WRITE_TIMEOUT));
+      waitIfBatchIsFull(calls);
     }
     waitForResponses(calls);
     calls.forEach(call -> check(call.isAcknowledged(), "promise 5: %s", call));
@@ -137,6 +141,7 @@ final class LivenessCheck {
     for (String key : keys) {
       calls.add(cluster.submitStoreRead(key));
       calls.add(cluster.submitRead(sampleReplica(), key, WRITE_TIMEOUT));
+      waitIfBatchIsFull(calls);
     }
     waitForResponses(calls);
     for (Call call : calls) {
@@ -146,6 +151,12 @@ final class LivenessCheck {
 
   private SimulatedReplica sampleReplica() {
     return sampler.sampleElement(cluster.getLiveReplicas());
+  }
+
+  private void waitIfBatchIsFull(List<Call> calls) {
+    if (calls.size() % BATCH_SIZE == 0) {
+      waitForResponses(calls);
+    }
   }
 
   private void waitForResponses(List<Call> calls) {
