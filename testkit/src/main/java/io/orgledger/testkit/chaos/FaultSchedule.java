@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -51,10 +52,10 @@ public record FaultSchedule(
           Runnable task =
               () -> {
                 try {
-                  runSequence(new ArrayList<>(sequence), injector, random, endNanos, progress);
-                } catch (IOException | InterruptedException | RuntimeException e) {
-                  progress.accept("A fault sequence failed: " + e);
-                  history.writeRecord(HistoryRecord.newBuilder().setProcessFailure(e.toString()));
+                  runSequence(
+                      new ArrayList<>(sequence), injector, random, endNanos, history, progress);
+                } catch (InterruptedException e) {
+                  Thread.currentThread().interrupt();
                 }
               };
           threads.add(new Thread(task, "faults"));
@@ -70,8 +71,9 @@ public record FaultSchedule(
       FaultInjector injector,
       Random random,
       long endNanos,
+      HistoryWriter history,
       Consumer<String> progress)
-      throws IOException, InterruptedException {
+      throws InterruptedException {
     while (!sequence.isEmpty()) {
       Collections.shuffle(sequence, random);
       for (FaultKind kind : sequence) {
@@ -80,12 +82,20 @@ public record FaultSchedule(
           return;
         }
         EpochClock.sleepUntil(startNanos);
-        Instant start = Instant.now();
-        String targets = injector.injectFault(kind, drawDuration(random), random);
-        var fault = new FaultSpan(start, Instant.now(), kind + " " + targets);
-        fault.appendToFile(file);
-        long seconds = Duration.between(start, fault.end()).toSeconds();
-        progress.accept("  " + start + " for " + seconds + " s: " + fault.description());
+        Instant start = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+        try {
+          String targets = injector.injectFault(kind, drawDuration(random), random);
+          var fault =
+              new FaultSpan(
+                  start, Instant.now().truncatedTo(ChronoUnit.MILLIS), kind + " " + targets);
+          fault.appendToFile(file);
+          long seconds = Duration.between(start, fault.end()).toSeconds();
+          progress.accept("  " + start + " for " + seconds + " s: " + fault.description());
+        } catch (IOException | RuntimeException e) {
+          String failure = kind + " at " + start + " failed: " + e;
+          progress.accept(failure);
+          history.writeRecord(HistoryRecord.newBuilder().setProcessFailure(failure));
+        }
       }
     }
   }

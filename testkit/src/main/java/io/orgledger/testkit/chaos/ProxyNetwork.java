@@ -119,7 +119,8 @@ public final class ProxyNetwork implements LocalCluster.Routing, AutoCloseable {
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
   }
 
-  private TcpProxy openProxy(String name, boolean isToStore, int port, int targetPort) {
+  private TcpProxy openProxy(String name, boolean isToStore, int port, int targetPort)
+      throws IOException {
     Consumer<TcpProxy.Connection> onAccept =
         connection ->
             controller.execute(

@@ -23,16 +23,22 @@ final class ReplicaFaults implements FaultInjector {
   private final Deployment deployment;
   private final LocalCluster cluster;
   private final Duration pauseDuration;
+  private final int replicaCount;
 
   ReplicaFaults(Deployment deployment, Duration pauseDuration) {
     this.deployment = deployment;
     this.pauseDuration = pauseDuration;
     cluster = requireNonNull(deployment.getLocalCluster());
+    replicaCount = cluster.getReplicas().size();
   }
 
   @Override
   public String injectFault(FaultKind kind, Duration duration, Random random)
       throws IOException, InterruptedException {
+    // A replica that failed is reported, and replaced so that the run can find further violations.
+    while (cluster.getReplicas().size() < replicaCount) {
+      addWhenReady(cluster.startReplica(cluster.createName()));
+    }
     List<ServerProcess> replicas = new ArrayList<>(cluster.getReplicas());
     Collections.shuffle(replicas, random);
     return switch (kind) {

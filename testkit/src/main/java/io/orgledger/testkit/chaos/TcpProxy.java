@@ -13,11 +13,13 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +36,10 @@ final class TcpProxy implements AutoCloseable {
   private final Channel listener;
 
   /** {@code onAccept} receives each new connection, which stays blocked until it is unblocked. */
-  TcpProxy(EventLoopGroup eventLoops, int port, int targetPort, Consumer<Connection> onAccept) {
+  TcpProxy(EventLoopGroup eventLoops, int port, int targetPort, Consumer<Connection> onAccept)
+      throws IOException {
     target = new InetSocketAddress(InetAddress.getLoopbackAddress(), targetPort);
-    listener =
+    ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoops)
             .channel(NioServerSocketChannel.class)
@@ -53,8 +56,12 @@ final class TcpProxy implements AutoCloseable {
                   }
                 })
             .bind(InetAddress.getLoopbackAddress(), port)
-            .syncUninterruptibly()
-            .channel();
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "cannot listen on port " + port + ": " + binding.cause(), binding.cause());
+    }
+    listener = binding.channel();
   }
 
   Set<Connection> getConnections() {
@@ -65,6 +72,8 @@ final class TcpProxy implements AutoCloseable {
   @Override
   public void close() {
     listener.close().syncUninterruptibly();
+    // The JDK releases the port in the selector's next poll, and a restart binds it at once.
+    listener.eventLoop().schedule(() -> {}, 1, TimeUnit.MILLISECONDS).syncUninterruptibly();
   }
 
   /** An accepted connection and its counterpart to the target, confined to one event loop. */

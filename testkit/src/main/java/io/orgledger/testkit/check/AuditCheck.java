@@ -14,8 +14,8 @@ import io.orgledger.testkit.simulation.model.Violation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Replays the emulator's audit trail, and compares the clients' answers with what landed. The
@@ -25,7 +25,7 @@ public final class AuditCheck {
   /** The objects whose bodies the trail must have, for {@code store --audit-bodies}. */
   public static final String BODY_PATTERN = ".*(heads|logs)/.*";
 
-  private final NavigableMap<String, Found> logObjects = new TreeMap<>();
+  private final Map<String, Found> logObjects = new HashMap<>();
   private final StoreAudit audit = new StoreAudit(logObjects);
   private final String prefix;
   private final Findings findings;
