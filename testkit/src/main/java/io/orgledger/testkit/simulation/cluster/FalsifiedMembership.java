@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Shows the engine a view in which a {@link ViewFilter} has altered or hidden other members. */
+/** Shows the engine a view in which a {@link ViewFilter} has altered or hidden members. */
 final class FalsifiedMembership implements Membership {
   private final Membership delegate;
   private ViewFilter filter = ViewFilter.NONE;
@@ -47,8 +47,10 @@ final class FalsifiedMembership implements Membership {
       List<Member> members = new ArrayList<>();
       for (Member member : view.getMembers()) {
         boolean isOwn = self == null || member.address().equals(self.address());
-        Member shown = isOwn ? member : filter.falsifyMember(member);
-        if (shown != null) {
+        Member shown = filter.falsifyMember(member);
+        if (isOwn) {
+          members.add(shown == null ? member : shown.withState(member.state()));
+        } else if (shown != null) {
           members.add(shown);
         }
       }

@@ -3,7 +3,7 @@ package io.orgledger.testkit.simulation.cluster;
 import io.orgledger.internal.membership.Member;
 import org.jspecify.annotations.Nullable;
 
-/** Falsifies one replica's view of the other members. */
+/** Falsifies one replica's view. Its own logs stay visible, in their true states. */
 public interface ViewFilter {
   ViewFilter NONE = member -> member;
 

@@ -29,5 +29,7 @@ enum Fault {
   HELD_REQUEST,
   READER_PAUSE,
   FALSE_VIEW,
+  /** Most views keep agreeing on a new placement, so keys move back and forth between live logs. */
+  PLACEMENT_CHURN,
   FALSE_SEAL
 }

@@ -18,6 +18,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Injects overlapping faults at random times, and undoes each after a random duration. */
@@ -120,6 +121,7 @@ final class FaultInjector {
       case HELD_REQUEST -> holdRequest();
       case READER_PAUSE -> pauseProcess(cluster.getReaderProcess());
       case FALSE_VIEW -> falsifyView(target);
+      case PLACEMENT_CHURN -> startPlacementChurn();
       case FALSE_SEAL -> cluster.sendSeal(target.getLogId());
     }
   }
@@ -241,21 +243,50 @@ final class FaultInjector {
     scheduleUndo(() -> replica.setViewFilter(ViewFilter.NONE));
   }
 
+  private void startPlacementChurn() {
+    Duration meanInterval = sampler.sampleMillis(100, 1500);
+    boolean[] ended = {false};
+    scheduleUndo(
+        () -> {
+          ended[0] = true;
+          cluster.getLiveReplicas().forEach(replica -> replica.setViewFilter(ViewFilter.NONE));
+        });
+    changePlacement(meanInterval, () -> ended[0]);
+  }
+
+  private void changePlacement(Duration meanInterval, BooleanSupplier hasEnded) {
+    if (hasEnded.getAsBoolean()) {
+      return;
+    }
+    long salt = sampler.random().nextLong();
+    for (SimulatedReplica replica : cluster.getLiveReplicas()) {
+      replica.setViewFilter(
+          sampler.sampleBoolean(0.75)
+              ? member -> renameMember(member, salt)
+              : member -> falsifyMember(member, salt));
+    }
+    world.schedule(
+        sampler.sampleGapNanos(meanInterval), () -> changePlacement(meanInterval, hasEnded));
+  }
+
   /** Never invents a seal, which a view may claim only as a fact about the store. */
   private static @Nullable Member falsifyMember(Member member, long salt) {
     return switch (new SplittableRandom(member.logId() ^ salt).nextInt(6)) {
       case 0, 1 -> null;
       case 2 -> member.withState(Member.State.JOINED);
       case 3 -> member.withState(Member.State.DRAINING);
-      case 4 ->
-          // Another name gives the member an unrelated set of keys.
-          new Member(
-              member.logId(),
-              member.name() + salt,
-              member.generation(),
-              member.address(),
-              member.state());
+      case 4 -> renameMember(member, salt);
       default -> member;
     };
+  }
+
+  /** Another name gives the member an unrelated set of keys. */
+  private static Member renameMember(Member member, long salt) {
+    return new Member(
+        member.logId(),
+        member.name() + salt,
+        member.generation(),
+        member.address(),
+        member.state());
   }
 }
