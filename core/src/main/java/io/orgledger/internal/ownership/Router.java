@@ -52,9 +52,6 @@ public final class Router {
   private boolean sweepScheduled;
   private boolean accepting = true;
 
-  /** Peers address their answers to the sender's log, so nothing is forwarded before the first. */
-  private boolean hasJoined;
-
   public Router(
       Scheduler scheduler, Membership membership, OwnershipSettings settings, Metrics metrics) {
     this.scheduler = scheduler;
@@ -91,7 +88,6 @@ public final class Router {
   /** Replaces the owner, whose calls start over; null while the replica has no open log. */
   public void setOwner(@Nullable Owner newOwner) {
     owner = newOwner;
-    hasJoined |= newOwner != null;
     // The view may have named the new log before it could serve.
     long logId = newOwner == null ? 0 : newOwner.getLogId();
     pending
@@ -173,7 +169,7 @@ public final class Router {
             || preferred.logId() == current.getLogId()
             || call.origin.getHopCount() >= MAX_HOPS)) {
       current.resolveHolder(call);
-    } else if (preferred == null || !hasJoined || call.origin.getHopCount() >= MAX_HOPS) {
+    } else if (preferred == null || call.origin.getHopCount() >= MAX_HOPS) {
       postponeCall(call);
     } else {
       forwardCall(call, preferred.logId(), false);
