@@ -52,6 +52,14 @@ class RegressionScenarioTest {
         1,
         StoreFault.TIME_OUT);
     SimulatedReplica b = scenario.cluster.startReplica("b", "b");
+    scenario
+        .world
+        .getNetwork()
+        .setDropFilter(
+            (source, target, message) -> {
+              assertThat(message).matches(m -> !m.hasOwnership() || m.getSender().getLogId() != 0);
+              return false;
+            });
 
     Call write = scenario.waitForResponse(scenario.submitWrite(b));
 
