@@ -21,6 +21,7 @@
     <module>emulator</module>
     <module>testkit</module>
     <module>cli</module>
+    <module>acceptance</module>
   </modules>
   <properties>
     <maven.compiler.release>17</maven.compiler.release>

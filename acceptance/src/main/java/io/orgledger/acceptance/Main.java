@@ -1,0 +1,164 @@
+package io.orgledger.acceptance;
+
+import io.orgledger.acceptance.Flags.UsageException;
+import io.orgledger.acceptance.check.Checker;
+import io.orgledger.acceptance.fault.FaultDriver;
+import io.orgledger.acceptance.fault.LocalCluster;
+import io.orgledger.acceptance.history.History;
+import io.orgledger.acceptance.history.Recorder;
+import io.orgledger.acceptance.workload.Deployment;
+import io.orgledger.acceptance.workload.MockProvider;
+import io.orgledger.acceptance.workload.Session;
+import io.orgledger.acceptance.workload.Tasks;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+
+/** The command line. Exits with 0 if every guarantee held, 1 if not, and 2 for a usage error. */
+public final class Main {
+  private static final String USAGE =
+      """
+      Usage: java -jar acceptance.jar MODE --output-dir DIR [FLAG VALUE]...
+        local   Starts processes, injects faults, records and checks.
+                [--replica-count 4]
+        remote  Records and checks a running cluster. Faults must end within --seconds.
+                --replicas URL,URL... --store s3://BUCKET/PREFIX [--endpoint URL,URL...]
+                --provider-listen HOST:PORT
+                Reads ORGLEDGER_WEBHOOK_SECRET, ORGLEDGER_API_TOKEN and the AWS variables.
+        check   Checks the history in DIR again.
+      local and remote take [--seconds 60] [--seed 1] [--writers 24] [--launcher ./orgledger].\
+      """;
+  private static final String HISTORY_FILE_NAME = "history.jsonl.gz";
+
+  private Main() {}
+
+  public static void main(String[] arguments) throws IOException {
+    try {
+      System.exit(runMode(List.of(arguments)) ? 0 : 1);
+    } catch (UsageException e) {
+      System.err.println("acceptance: " + e.getMessage() + "\n" + USAGE);
+      System.exit(2);
+    }
+  }
+
+  private static boolean runMode(List<String> arguments) throws IOException {
+    if (arguments.isEmpty()) {
+      throw new UsageException("MODE is required");
+    }
+    List<String> rest = arguments.subList(1, arguments.size());
+    Path directory =
+        switch (arguments.get(0)) {
+          case "local" -> recordLocalRun(parseRunFlags(rest, "--replica-count"));
+          case "remote" ->
+              recordRemoteRun(
+                  parseRunFlags(rest, "--replicas", "--store", "--endpoint", "--provider-listen"));
+          case "check" ->
+              Path.of(new Flags(rest, List.of("--output-dir")).requireText("--output-dir"));
+          default -> throw new UsageException("unknown MODE " + arguments.get(0));
+        };
+    Checker checker = new Checker();
+    History.readGroups(directory.resolve(HISTORY_FILE_NAME), checker::checkGroup);
+    checker.checkCoverage();
+    String report = checker.formatReport();
+    Files.writeString(directory.resolve("report.txt"), report);
+    System.out.print(report);
+    return checker.getViolations().isEmpty();
+  }
+
+  private static Flags parseRunFlags(List<String> arguments, String... modeFlagNames) {
+    List<String> names = new ArrayList<>(List.of(modeFlagNames));
+    names.addAll(List.of("--output-dir", "--seconds", "--seed", "--writers", "--launcher"));
+    return new Flags(arguments, names);
+  }
+
+  private static Path recordLocalRun(Flags flags) throws IOException {
+    RunSettings settings = RunSettings.fromFlags(flags);
+    int replicaCount = flags.getInteger("--replica-count", 4, 2);
+    String secret = "whsec_" + Base64.getEncoder().encodeToString(SecureRandom.getSeed(32));
+    var providerAddress = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    try (Recorder recorder = settings.openRecorder();
+        MockProvider provider = new MockProvider(providerAddress, secret, recorder);
+        LocalCluster cluster = new LocalCluster(settings.launcher(), settings.directory())) {
+      Deployment deployment = cluster.startProcesses(replicaCount, provider.getPort(), secret);
+      Session session = new Session(deployment, recorder, provider, settings.seed());
+      session.startLoad(settings.writerCount());
+      new FaultDriver(cluster, recorder, settings.seed()).injectFaults(settings.duration());
+      session.stopLoadAndProbe();
+      session.readFinalState();
+      cluster.killProcesses();
+      cluster.startStore();
+      session.readFinalStore();
+    }
+    return settings.directory();
+  }
+
+  private static Path recordRemoteRun(Flags flags) throws IOException {
+    RunSettings settings = RunSettings.fromFlags(flags);
+    List<String> storeFlags = new ArrayList<>(List.of("--store=" + flags.requireText("--store")));
+    String endpoints = flags.getText("--endpoint", "");
+    if (!endpoints.isEmpty()) {
+      storeFlags.add("--endpoint=" + endpoints);
+    }
+    Deployment deployment =
+        new Deployment(
+            Arrays.stream(flags.requireText("--replicas").split(",")).map(URI::create).toList(),
+            System.getenv().getOrDefault("ORGLEDGER_API_TOKEN", ""),
+            settings.launcher(),
+            storeFlags,
+            Map.of());
+    String secret = System.getenv("ORGLEDGER_WEBHOOK_SECRET");
+    if (secret == null) {
+      throw new UsageException("ORGLEDGER_WEBHOOK_SECRET must be set to the replicas' secret");
+    }
+    InetSocketAddress providerAddress = parseAddress(flags.requireText("--provider-listen"));
+    try (Recorder recorder = settings.openRecorder();
+        MockProvider provider = new MockProvider(providerAddress, secret, recorder)) {
+      Session session = new Session(deployment, recorder, provider, settings.seed());
+      session.startLoad(settings.writerCount());
+      Tasks.sleepMillis(settings.duration().toMillis());
+      session.stopLoadAndProbe();
+      session.readFinalState();
+      session.readFinalStore();
+    }
+    return settings.directory();
+  }
+
+  private static InetSocketAddress parseAddress(String text) {
+    if (!text.matches(".+:[0-9]{1,5}")) {
+      throw new UsageException("--provider-listen must be HOST:PORT, got " + text);
+    }
+    int colonIndex = text.lastIndexOf(':');
+    return new InetSocketAddress(
+        text.substring(0, colonIndex), Integer.parseInt(text.substring(colonIndex + 1)));
+  }
+
+  private record RunSettings(
+      Path directory, Duration duration, int seed, int writerCount, String launcher) {
+    static RunSettings fromFlags(Flags flags) {
+      return new RunSettings(
+          Path.of(flags.requireText("--output-dir")),
+          Duration.ofSeconds(flags.getInteger("--seconds", 60, 1)),
+          flags.getInteger("--seed", 1, 0),
+          flags.getInteger("--writers", 24, 2),
+          flags.getText("--launcher", "./orgledger"));
+    }
+
+    Recorder openRecorder() throws IOException {
+      Path file = Files.createDirectories(directory).resolve(HISTORY_FILE_NAME);
+      if (Files.exists(file)) {
+        throw new UsageException("--output-dir " + directory + " has the history of another run");
+      }
+      return new Recorder(file);
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package io.orgledger.acceptance.check;
+
+import io.orgledger.acceptance.history.Call;
+import io.orgledger.acceptance.history.Kind;
+import io.orgledger.acceptance.history.Outcome;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/** Runs all checks, one organization at a time, and formats the report. */
+public final class Checker {
+  private static final int MAX_PRINTED_PER_GUARANTEE = 3;
+
+  private final Findings findings = new Findings();
+  private final Map<Kind, Map<Outcome, Long>> callCounts = new EnumMap<>(Kind.class);
+  private long roundCount;
+  private long orgCount;
+
+  /** Checks all calls of one organization, or all calls that have none. */
+  public void checkGroup(List<Call> group) {
+    List<Call> calls = group.stream().sorted(Comparator.comparingLong(Call::startMicros)).toList();
+    AnswerCheck answerCheck = new AnswerCheck(findings);
+    for (Call call : calls) {
+      callCounts
+          .computeIfAbsent(call.getKind(), kind -> new EnumMap<>(Outcome.class))
+          .merge(call.getOutcome(), 1L, Long::sum);
+      answerCheck.checkCall(call);
+    }
+    List<Call> orgCalls =
+        calls.stream()
+            .filter(call -> !call.request().org().isEmpty() || call.getKind() == Kind.WEBHOOK)
+            .toList();
+    if (orgCalls.isEmpty()) {
+      return;
+    }
+    orgCount++;
+    roundCount += calls.stream().mapToLong(Call::getRound).max().orElse(0);
+    OrgHistory history =
+        new OrgHistory(orgCalls, new RequestIdCheck(findings).findSavedWrites(orgCalls));
+    new OrderCheck(findings, history).checkOrder();
+    new ReplayCheck(findings, history).replayHistory();
+    new WebhookCheck(findings, history).checkWebhooks();
+    new JobCheck(findings, history).checkJobs();
+  }
+
+  /** Reports each guarantee that the history gave no occasion to check. Call it last. */
+  public void checkCoverage() {
+    for (Guarantee guarantee : Guarantee.values()) {
+      findings.checkThat(
+          Guarantee.COVERAGE,
+          findings.getAssertionCount(guarantee) > 0,
+          "at least one assertion of " + guarantee);
+    }
+  }
+
+  public List<Violation> getViolations() {
+    return findings.getViolations();
+  }
+
+  public String formatReport() {
+    StringBuilder details = new StringBuilder();
+    StringBuilder table = new StringBuilder();
+    callCounts.forEach((kind, counts) -> table.append("%-21s %s%n".formatted(kind, counts)));
+    table.append("%n%-21s %10s %10s%n".formatted("guarantee", "assertions", "violations"));
+    for (Guarantee guarantee : Guarantee.values()) {
+      List<Violation> violations =
+          getViolations().stream().filter(violation -> violation.guarantee() == guarantee).toList();
+      violations.stream()
+          .limit(MAX_PRINTED_PER_GUARANTEE)
+          .forEach(violation -> details.append(guarantee + ": " + violation.detail() + "\n"));
+      table.append(
+          "%-21s %10d %10d%n"
+              .formatted(guarantee, findings.getAssertionCount(guarantee), violations.size()));
+    }
+    return "%s%s%d organizations, %d rounds: %d violations%n"
+        .formatted(details, table, orgCount, roundCount, getViolations().size());
+  }
+}

@@ -1,0 +1,82 @@
+package io.orgledger.acceptance.check;
+
+import static io.orgledger.acceptance.check.Guarantee.TRANSACTIONS;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.orgledger.acceptance.history.Call;
+import io.orgledger.acceptance.history.Json;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The application's entries in one organization. */
+final class EntryModel {
+  private record Entry(String name, JsonNode value, long version) {}
+
+  private final Findings findings;
+  private Map<String, Entry> entries = new TreeMap<>();
+
+  EntryModel(Findings findings) {
+    this.findings = findings;
+  }
+
+  void applyTransaction(Call call) {
+    JsonNode body = call.request().body();
+    Map<String, Entry> changed = new TreeMap<>(entries);
+    boolean isAllowed = Json.getElements(body, "conditions").stream().allMatch(this::isSatisfied);
+    List<JsonNode> sums = new ArrayList<>();
+    for (JsonNode operation : body.path("operations")) {
+      String name = Json.getText(operation, "name");
+      switch (Json.getText(operation, "type")) {
+        case "put" ->
+            changed.put(name, new Entry(name, operation.path("value"), call.getVersion()));
+        case "delete" -> changed.remove(name);
+        default -> {
+          Entry entry = changed.get(name);
+          BigDecimal sum =
+              Json.getDecimal(operation, "amount")
+                  .add(entry == null ? BigDecimal.ZERO : new BigDecimal(entry.value().asText()));
+          isAllowed &=
+              !operation.has("max") || sum.compareTo(Json.getDecimal(operation, "max")) <= 0;
+          JsonNode value = TextNode.valueOf(Json.formatDecimal(sum));
+          changed.put(name, new Entry(name, value, call.getVersion()));
+          sums.add(value);
+        }
+      }
+    }
+    String expectedCode = isAllowed ? "" : "condition_failed";
+    findings.checkEqual(TRANSACTIONS, "the error code", expectedCode, call.getErrorCode(), call);
+    if (call.getOutcome().isSuccess()) {
+      entries = changed;
+      findings.checkEqual(
+          TRANSACTIONS,
+          "the sums",
+          sums,
+          call.response().path("results").findValues("value"),
+          call);
+    }
+  }
+
+  void checkListing(Call read) {
+    List<Entry> actual =
+        Json.getElements(read.response(), "entries").stream()
+            .map(
+                entry ->
+                    new Entry(
+                        Json.getText(entry, "name"),
+                        entry.path("value"),
+                        entry.path("entry_version").asLong()))
+            .toList();
+    findings.checkEqual(TRANSACTIONS, "entries", List.copyOf(entries.values()), actual, read);
+  }
+
+  private boolean isSatisfied(JsonNode condition) {
+    Entry entry = entries.get(Json.getText(condition, "name"));
+    return condition.has("exists")
+        ? condition.path("exists").asBoolean() == (entry != null)
+        : condition.path("entry_version").asLong() == (entry == null ? 0 : entry.version());
+  }
+}

@@ -1,0 +1,26 @@
+package io.orgledger.acceptance.check;
+
+/** What the checker verifies. {@code docs/guarantees.md} describes each. */
+public enum Guarantee {
+  NO_LOST_WRITE,
+  ONE_HISTORY,
+  ROUND_ORDER,
+  ONE_OWNER_PER_ROUND,
+  STORE_READS,
+  AVAILABILITY,
+  APPLIED_ONCE,
+  LINEARIZABLE,
+  NOT_APPLIED,
+  ID_CONFLICTS,
+  USAGE,
+  INVOICES,
+  TRANSACTIONS,
+  COLLECTIONS,
+  JOBS,
+  IDLE_JOBS,
+  WEBHOOKS,
+  STORE_INTEGRITY,
+  ANSWER_FORMAT,
+  /** The run has exercised every feature, so that the other checks are not vacuous. */
+  COVERAGE
+}

@@ -1,0 +1,59 @@
+package io.orgledger.acceptance.check;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.orgledger.acceptance.history.Call;
+import io.orgledger.acceptance.history.Json;
+import io.orgledger.acceptance.history.Kind;
+import io.orgledger.acceptance.history.Outcome;
+import io.orgledger.acceptance.history.Phase;
+import java.util.List;
+
+/**
+ * Everything that is known about one organization.
+ *
+ * @param calls in the order of their start
+ * @param writes in the order of their versions
+ */
+record OrgHistory(List<Call> calls, List<SavedWrite> writes) {
+  List<Call> listCalls(Kind kind) {
+    return calls.stream().filter(call -> call.getKind() == kind).toList();
+  }
+
+  List<Call> listWrites(Kind kind) {
+    return writes.stream().map(SavedWrite::call).filter(call -> call.getKind() == kind).toList();
+  }
+
+  List<Call> listFinalReads(Kind kind) {
+    return listCalls(kind).stream()
+        .filter(call -> call.phase() == Phase.FINAL && call.getOutcome() == Outcome.OK)
+        .toList();
+  }
+
+  /** Returns the elements of all pages of a final listing. */
+  List<JsonNode> listFinalElements(Kind kind, String memberName) {
+    return listFinalReads(kind).stream()
+        .flatMap(call -> Json.getElements(call.response(), memberName).stream())
+        .toList();
+  }
+
+  /** Returns the answers that describe the state at their version without changing it. */
+  List<Call> listObservations() {
+    return calls.stream().filter(OrgHistory::isObservation).toList();
+  }
+
+  /** Jobs and webhook deliveries take versions that no client sees. */
+  boolean hasBackgroundWrites() {
+    return writes.stream()
+        .map(SavedWrite::call)
+        .anyMatch(call -> call.getKind() == Kind.PUT_JOB || call.response().has("collection"));
+  }
+
+  private static boolean isObservation(Call call) {
+    if (call.getOutcome() == Outcome.REJECTED) {
+      return !RequestIdCheck.isConflict(call);
+    }
+    return call.getOutcome() == Outcome.OK
+        && !call.getKind().isWrite()
+        && call.getKind() != Kind.WEBHOOK;
+  }
+}

@@ -1,0 +1,2 @@
+/** Checks a recorded history against each guarantee. */
+package io.orgledger.acceptance.check;

@@ -1,0 +1,140 @@
+package io.orgledger.acceptance.fault;
+
+import io.orgledger.acceptance.fault.LocalCluster.Replica;
+import io.orgledger.acceptance.history.Json;
+import io.orgledger.acceptance.history.Kind;
+import io.orgledger.acceptance.history.Recorder;
+import io.orgledger.acceptance.history.Request;
+import io.orgledger.acceptance.workload.Session;
+import io.orgledger.acceptance.workload.Tasks;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+
+/** Injects every type of fault in a shuffled order, again and again, and undoes each. */
+public final class FaultDriver {
+  private enum Fault {
+    KILL_REPLICA,
+    KILL_ALL_REPLICAS,
+    DRAIN_REPLICA,
+    KILL_DRAINING_REPLICA,
+    PAUSE_REPLICA,
+    PAUSE_REPLICA_AND_KILL_ANOTHER,
+    CUT_INBOUND_PEER_LINK,
+    CUT_ALL_PEER_LINKS,
+    CUT_STORE_LINK,
+    CUT_STORE_LINK_AND_KILL,
+    KILL_STORE,
+    PAUSE_STORE,
+    LOSE_PUT_RESPONSES_AND_KILL
+  }
+
+  private final LocalCluster cluster;
+  private final Recorder recorder;
+  private final Random random;
+
+  public FaultDriver(LocalCluster cluster, Recorder recorder, long seed) {
+    this.cluster = cluster;
+    this.recorder = recorder;
+    random = new Random(seed);
+  }
+
+  /** Returns when {@code duration} has passed and the last fault is undone. */
+  public void injectFaults(Duration duration) {
+    long deadlineNanos = System.nanoTime() + duration.toNanos();
+    List<Fault> queue = new ArrayList<>();
+    while (System.nanoTime() - deadlineNanos < 0) {
+      Tasks.sleepMillis(random.nextInt(1000, 5000));
+      if (queue.isEmpty()) {
+        queue.addAll(List.of(Fault.values()));
+        Collections.shuffle(queue, random);
+      }
+      Fault fault = queue.remove(0);
+      List<Replica> replicas = new ArrayList<>(cluster.getReplicas());
+      Collections.shuffle(replicas, random);
+      long holdMillis = random.nextInt(500, 5000);
+      String description = fault + " " + replicas.get(0).name() + " " + holdMillis + " ms";
+      Session.printProgress(description);
+      long startMicros = recorder.getTimeMicros();
+      injectFault(fault, replicas, holdMillis);
+      recorder.recordCall(
+          Request.ofRead(Kind.FAULT, "", description), startMicros, 200, Json.newObject());
+    }
+  }
+
+  private void injectFault(Fault fault, List<Replica> replicas, long holdMillis) {
+    Replica first = replicas.get(0);
+    Runnable hold = () -> Tasks.sleepMillis(holdMillis);
+    switch (fault) {
+      case KILL_REPLICA -> runWhileKilled(List.of(first), hold);
+      case KILL_ALL_REPLICAS -> runWhileKilled(replicas, hold);
+      case DRAIN_REPLICA -> {
+        first.process().terminateProcess();
+        first.process().startProcess();
+      }
+      case KILL_DRAINING_REPLICA -> {
+        first.process().sendSignal("TERM");
+        Tasks.sleepMillis(holdMillis / 10);
+        runWhileKilled(List.of(first), hold);
+      }
+      case PAUSE_REPLICA -> runWhilePaused(first.process(), hold);
+      case PAUSE_REPLICA_AND_KILL_ANOTHER ->
+          runWhilePaused(
+              first.process(),
+              () -> {
+                // The seal takes about this long, so the kill hits a successor in its takeovers.
+                Tasks.sleepMillis(1400);
+                runWhileKilled(List.of(replicas.get(1)), hold);
+              });
+      case CUT_INBOUND_PEER_LINK -> runWhileCut(List.of(first.peerLink()), hold);
+      case CUT_ALL_PEER_LINKS ->
+          runWhileCut(replicas.stream().map(Replica::peerLink).toList(), hold);
+      case CUT_STORE_LINK -> runWhileCut(List.of(first.storeLink()), hold);
+      case CUT_STORE_LINK_AND_KILL -> {
+        runWhileCut(
+            List.of(first.storeLink()),
+            () -> {
+              Tasks.sleepMillis(200);
+              first.process().killProcess();
+              Tasks.sleepMillis(holdMillis / 10);
+            });
+        first.process().startProcess();
+      }
+      case KILL_STORE -> {
+        cluster.getStore().killProcess();
+        hold.run();
+        cluster.startStore();
+      }
+      case PAUSE_STORE -> runWhilePaused(cluster.getStore(), hold);
+      case LOSE_PUT_RESPONSES_AND_KILL -> {
+        for (String action : List.of("DROP_RESPONSE", "ERROR_AFTER_APPLY", "CONFLICT")) {
+          cluster.sendFaultRequest(
+              "POST",
+              Json.newObject("action", action, "method", "PUT", "probability", 0.15).toString());
+        }
+        runWhileKilled(List.of(first), hold);
+        cluster.sendFaultRequest("DELETE", "");
+      }
+    }
+  }
+
+  private static void runWhileKilled(List<Replica> replicas, Runnable action) {
+    replicas.forEach(replica -> replica.process().killProcess());
+    action.run();
+    replicas.forEach(replica -> replica.process().startProcess());
+  }
+
+  private static void runWhilePaused(ManagedProcess process, Runnable action) {
+    process.sendSignal("STOP");
+    action.run();
+    process.sendSignal("CONT");
+  }
+
+  private static void runWhileCut(List<TcpProxy> links, Runnable action) {
+    links.forEach(link -> link.setCut(true));
+    action.run();
+    links.forEach(link -> link.setCut(false));
+  }
+}

@@ -1,0 +1,205 @@
+package io.orgledger.acceptance.fault;
+
+import io.orgledger.acceptance.workload.Deployment;
+import io.orgledger.acceptance.workload.Launcher;
+import io.orgledger.acceptance.workload.Tasks;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** The emulator and the replicas as child processes, with a proxy on each replica's links. */
+public final class LocalCluster implements AutoCloseable {
+  private static final String HOST = "127.0.0.1";
+  private static final String API_TOKEN = "acceptance-token";
+  private static final Map<String, String> ENVIRONMENT =
+      Map.of(
+          "AWS_ACCESS_KEY_ID", "acceptance",
+          "AWS_SECRET_ACCESS_KEY", "acceptance-secret",
+          "AWS_REGION", "us-east-1",
+          "JAVA_OPTS", "-Xmx512m -XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1");
+
+  /** The launcher may have to build the distribution first. */
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+
+  /** Short enough that checkpoints and garbage collection overlap with the faults. */
+  private static final String CHECKPOINT_PERIOD_SECONDS = "5";
+
+  /**
+   * Below the ephemeral range, where an outgoing connection could take a stopped process's port.
+   */
+  private static final int MIN_PORT = 20_000;
+
+  private static final int MAX_PORT = 32_000;
+
+  /**
+   * One replica.
+   *
+   * @param peerLink carries the connections that peers open to it
+   */
+  record Replica(
+      String name, URI url, ManagedProcess process, TcpProxy peerLink, TcpProxy storeLink) {}
+
+  private final String launcher;
+  private final Path directory;
+  private final List<Integer> usedPorts = new ArrayList<>();
+  private final int storePort = findFreePort();
+  private final ManagedProcess store;
+  private final List<Replica> replicas = new CopyOnWriteArrayList<>();
+  private final HttpClient adminClient =
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .proxy(HttpClient.Builder.NO_PROXY)
+          .build();
+
+  public LocalCluster(String launcher, Path directory) {
+    this.launcher = launcher;
+    this.directory = directory;
+    store =
+        newProcess(
+            "store",
+            List.of(
+                "store",
+                "--listen=" + HOST + ":" + storePort,
+                "--data-dir=" + directory.resolve("store"),
+                "--bucket=acceptance",
+                "--latency=s3-standard"),
+            Map.of());
+    Runtime.getRuntime().addShutdownHook(new Thread(this::killProcesses));
+  }
+
+  public Deployment startProcesses(int replicaCount, int providerPort, String webhookSecret)
+      throws IOException {
+    startStore();
+    for (int index = 0; index < replicaCount; index++) {
+      String name = "replica-" + index;
+      int peerPort = findFreePort();
+      String httpAddress = HOST + ":" + findFreePort();
+      TcpProxy peerLink = new TcpProxy(peerPort);
+      TcpProxy storeLink = new TcpProxy(storePort);
+      List<String> arguments =
+          new ArrayList<>(
+              List.of(
+                  "replica",
+                  "--name=" + name,
+                  "--listen=" + HOST + ":" + peerPort,
+                  "--advertise=" + HOST + ":" + peerLink.getPort(),
+                  "--http=" + httpAddress,
+                  "--checkpoint-period=" + CHECKPOINT_PERIOD_SECONDS,
+                  "--webhook-url=http://" + HOST + ":" + providerPort + "/"));
+      arguments.addAll(getStoreFlags(storeLink.getPort()));
+      ManagedProcess process =
+          newProcess(
+              name,
+              arguments,
+              Map.of("ORGLEDGER_API_TOKEN", API_TOKEN, "ORGLEDGER_WEBHOOK_SECRET", webhookSecret));
+      replicas.add(
+          new Replica(name, URI.create("http://" + httpAddress), process, peerLink, storeLink));
+      process.startProcess();
+    }
+    return new Deployment(
+        replicas.stream().map(Replica::url).toList(),
+        API_TOKEN,
+        launcher,
+        getStoreFlags(storePort),
+        ENVIRONMENT);
+  }
+
+  /** Returns once the emulator accepts connections. */
+  public void startStore() {
+    store.startProcess();
+    if (!Tasks.waitUntil(() -> isListening(storePort), START_TIMEOUT)) {
+      throw new IllegalStateException("the emulator did not start; see its log in " + directory);
+    }
+  }
+
+  public void killProcesses() {
+    replicas.forEach(replica -> replica.process().killProcess());
+    store.killProcess();
+  }
+
+  List<Replica> getReplicas() {
+    return replicas;
+  }
+
+  ManagedProcess getStore() {
+    return store;
+  }
+
+  /** Sends a request to the emulator's list of fault rules. */
+  void sendFaultRequest(String method, String body) {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("http://" + HOST + ":" + storePort + "/_admin/faults"))
+            .method(method, HttpRequest.BodyPublishers.ofString(body))
+            .build();
+    var response = adminClient.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
+    if (response.statusCode() >= 300) {
+      throw new IllegalStateException("the emulator refused " + body + ": " + response.body());
+    }
+  }
+
+  private static List<String> getStoreFlags(int port) {
+    return List.of("--store=s3://acceptance", "--endpoint=http://" + HOST + ":" + port);
+  }
+
+  private ManagedProcess newProcess(
+      String name, List<String> arguments, Map<String, String> secrets) {
+    List<String> command = new ArrayList<>(List.of(launcher));
+    command.addAll(arguments);
+    Map<String, String> environment = new HashMap<>(ENVIRONMENT);
+    environment.putAll(secrets);
+    return new ManagedProcess(
+        Launcher.newProcess(command, environment), directory.resolve(name + ".log"));
+  }
+
+  private int findFreePort() {
+    while (true) {
+      int port = ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT);
+      if (!usedPorts.contains(port) && canBind(port)) {
+        usedPorts.add(port);
+        return port;
+      }
+    }
+  }
+
+  private static boolean canBind(int port) {
+    try (var socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return socket.isBound();
+    } catch (BindException e) {
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static boolean isListening(int port) {
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      return socket.isConnected();
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    killProcesses();
+    for (Replica replica : replicas) {
+      replica.peerLink().close();
+      replica.storeLink().close();
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.orgledger.acceptance.history;
+
+import com.fasterxml.jackson.databind.JsonNode;
+
+/**
+ * One attempt of a request, with its answer. Each event of a batch is a call of its own.
+ *
+ * @param startMicros Unix time, advanced by the recorder's monotonic clock
+ * @param status the HTTP status, {@link #NO_RESPONSE} or {@link #NOT_SENT}
+ * @param replayed whether the answer had {@code Idempotent-Replayed: true}
+ */
+public record Call(
+    Request request,
+    Phase phase,
+    String replica,
+    long startMicros,
+    long endMicros,
+    int status,
+    boolean replayed,
+    JsonNode response) {
+  public static final int NO_RESPONSE = 0;
+  public static final int NOT_SENT = -1;
+
+  public Kind getKind() {
+    return request.kind();
+  }
+
+  public long getVersion() {
+    return response.path("version").asLong();
+  }
+
+  public long getRound() {
+    return response.path("round").asLong();
+  }
+
+  public String getErrorCode() {
+    return Json.getText(response.has("error") ? response.path("error") : response, "code");
+  }
+
+  public Outcome getOutcome() {
+    return switch (status) {
+      case 200, 201 -> getSuccessOutcome();
+      case 404, 409, 422 -> Outcome.REJECTED;
+      case NOT_SENT, 429, 503 -> Outcome.UNAVAILABLE;
+      case NO_RESPONSE, 504 -> Outcome.UNKNOWN;
+      default -> Outcome.MALFORMED;
+    };
+  }
+
+  private Outcome getSuccessOutcome() {
+    if (getKind() != Kind.EVENT) {
+      return replayed ? Outcome.DUPLICATE : Outcome.OK;
+    }
+    return switch (Json.getText(response, "status")) {
+      case "saved" -> Outcome.OK;
+      case "duplicate" -> Outcome.DUPLICATE;
+      case "rejected" -> Outcome.REJECTED;
+      case "unavailable" -> Outcome.UNAVAILABLE;
+      case "unknown" -> Outcome.UNKNOWN;
+      default -> Outcome.MALFORMED;
+    };
+  }
+}

@@ -1,0 +1,60 @@
+package io.orgledger.acceptance.history;
+
+/** The type of a recorded call. In a path, {@code {target}} stands for the request's target. */
+public enum Kind {
+  EVENT("POST", "/v1/events"),
+  CREATE_INVOICE("POST", "/v1/orgs/{org}/invoices"),
+  PAY("POST", "/v1/orgs/{org}/invoices/{target}/pay"),
+  VOID("POST", "/v1/orgs/{org}/invoices/{target}/void"),
+  COLLECT("POST", "/v1/orgs/{org}/invoices/{target}/collect"),
+  TRANSACTION("POST", "/v1/orgs/{org}/transactions"),
+  PUT_JOB("PUT", "/v1/orgs/{org}/jobs/{target}"),
+  CANCEL_JOB("DELETE", "/v1/orgs/{org}/jobs/{target}"),
+  READ_USAGE("GET", "/v1/orgs/{org}/usage"),
+  READ_INVOICE("GET", "/v1/orgs/{org}/invoices/{target}"),
+  LIST_NEWEST_INVOICES("GET", "/v1/orgs/{org}/invoices?limit=3"),
+  LIST_INVOICES("GET", "/v1/orgs/{org}/invoices?limit=100"),
+  LIST_ENTRIES("GET", "/v1/orgs/{org}/entries"),
+  LIST_JOBS("GET", "/v1/orgs/{org}/jobs?limit=1000"),
+  LIST_DELIVERIES("GET", "/v1/orgs/{org}/deliveries"),
+  READ_OWNER("GET", "/v1/orgs/{org}/owner"),
+  READ_READINESS("GET", "/readyz"),
+  /** {@code orgledger get}. The status is 200 for exit code 0. */
+  STORE_USAGE,
+  /** {@code orgledger get --entries}. */
+  STORE_ENTRIES,
+  /** {@code orgledger fsck}. */
+  FSCK,
+  /** A request that the provider received. Its request id is the {@code webhook-id}. */
+  WEBHOOK,
+  /** A fault that the local mode injected. The target describes it. */
+  FAULT;
+
+  private final String method;
+  private final String pathTemplate;
+
+  Kind() {
+    this("", "");
+  }
+
+  Kind(String method, String pathTemplate) {
+    this.method = method;
+    this.pathTemplate = pathTemplate;
+  }
+
+  public String getMethod() {
+    return method;
+  }
+
+  public String getPathTemplate() {
+    return pathTemplate;
+  }
+
+  public boolean isWrite() {
+    return !method.isEmpty() && !method.equals("GET");
+  }
+
+  public boolean isStoreRead() {
+    return this == STORE_USAGE || this == STORE_ENTRIES;
+  }
+}

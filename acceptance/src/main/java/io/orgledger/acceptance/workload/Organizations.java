@@ -1,0 +1,61 @@
+package io.orgledger.acceptance.workload;
+
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+
+/** The organizations of one run. Their names share a prefix that no other run has. */
+final class Organizations {
+  private static final int ACTIVE_COUNT = 48;
+  private static final int DORMANT_COUNT = 200;
+
+  private final String prefix = Long.toString(System.currentTimeMillis(), 36);
+  private final List<String> active = listNames("/active ", ACTIVE_COUNT);
+  private final List<String> dormant = listNames("/休眠 ", DORMANT_COUNT);
+  private final Set<String> jobOrgs = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger nextIndex = new AtomicInteger();
+
+  /** These get the load. Their names are ASCII, so that any locale can pass them to a process. */
+  List<String> getActive() {
+    return active;
+  }
+
+  /** These are written once before the faults, so that only background recovery moves them. */
+  List<String> getDormant() {
+    return dormant;
+  }
+
+  /** These get jobs once, and no traffic afterwards. */
+  Set<String> getJobOrgs() {
+    return jobOrgs;
+  }
+
+  String createJobOrg() {
+    String org = createName();
+    jobOrgs.add(org);
+    return org;
+  }
+
+  String createName() {
+    return prefix + "/new " + nextIndex.getAndIncrement();
+  }
+
+  /** Draws with a skew: the first organization gets a quarter of the requests. */
+  String pickActive(Random random) {
+    return active.get((int) (Math.pow(random.nextDouble(), 3) * ACTIVE_COUNT));
+  }
+
+  /**
+   * The others have only clients' writes, so the checker can account for each of their versions.
+   */
+  boolean allowsBackgroundWrites(String activeOrg) {
+    return active.indexOf(activeOrg) % 2 == 1;
+  }
+
+  private List<String> listNames(String role, int count) {
+    return IntStream.range(0, count).mapToObj(index -> prefix + role + index).toList();
+  }
+}

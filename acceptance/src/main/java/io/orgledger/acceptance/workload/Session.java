@@ -1,0 +1,219 @@
+package io.orgledger.acceptance.workload;
+
+import io.orgledger.acceptance.history.Call;
+import io.orgledger.acceptance.history.Json;
+import io.orgledger.acceptance.history.Kind;
+import io.orgledger.acceptance.history.Phase;
+import io.orgledger.acceptance.history.Recorder;
+import io.orgledger.acceptance.history.Request;
+import java.net.URI;
+import java.time.Duration;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/**
+ * The steps of one run, to be called in the order of their declaration. A wait that times out does
+ * not end the run: the checker reports what is missing from the history.
+ */
+public final class Session {
+  private static final Duration READINESS_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration STABILITY_PERIOD = Duration.ofSeconds(10);
+
+  /** Covers several deliveries that were lost with their holder, at 30 s plus backoff each. */
+  private static final Duration DELIVERY_TIMEOUT = Duration.ofMinutes(2);
+
+  private static final int JOB_THREAD_COUNT = 2;
+  private static final int FINAL_STORE_READ_COUNT = 4;
+
+  private final Deployment deployment;
+  private final Recorder recorder;
+  private final MockProvider provider;
+  private final Random random;
+  private final Organizations organizations = new Organizations();
+  private final ApiClient client;
+  private final RetryingClient retryingClient;
+  private final JobScheduler jobs;
+  private final StoreCommands store;
+  private final List<CompletableFuture<Void>> loops = new ArrayList<>();
+  private final List<String> probedOrgs = new ArrayList<>();
+  private volatile boolean isLoadRunning;
+
+  public Session(Deployment deployment, Recorder recorder, MockProvider provider, long seed) {
+    this.deployment = deployment;
+    this.recorder = recorder;
+    this.provider = provider;
+    random = new Random(seed);
+    client = new ApiClient(deployment.apiToken(), recorder);
+    retryingClient = new RetryingClient(client, deployment.replicas());
+    jobs = new JobScheduler(retryingClient, organizations);
+    store = new StoreCommands(deployment, recorder);
+  }
+
+  public static void printProgress(String message) {
+    System.err.println(LocalTime.now(ZoneOffset.UTC).withNano(0) + " " + message);
+  }
+
+  /** Starts {@code writerCount} writers, half as many readers, job creation and store reads. */
+  public void startLoad(int writerCount) {
+    waitForReadiness();
+    RequestFactory factory = new RequestFactory(random);
+    retryingClient.sendRequests(
+        retryingClient.pickReplica(),
+        organizations.getDormant().stream().map(factory::newEvent).toList());
+    isLoadRunning = true;
+    for (int index = 0; index < writerCount; index++) {
+      startLoop(newWorker(index)::sendWrite, 0);
+    }
+    for (int index = 0; index < writerCount / 2; index++) {
+      startLoop(newWorker(index)::sendRead, 10);
+    }
+    for (int index = 0; index < JOB_THREAD_COUNT; index++) {
+      Random jobRandom = new Random(random.nextLong());
+      startLoop(() -> jobs.scheduleJobs(jobRandom), 300);
+    }
+    Random storeRandom = new Random(random.nextLong());
+    startLoop(() -> readRandomStoreObject(storeRandom), 0);
+    printProgress("load started");
+  }
+
+  /** Tests the 10 s bound. All faults must have ended. */
+  public void stopLoadAndProbe() {
+    isLoadRunning = false;
+    printProgress("load stopped; waiting for stable membership");
+    waitForReadiness();
+    Tasks.sleepMillis(STABILITY_PERIOD.toMillis());
+    loops.forEach(CompletableFuture::join);
+
+    recorder.setPhase(Phase.PROBE);
+    List<URI> replicas = listReadyReplicas();
+    retryingClient.setReplicas(replicas);
+    probedOrgs.addAll(organizations.getActive());
+    probedOrgs.addAll(organizations.getDormant());
+    replicas.forEach(replica -> probedOrgs.add(organizations.createName()));
+    RequestFactory factory = new RequestFactory(random);
+    for (URI replica : replicas) {
+      retryingClient.sendRequests(replica, probedOrgs.stream().map(factory::newEvent).toList());
+    }
+    Tasks.runInParallel(
+        organizations.getActive(),
+        org -> replicas.forEach(r -> client.sendRequest(r, Request.ofRead(Kind.READ_OWNER, org))));
+  }
+
+  /** Waits for jobs and webhooks, and then reads every organization through its owner. */
+  public void readFinalState() {
+    printProgress("waiting for jobs and webhooks");
+    // No request may reach an idle organization before this wait ends.
+    Tasks.waitUntil(
+        () -> provider.getReceivedJobIds().containsAll(jobs.getWebhookJobIds()), DELIVERY_TIMEOUT);
+    recorder.setPhase(Phase.SETTLE);
+    retryingClient.resolveWrites();
+    jobs.cancelCronJobs();
+    Set<String> busyOrgs = ConcurrentHashMap.newKeySet();
+    busyOrgs.addAll(organizations.getActive());
+    busyOrgs.addAll(organizations.getJobOrgs());
+    List<String> orgsWithJobs = List.copyOf(busyOrgs);
+    Tasks.waitUntil(
+        () -> {
+          Tasks.runInParallel(List.copyOf(busyOrgs), org -> removeIfFinished(busyOrgs, org));
+          return busyOrgs.isEmpty();
+        },
+        DELIVERY_TIMEOUT);
+
+    recorder.setPhase(Phase.FINAL);
+    Tasks.runInParallel(orgsWithJobs, this::readListings);
+    probedOrgs.addAll(organizations.getJobOrgs());
+    Tasks.runInParallel(probedOrgs, org -> readOrg(Kind.READ_USAGE, org));
+  }
+
+  /** Needs no replica. */
+  public void readFinalStore() {
+    printProgress("reading the store");
+    store.runFsck();
+    for (String org : organizations.getActive().subList(0, FINAL_STORE_READ_COUNT)) {
+      store.readUsage(org);
+    }
+    store.readEntries(organizations.getActive().get(0));
+  }
+
+  private Worker newWorker(int index) {
+    URI replica = deployment.replicas().get(index % deployment.replicas().size());
+    return new Worker(
+        client, retryingClient, organizations, replica, new Random(random.nextLong()));
+  }
+
+  private void startLoop(Runnable step, long delayMillis) {
+    loops.add(
+        Tasks.startTask(
+            () -> {
+              while (isLoadRunning) {
+                step.run();
+                Tasks.sleepMillis(delayMillis);
+              }
+            }));
+  }
+
+  private void readRandomStoreObject(Random storeRandom) {
+    switch (storeRandom.nextInt(12)) {
+      case 0 -> store.runFsck();
+      case 1, 2, 3 -> store.readEntries(organizations.pickActive(storeRandom));
+      default -> store.readUsage(organizations.pickActive(storeRandom));
+    }
+  }
+
+  private void waitForReadiness() {
+    Tasks.waitUntil(
+        () -> pollReadiness().size() == deployment.replicas().size(), READINESS_TIMEOUT);
+  }
+
+  private List<URI> listReadyReplicas() {
+    List<URI> replicas = pollReadiness();
+    if (replicas.isEmpty()) {
+      throw new IllegalStateException("no replica is ready among " + deployment.replicas());
+    }
+    return replicas;
+  }
+
+  private List<URI> pollReadiness() {
+    List<URI> readyReplicas = new CopyOnWriteArrayList<>();
+    Tasks.runInParallel(
+        deployment.replicas(),
+        replica -> {
+          if (client.sendRequest(replica, Request.ofRead(Kind.READ_READINESS, "")).status()
+              == 200) {
+            readyReplicas.add(replica);
+          }
+        });
+    return readyReplicas;
+  }
+
+  private void removeIfFinished(Set<String> busyOrgs, String org) {
+    boolean hasPendingJob =
+        Json.getElements(readOrg(Kind.LIST_JOBS, org).response(), "jobs").stream()
+            .anyMatch(job -> job.hasNonNull("next_run_at"));
+    if (!hasPendingJob
+        && readOrg(Kind.LIST_DELIVERIES, org).response().path("deliveries").isEmpty()) {
+      busyOrgs.remove(org);
+    }
+  }
+
+  private void readListings(String org) {
+    List.of(Kind.LIST_JOBS, Kind.LIST_DELIVERIES, Kind.LIST_ENTRIES)
+        .forEach(kind -> readOrg(kind, org));
+    String cursor = "";
+    do {
+      Call page = retryingClient.sendRequest(Request.ofRead(Kind.LIST_INVOICES, org, cursor));
+      cursor = page.response().path("next_cursor").asText("");
+    } while (!cursor.isEmpty());
+  }
+
+  private Call readOrg(Kind kind, String org) {
+    return retryingClient.sendRequest(Request.ofRead(kind, org));
+  }
+}

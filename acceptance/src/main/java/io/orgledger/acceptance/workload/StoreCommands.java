@@ -1,0 +1,83 @@
+package io.orgledger.acceptance.workload;
+
+import io.orgledger.acceptance.history.Call;
+import io.orgledger.acceptance.history.Json;
+import io.orgledger.acceptance.history.Kind;
+import io.orgledger.acceptance.history.Recorder;
+import io.orgledger.acceptance.history.Request;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Reads the store through the command line, and records the output. */
+final class StoreCommands {
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+  private final Deployment deployment;
+  private final Recorder recorder;
+
+  StoreCommands(Deployment deployment, Recorder recorder) {
+    this.deployment = deployment;
+    this.recorder = recorder;
+  }
+
+  void readUsage(String org) {
+    recordCommand(Request.ofRead(Kind.STORE_USAGE, org), "get", org);
+  }
+
+  void readEntries(String org) {
+    recordCommand(Request.ofRead(Kind.STORE_ENTRIES, org), "get", "--entries", org);
+  }
+
+  /** Also deletes garbage, which must be safe beside live replicas. */
+  void runFsck() {
+    recordCommand(Request.ofRead(Kind.FSCK, ""), "fsck", "--json", "--collect");
+  }
+
+  private void recordCommand(Request request, String... arguments) {
+    long startMicros = recorder.getTimeMicros();
+    Output output = runCommand(arguments);
+    recorder.recordCall(
+        request,
+        startMicros,
+        output.succeeded() ? 200 : Call.NO_RESPONSE,
+        Json.parseText(output.stdout().isBlank() ? output.stderr() : output.stdout()));
+  }
+
+  private record Output(boolean succeeded, String stdout, String stderr) {}
+
+  private Output runCommand(String... arguments) {
+    List<String> command = new ArrayList<>(List.of(deployment.launcher()));
+    command.addAll(List.of(arguments));
+    command.addAll(deployment.storeFlags());
+    try {
+      Path stdoutFile = Files.createTempFile("acceptance", ".out");
+      Path stderrFile = Files.createTempFile("acceptance", ".err");
+      try {
+        Process process =
+            Launcher.newProcess(command, deployment.environment())
+                .redirectOutput(stdoutFile.toFile())
+                .redirectError(stderrFile.toFile())
+                .start();
+        if (!process.waitFor(TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
+          process.destroyForcibly().waitFor();
+        }
+        return new Output(
+            process.exitValue() == 0, Files.readString(stdoutFile), Files.readString(stderrFile));
+      } finally {
+        Files.delete(stdoutFile);
+        Files.delete(stderrFile);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot run " + command, e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("interrupted while running " + command, e);
+    }
+  }
+}
