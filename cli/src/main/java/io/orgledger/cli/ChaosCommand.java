@@ -88,6 +88,14 @@ final class ChaosCommand implements Callable<Integer> {
   Duration pauseDuration;
 
   @Option(
+      names = "--stable-every",
+      defaultValue = "2m",
+      converter = SecondsConverter.class,
+      paramLabel = "TIME",
+      description = "Then faults stop for 10 s, and every key gets a write. Default: 2m.")
+  Duration stableInterval;
+
+  @Option(
       names = "--rate",
       defaultValue = "500",
       paramLabel = "N",
@@ -179,6 +187,10 @@ final class ChaosCommand implements Callable<Integer> {
         spec,
         !duration.isZero() && !maxFaultDuration.isZero(),
         "--duration and --max-fault-duration must be at least 1s");
+    Flags.checkUsage(
+        spec,
+        stableInterval.compareTo(maxFaultDuration) >= 0,
+        "--stable-every must be at least --max-fault-duration");
     Flags.checkReplicaUrls(spec, replicaUrls);
     Flags.checkUsage(
         spec,
@@ -219,11 +231,12 @@ final class ChaosCommand implements Callable<Integer> {
       List<FaultKind> defaultKinds =
           isMonthEnd ? List.of(FaultKind.DEPLOY_CRASH) : List.of(FaultKind.values());
       var faults =
-          new FaultSchedule(
+          new FaultSchedule.Settings(
               faultKinds.isEmpty() ? defaultKinds : faultKinds,
               seed,
               maxFaultDuration,
               pauseDuration,
+              stableInterval,
               network,
               directory.resolve(FaultSpan.FILE_NAME));
       recordRun(deployment, /* hasProvider= */ true, faults);
@@ -239,7 +252,8 @@ final class ChaosCommand implements Callable<Integer> {
     return deployment;
   }
 
-  private void recordRun(Deployment deployment, boolean hasProvider, @Nullable FaultSchedule faults)
+  private void recordRun(
+      Deployment deployment, boolean hasProvider, FaultSchedule.@Nullable Settings faults)
       throws IOException, InterruptedException {
     if (generator.cpuList != null) {
       CpuAffinity.pinCurrentProcess(generator.cpuList);

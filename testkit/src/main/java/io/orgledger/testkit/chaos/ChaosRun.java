@@ -7,6 +7,7 @@ import io.orgledger.testkit.history.HistoryWriter;
 import io.orgledger.testkit.history.RunNames;
 import io.orgledger.testkit.history.proto.Header;
 import io.orgledger.testkit.history.proto.HistoryRecord;
+import io.orgledger.testkit.history.proto.StablePeriod;
 import io.orgledger.testkit.load.EpochClock;
 import io.orgledger.testkit.load.LoadGenerator;
 import io.orgledger.testkit.load.LoadSettings;
@@ -26,8 +27,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One recorder's run: load with faults, 10 seconds of load without, a write to every key, a wait
- * for jobs and webhooks, and store reads of every key after the local replicas are killed.
+ * One recorder's run. It repeats load with faults, 10 seconds of load without, and a write to every
+ * key. Then it waits for jobs and webhooks, kills the local replicas, and reads every key from the
+ * store.
  *
  * @param startTime when the load starts, or null for as soon as possible
  * @param ledgerRate invoices, transactions and jobs per second in this process
@@ -45,7 +47,7 @@ public record ChaosRun(
     int storeReadRate,
     boolean isMonthEnd,
     boolean usesWebhooks,
-    @Nullable FaultSchedule faults) {
+    FaultSchedule.@Nullable Settings faults) {
   private static final Duration STABLE_DURATION = Duration.ofSeconds(10);
 
   /** Covers three webhook attempts that were each lost with a replica, at 30 s per attempt. */
@@ -79,9 +81,11 @@ public record ChaosRun(
             CompletableFuture.allOf(
                 sendLedgerLoad(ledger, period),
                 PacedTasks.runTasks(period, storeReadCount, i -> usage.recordStoreRead(reader)));
-        sendUsageUntilStable(deployment, generator, period, history, progress);
-        progress.accept("Writing to every key, 10 s after the last fault");
-        generator.writeEveryKey(SWEEP_CONCURRENCY).join();
+        FaultSchedule schedule =
+            faults == null ? null : new FaultSchedule(faults, deployment, history, progress);
+        do {
+          runCycle(generator, schedule, period, history, progress);
+        } while (EpochClock.getNanos() < period.getEndNanos());
         operations.join();
       }
       var finalReads = new FinalReads(reader, names);
@@ -127,26 +131,36 @@ public record ChaosRun(
     return PacedTasks.runTasks(period, operationCount, index -> ledger.sendOperation(end));
   }
 
-  private void sendUsageUntilStable(
-      Deployment deployment,
+  /** Availability is tested in every cycle, because a later fault can repair a stalled key. */
+  private void runCycle(
       LoadGenerator generator,
+      @Nullable FaultSchedule schedule,
       MeasuredPeriod period,
       HistoryWriter history,
       Consumer<String> progress)
       throws InterruptedException {
-    // The last fault can outlast the period, so the load has no end until that is repaired.
+    // A fault can outlast the period, so the load has no end until that is repaired.
     var unbounded =
         new MeasuredPeriod(period.startEpochSecond(), Duration.ofDays(365).toSeconds(), 0);
     CompletableFuture<Void> usageLoad = generator.runWorkload(workload, unbounded);
-    if (faults != null) {
+    if (schedule == null) {
+      EpochClock.sleepUntil(period.getEndNanos());
+    } else {
       EpochClock.sleepUntil(period.getStartNanos());
-      faults.runFaults(deployment, period.getEndNanos(), history, progress);
+      schedule.runFaults(period.getEndNanos());
     }
-    EpochClock.sleepUntil(period.getEndNanos());
     Thread.sleep(STABLE_DURATION.toMillis());
-    history.writeRecord(HistoryRecord.newBuilder().setStableMicros(HistoryWriter.getMicros()));
+    long stableMicros = HistoryWriter.getMicros();
     generator.stopArrivals();
     usageLoad.join();
+    progress.accept("Writing to every key, 10 s after the last fault");
+    generator.writeEveryKey(SWEEP_CONCURRENCY).join();
+    history.writeRecord(
+        HistoryRecord.newBuilder()
+            .setStablePeriod(
+                StablePeriod.newBuilder()
+                    .setStartMicros(stableMicros)
+                    .setEndMicros(HistoryWriter.getMicros())));
   }
 
   /** Polls the store, because a request to a replica would wake an idle key. */

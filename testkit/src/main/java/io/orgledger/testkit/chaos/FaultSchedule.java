@@ -10,10 +10,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -21,86 +23,130 @@ import java.util.stream.Collectors;
 /**
  * Runs two seeded sequences of faults concurrently: replica faults, and store and network faults.
  * Each sequence goes through its kinds in a random order, and then again in another.
- *
- * @param maxDuration bounds the random duration of a fault, and of the gap before it
- * @param file receives each fault when it ends
  */
-public record FaultSchedule(
-    List<FaultKind> kinds,
-    long seed,
-    Duration maxDuration,
-    Duration pauseDuration,
-    ProxyNetwork network,
-    Path file) {
+public final class FaultSchedule {
   private static final int MIN_DURATION_MILLIS = 500;
 
-  /** Starts no fault after {@code endNanos}, and returns when the last one is repaired. */
-  void runFaults(
-      Deployment deployment, long endNanos, HistoryWriter history, Consumer<String> progress)
-      throws InterruptedException {
+  private final Settings settings;
+  private final HistoryWriter history;
+  private final Consumer<String> progress;
+  private final List<Sequence> sequences = new ArrayList<>();
+
+  /**
+   * The faults of a run.
+   *
+   * @param maxDuration bounds the random duration of a fault, and of the gap before it
+   * @param stableInterval the time for which faults start before availability is tested
+   * @param file receives each fault when it ends
+   */
+  public record Settings(
+      List<FaultKind> kinds,
+      long seed,
+      Duration maxDuration,
+      Duration pauseDuration,
+      Duration stableInterval,
+      ProxyNetwork network,
+      Path file) {}
+
+  FaultSchedule(
+      Settings settings, Deployment deployment, HistoryWriter history, Consumer<String> progress) {
+    this.settings = settings;
+    this.history = history;
+    this.progress = progress;
     Map<Boolean, List<FaultKind>> kindsByTarget =
-        kinds.stream().collect(Collectors.partitioningBy(FaultKind::isReplicaFault));
-    Random seeds = new Random(seed);
-    List<Thread> threads = new ArrayList<>();
+        settings.kinds().stream().collect(Collectors.partitioningBy(FaultKind::isReplicaFault));
+    Random seeds = new Random(settings.seed());
     kindsByTarget.forEach(
-        (isReplicaFault, sequence) -> {
+        (isReplicaFault, kinds) -> {
           FaultInjector injector =
               isReplicaFault
-                  ? new ReplicaFaults(deployment, pauseDuration)
-                  : new InfrastructureFaults(deployment, network);
-          Random random = new Random(seeds.nextLong());
-          Runnable task =
-              () -> {
-                try {
-                  runSequence(
-                      new ArrayList<>(sequence), injector, random, endNanos, history, progress);
-                } catch (InterruptedException e) {
-                  Thread.currentThread().interrupt();
-                }
-              };
-          threads.add(new Thread(task, "faults"));
+                  ? new ReplicaFaults(deployment, settings.pauseDuration())
+                  : new InfrastructureFaults(deployment, settings.network());
+          if (!kinds.isEmpty()) {
+            sequences.add(new Sequence(kinds, injector, new Random(seeds.nextLong())));
+          }
         });
+  }
+
+  /**
+   * Continues the sequences for one stable interval, but starts no fault after {@code endNanos}.
+   * Returns when the last fault is repaired.
+   */
+  void runFaults(long endNanos) throws InterruptedException {
+    long stopNanos =
+        Math.min(endNanos, EpochClock.getNanos() + settings.stableInterval().toNanos());
+    List<Thread> threads =
+        sequences.stream()
+            .map(item -> new Thread(() -> item.runUntil(stopNanos), "faults"))
+            .toList();
     threads.forEach(Thread::start);
     for (Thread thread : threads) {
       thread.join();
     }
   }
 
-  private void runSequence(
-      List<FaultKind> sequence,
-      FaultInjector injector,
-      Random random,
-      long endNanos,
-      HistoryWriter history,
-      Consumer<String> progress)
-      throws InterruptedException {
-    while (!sequence.isEmpty()) {
-      Collections.shuffle(sequence, random);
-      for (FaultKind kind : sequence) {
-        long startNanos = EpochClock.getNanos() + drawDuration(random).toNanos();
-        if (startNanos >= endNanos) {
-          return;
+  private record PlannedFault(FaultKind kind, Duration gap, Duration duration, long seed) {}
+
+  /** Plans ahead, so that timing changes when a fault happens but not what it is. */
+  private final class Sequence {
+    private final List<FaultKind> kinds;
+    private final FaultInjector injector;
+    private final Random random;
+    private final Queue<PlannedFault> plan = new ArrayDeque<>();
+
+    Sequence(List<FaultKind> kinds, FaultInjector injector, Random random) {
+      this.kinds = new ArrayList<>(kinds);
+      this.injector = injector;
+      this.random = random;
+    }
+
+    void runUntil(long stopNanos) {
+      try {
+        while (true) {
+          if (plan.isEmpty()) {
+            Collections.shuffle(kinds, random);
+            for (FaultKind kind : kinds) {
+              plan.add(new PlannedFault(kind, drawDuration(), drawDuration(), random.nextLong()));
+            }
+          }
+          long startNanos = EpochClock.getNanos() + plan.element().gap().toNanos();
+          if (startNanos >= stopNanos) {
+            return;
+          }
+          EpochClock.sleepUntil(startNanos);
+          runFault(plan.remove());
         }
-        EpochClock.sleepUntil(startNanos);
-        Instant start = Instant.now().truncatedTo(ChronoUnit.MILLIS);
-        try {
-          String targets = injector.injectFault(kind, drawDuration(random), random);
-          var fault =
-              new FaultSpan(
-                  start, Instant.now().truncatedTo(ChronoUnit.MILLIS), kind + " " + targets);
-          fault.appendToFile(file);
-          long seconds = Duration.between(start, fault.end()).toSeconds();
-          progress.accept("  " + start + " for " + seconds + " s: " + fault.description());
-        } catch (IOException | RuntimeException e) {
-          String failure = kind + " at " + start + " failed: " + e;
-          progress.accept(failure);
-          history.writeRecord(HistoryRecord.newBuilder().setProcessFailure(failure));
-        }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
       }
     }
-  }
 
-  private Duration drawDuration(Random random) {
-    return Duration.ofMillis(random.nextLong(MIN_DURATION_MILLIS, maxDuration.toMillis()));
+    private void runFault(PlannedFault fault) throws InterruptedException {
+      Instant start = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+      try {
+        String description =
+            fault.kind()
+                + " "
+                + injector.injectFault(fault.kind(), fault.duration(), new Random(fault.seed()));
+        Instant end = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+        new FaultSpan(start, end, description).appendToFile(settings.file());
+        progress.accept(
+            "  "
+                + start
+                + " for "
+                + Duration.between(start, end).toSeconds()
+                + " s: "
+                + description);
+      } catch (IOException | RuntimeException e) {
+        String failure = fault.kind() + " at " + start + " failed: " + e;
+        progress.accept(failure);
+        history.writeRecord(HistoryRecord.newBuilder().setProcessFailure(failure));
+      }
+    }
+
+    private Duration drawDuration() {
+      return Duration.ofMillis(
+          random.nextLong(MIN_DURATION_MILLIS, settings.maxDuration().toMillis()));
+    }
   }
 }

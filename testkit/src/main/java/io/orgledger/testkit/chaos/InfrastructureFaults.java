@@ -76,17 +76,15 @@ final class InfrastructureFaults implements FaultInjector {
 
   private String partitionNetwork(FaultKind kind, Duration duration, Random random)
       throws InterruptedException {
-    // Replica faults run concurrently, so the number of live replicas must not affect the draws.
-    Random targets = new Random(random.nextLong());
     List<String> names = new ArrayList<>();
     requireNonNull(deployment.getLocalCluster()).getReplicas().forEach(r -> names.add(r.getName()));
     if (names.size() < 2) {
       return "skipped: fewer than 2 replicas run";
     }
-    Collections.shuffle(names, targets);
+    Collections.shuffle(names, random);
     String bridge = names.remove(0);
     int sizeBound = kind == FaultKind.PARTITION_BRIDGE ? names.size() - 1 : names.size();
-    Set<String> side = new TreeSet<>(names.subList(0, 1 + targets.nextInt(Math.max(1, sizeBound))));
+    Set<String> side = new TreeSet<>(names.subList(0, 1 + random.nextInt(Math.max(1, sizeBound))));
     network.cutLinks(selectLinks(kind, side, bridge));
     Thread.sleep(duration.toMillis());
     network.restoreLinks();

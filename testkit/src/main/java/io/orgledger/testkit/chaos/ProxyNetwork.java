@@ -20,11 +20,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,13 +44,16 @@ public final class ProxyNetwork implements LocalCluster.Routing, AutoCloseable {
           new DefaultThreadFactory("proxy", /* daemon= */ true),
           NioIoHandler.newFactory());
 
-  /** Owns the maps and {@link #isCut}, and keeps reads of {@code /proc} off the event loops. */
-  private final ExecutorService controller =
+  /** Reads {@code /proc}, which can take most of a second, off the event loops. */
+  private final ExecutorService scanner =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("partition", /* daemon= */ true));
 
-  private final List<Route> routes = new ArrayList<>();
-  private final Map<String, Long> pidsByName = new HashMap<>();
-  private @Nullable BiPredicate<String, String> isCut;
+  private final List<Route> routes = new CopyOnWriteArrayList<>();
+  private final Map<String, Long> pidsByName = new ConcurrentHashMap<>();
+  private final AtomicBoolean isScanQueued = new AtomicBoolean();
+
+  /** Null if no link is cut. */
+  private volatile @Nullable BiPredicate<String, String> isCut;
 
   /** A name keeps its advertised port across restarts, as it does on a fixed host. */
   private final Map<String, Integer> advertisedPortsByName = new ConcurrentHashMap<>();
@@ -82,77 +86,83 @@ public final class ProxyNetwork implements LocalCluster.Routing, AutoCloseable {
   public void onProcessStarted(ServerProcess process) {
     String name = process.getName();
     List<TcpProxy> proxies = requireNonNull(proxiesByName.get(name));
-    controller.execute(() -> pidsByName.put(name, process.getPid()));
+    pidsByName.put(name, process.getPid());
     // Peers must get "connection refused" from a dead replica, as they do without the proxy.
     ProcessHandle.of(process.getPid())
         .map(ProcessHandle::onExit)
         .orElse(CompletableFuture.completedFuture(null))
-        .thenRunAsync(() -> proxies.forEach(TcpProxy::close), controller);
+        .thenRunAsync(() -> proxies.forEach(TcpProxy::close));
   }
 
   /**
    * Cuts the links for which {@code predicate} holds, and restores all others. A replica sends only
    * over connections that it opened, so a link is the connections from source to destination.
    */
-  void cutLinks(@Nullable BiPredicate<String, String> predicate) {
-    CompletableFuture.runAsync(
-            () -> {
-              isCut = predicate;
-              SocketOwners owners = findOwners();
-              for (Route route : routes) {
-                for (TcpProxy.Connection connection : route.proxy().getConnections()) {
-                  updateConnection(route.name(), route.isToStore(), connection, owners);
-                }
-              }
-            },
-            controller)
-        .join();
+  void cutLinks(BiPredicate<String, String> predicate) {
+    isCut = predicate;
+    CompletableFuture.runAsync(this::scanConnections, scanner).join();
   }
 
-  void restoreLinks() {
-    cutLinks(null);
+  synchronized void restoreLinks() {
+    isCut = null;
+    for (Route route : routes) {
+      route.proxy().getConnections().forEach(connection -> connection.setBlocked(false));
+    }
   }
 
   @Override
   public void close() {
-    controller.shutdownNow();
+    scanner.shutdownNow();
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
   }
 
   private TcpProxy openProxy(String name, boolean isToStore, int port, int targetPort)
       throws IOException {
-    Consumer<TcpProxy.Connection> onAccept =
-        connection ->
-            controller.execute(
-                () ->
-                    updateConnection(name, isToStore, connection, isToStore ? null : findOwners()));
-    var proxy = new TcpProxy(eventLoops, port, targetPort, onAccept);
-    controller.execute(() -> routes.add(new Route(name, isToStore, proxy)));
+    var proxy =
+        new TcpProxy(
+            eventLoops,
+            port,
+            targetPort,
+            connection -> admitConnection(name, isToStore, connection));
+    routes.add(new Route(name, isToStore, proxy));
     return proxy;
   }
 
-  private void updateConnection(
-      String name,
-      boolean isToStore,
-      TcpProxy.Connection connection,
-      @Nullable SocketOwners owners) {
-    if (isCut == null) {
-      connection.setBlocked(false);
-    } else if (isToStore) {
-      connection.setBlocked(isCut.test(name, STORE));
-    } else {
-      String source =
-          owners == null ? null : owners.findOwner(connection.sourcePort, connection.proxyPort);
-      connection.setBlocked(source != null && isCut.test(source, name));
+  private synchronized void admitConnection(
+      String name, boolean isToStore, TcpProxy.Connection connection) {
+    BiPredicate<String, String> predicate = isCut;
+    if (predicate == null || isToStore) {
+      connection.setBlocked(predicate != null && predicate.test(name, STORE));
+    } else if (!isScanQueued.getAndSet(true)) {
+      scanner.execute(this::scanConnections);
     }
   }
 
-  /** Returns null if no link is cut, since the owners do not matter then. */
-  private @Nullable SocketOwners findOwners() {
+  /** Blocks or unblocks each connection that exists now, by the replica that opened it. */
+  private void scanConnections() {
+    isScanQueued.set(false);
+    Map<TcpProxy.Connection, Route> routesByConnection = new HashMap<>();
+    for (Route route : routes) {
+      route.proxy().getConnections().forEach(item -> routesByConnection.put(item, route));
+    }
+    SocketOwners owners;
     try {
-      return isCut == null ? null : new SocketOwners(pidsByName);
+      owners = new SocketOwners(pidsByName);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+    synchronized (this) {
+      BiPredicate<String, String> predicate = isCut;
+      routesByConnection.forEach(
+          (connection, route) -> {
+            String source =
+                route.isToStore()
+                    ? route.name()
+                    : owners.findOwner(connection.sourcePort, connection.proxyPort);
+            String destination = route.isToStore() ? STORE : route.name();
+            connection.setBlocked(
+                predicate != null && source != null && predicate.test(source, destination));
+          });
     }
   }
 }

@@ -86,7 +86,7 @@ public final class HistoryChecker {
       audit = new AuditCheck(header.getStorePrefix(), findings);
       audit.replayTrail(auditDirectory);
     }
-    var timeline = new LatencyTimeline(header.getStartMicros(), recorders.get(0).stableMicros);
+    var timeline = new LatencyTimeline(header.getStartMicros(), recorders.get(0).settledMicros);
     long attemptCount = 0;
     for (HistorySummary recorder : recorders) {
       attemptCount += recorder.attemptCount;
@@ -163,7 +163,7 @@ public final class HistoryChecker {
     }
     RunningSum usage = new RunningSum(records.getWrites(Kind.EVENT));
     UsageCheck.checkTotals(records, usage);
-    UsageCheck.checkAvailability(records, recorder.stableMicros);
+    recorder.stablePeriods.forEach(period -> UsageCheck.checkAvailability(records, period));
     CreditCheck.checkKey(records);
     new InvoiceCheck(records).checkKey(recorder.header, usage, deliveries);
   }

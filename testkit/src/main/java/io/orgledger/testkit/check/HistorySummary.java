@@ -3,6 +3,7 @@ package io.orgledger.testkit.check;
 import io.orgledger.testkit.history.HistoryReader;
 import io.orgledger.testkit.history.proto.Header;
 import io.orgledger.testkit.history.proto.HistoryRecord;
+import io.orgledger.testkit.history.proto.StablePeriod;
 import io.orgledger.testkit.history.proto.WebhookDelivery;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,13 +14,14 @@ import java.util.List;
 final class HistorySummary {
   final Path file;
   final List<WebhookDelivery> deliveries = new ArrayList<>();
+  final List<StablePeriod> stablePeriods = new ArrayList<>();
   final List<String> processFailures = new ArrayList<>();
 
   /** The default instance in a payment provider's file. */
   Header header = Header.getDefaultInstance();
 
   long attemptCount;
-  long stableMicros;
+
   long settledMicros;
 
   HistorySummary(Path file) throws IOException {
@@ -39,7 +41,7 @@ final class HistorySummary {
       case ATTEMPT -> attemptCount++;
       case HEADER -> header = record.getHeader();
       case WEBHOOK -> deliveries.add(record.getWebhook());
-      case STABLE_MICROS -> stableMicros = record.getStableMicros();
+      case STABLE_PERIOD -> stablePeriods.add(record.getStablePeriod());
       case SETTLED_MICROS -> settledMicros = record.getSettledMicros();
       case PROCESS_FAILURE -> processFailures.add(record.getProcessFailure());
       case FINAL_STATE, TYPE_NOT_SET -> {}

@@ -7,7 +7,9 @@ public enum Property {
   STORE_ORDER("Promises 1-3 in the store: no lower round lands after a higher one", "puts"),
   SINGLE_HISTORY("Promise 3: one write per version, in real-time order", "saved writes"),
   STORE_READS("Promise 4: a store read has every earlier saved write", "store reads"),
-  AVAILABILITY("Promise 5: every key accepts a write after 10 s of stability", "keys"),
+  AVAILABILITY(
+      "Promise 5: every key accepts a write after 10 s of stability",
+      "keys, over all stable periods"),
   EXACTLY_ONCE("Promise 6: a retried write is applied once", "resent writes"),
   OWNER_READS("Promise 6: owner reads are linearizable", "owner reads"),
   JOBS("Promise 7: a job on an idle key runs, with one effect", "jobs"),
@@ -16,7 +18,7 @@ public enum Property {
   BILLING("Usage is billed once", "invoices"),
   CHARGES("An invoice is charged once, and only after it is saved", "collected invoices"),
   CREDIT_LIMITS("Transactions are atomic and keep their limits", "transactions"),
-  RUN_HEALTH("No process fails, and no valid request is rejected", "recorders");
+  RUN_HEALTH("No process fails, and no valid request is rejected", "recorder(s)");
 
   final String title;
 

@@ -4,6 +4,9 @@ import io.orgledger.testkit.history.proto.Attempt;
 import io.orgledger.testkit.history.proto.FinalState;
 import io.orgledger.testkit.history.proto.Kind;
 import io.orgledger.testkit.history.proto.Outcome;
+import io.orgledger.testkit.history.proto.StablePeriod;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
 
 /** Checks each total that was read against the events up to the read's version. */
 final class UsageCheck {
@@ -36,12 +39,14 @@ final class UsageCheck {
     }
   }
 
-  /** Checks the events that were sent after {@code stableMicros}. */
-  static void checkAvailability(KeyRecords records, long stableMicros) {
+  /** Checks the events that were sent during {@code period}. */
+  static void checkAvailability(KeyRecords records, StablePeriod period) {
     records.addChecked(Property.AVAILABILITY, 1);
     boolean hasAcceptedWrite = false;
     for (Attempt attempt : records.attempts) {
-      if (attempt.getKind() == Kind.EVENT && attempt.getStartMicros() >= stableMicros) {
+      if (attempt.getKind() == Kind.EVENT
+          && attempt.getStartMicros() >= period.getStartMicros()
+          && attempt.getStartMicros() < period.getEndMicros()) {
         hasAcceptedWrite |= RecordedWrite.isAcknowledgement(attempt);
         // A failed connection is no violation: the URL may be that of a replica that is gone.
         if (attempt.getOutcome() == Outcome.UNAVAILABLE
@@ -51,7 +56,10 @@ final class UsageCheck {
       }
     }
     if (!hasAcceptedWrite) {
-      records.addViolation(Property.AVAILABILITY, "no write was accepted in the stable cluster");
+      records.addViolation(
+          Property.AVAILABILITY,
+          "no write was accepted in the stable period from %s",
+          Instant.ofEpochMilli(TimeUnit.MICROSECONDS.toMillis(period.getStartMicros())));
     }
   }
 

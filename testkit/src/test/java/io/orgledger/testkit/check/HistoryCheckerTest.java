@@ -143,6 +143,12 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void acceptsRefusalAfterFaultsResume() throws IOException {
+    history.refusedEvent.setStartMicros(SampleHistory.SETTLED_MICROS);
+    assertViolations();
+  }
+
+  @Test
   void detectsKeyWithoutWriteInStableCluster() throws IOException {
     history.lastEvent.setStartMicros(SampleHistory.STABLE_MICROS - 1);
     assertViolations(Property.AVAILABILITY);

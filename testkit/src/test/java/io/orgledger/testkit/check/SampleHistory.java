@@ -10,6 +10,7 @@ import io.orgledger.testkit.history.proto.Header;
 import io.orgledger.testkit.history.proto.HistoryRecord;
 import io.orgledger.testkit.history.proto.Kind;
 import io.orgledger.testkit.history.proto.Outcome;
+import io.orgledger.testkit.history.proto.StablePeriod;
 import io.orgledger.testkit.history.proto.WebhookDelivery;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -125,7 +126,12 @@ final class SampleHistory {
     try (var history = HistoryWriter.createFile(directory.resolve("recorder.history"))) {
       history.writeRecord(HistoryRecord.newBuilder().setHeader(header));
       attempts.forEach(history::writeAttempt);
-      history.writeRecord(HistoryRecord.newBuilder().setStableMicros(STABLE_MICROS));
+      history.writeRecord(
+          HistoryRecord.newBuilder()
+              .setStablePeriod(
+                  StablePeriod.newBuilder()
+                      .setStartMicros(STABLE_MICROS)
+                      .setEndMicros(SETTLED_MICROS)));
       history.writeRecord(HistoryRecord.newBuilder().setSettledMicros(SETTLED_MICROS));
       processFailures.forEach(
           text -> history.writeRecord(HistoryRecord.newBuilder().setProcessFailure(text)));
