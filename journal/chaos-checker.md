@@ -1,0 +1,30 @@
+# Checking promises from outside
+
+## Problem
+
+Real processes must be checked against every promise, for 30 minutes and from several machines whose clocks
+differ by tens of milliseconds, while an acknowledgement takes about 60 ms.
+
+## Decisions
+
+- **No linearizability search.** Answers carry versions, so the order is given, and the check is a sort and a
+  prefix maximum per key. A general search was not built.
+- **Disjoint keys per recorder**, not an allowance for clock skew. An allowance of 50 ms would hide a read that
+  is stale by one commit. With disjoint keys each comparison uses one monotonic clock, and files need no merge.
+  The cost: two machines never race on one key. One recorder still sends to all replicas.
+- **Refused events are not resent.** A retry would make an applied "unavailable" look like a duplicate. Events
+  with an unknown attempt are retried through refusals, so that totals stay exact.
+- **Each job has its own key**, since a second job's request would wake the key for the first.
+- **The audit replays the simulator's `StoreAudit`**, which shares only the decoders with the replica.
+- **Proxies, not network namespaces**, which need privileges or user namespaces. A replica advertises one
+  address to all peers, so the proxy finds the source of a connection in `/proc`.
+
+## Wrong guesses
+
+- One availability test at the end of the run. Deploys in between would repair a stalled key, so a 30-minute run
+  tested promise 5 once. Faults now stop every 2 minutes.
+- One scan of `/proc` per new connection. With 44,000 sockets on the shared machine, reading the table took 0.4 s,
+  scans queued up, and partitions planned for at most 15 s lasted 19 and 22 s. One scan now serves all waiting
+  connections, and neither store connections nor the end of a partition wait for it.
+- Binding a proxy's port straight after closing it failed once with "address in use". The proxy now waits for the
+  selector's next poll, in which the JDK releases the socket.
