@@ -67,7 +67,7 @@ final class LivenessCheck {
     // An idle replica finds a seal that nobody has announced only at its next commit.
     waitUntilResolved(() -> findReplica(replica -> !replica.isReady(), "not ready"), WRITE_TIMEOUT);
     if (jobsMustRun) {
-      waitUntilResolved(this::findKeyWithJobs, JOB_TIMEOUT);
+      waitForJobs();
     }
     checkWrites(keysWithJobs);
     checkReads();
@@ -111,6 +111,23 @@ final class LivenessCheck {
         .map(replica -> replica.getAddress() + " is still " + problem)
         .findFirst()
         .orElse(null);
+  }
+
+  /**
+   * A backlog on tiny pages can take minutes, so the timeout starts again with each finished job.
+   */
+  private void waitForJobs() {
+    while (findKeyWithJobs() != null) {
+      long finishedCount = countFinishedJobs();
+      waitUntilResolved(
+          () -> countFinishedJobs() > finishedCount ? null : findKeyWithJobs(), JOB_TIMEOUT);
+    }
+  }
+
+  private long countFinishedJobs() {
+    return cluster.getLiveReplicas().stream()
+        .mapToLong(r -> r.getMetric("timers_fired_total") + r.getMetric("outbox_completions_total"))
+        .sum();
   }
 
   private boolean hasJobs(String key) {
