@@ -4,6 +4,7 @@ import io.orgledger.api.StoreLocation;
 import io.vertx.core.internal.ContextInternal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
@@ -81,15 +82,19 @@ final class S3Signer {
   }
 
   private void scheduleRefresh() {
-    context.setTimer(
-        REFRESH_INTERVAL_MILLIS,
-        timerId ->
-            context
-                .executeBlocking(provider::resolveCredentials)
-                .onSuccess(renewed -> credentials = renewed)
-                .onFailure(
-                    e -> warningLog.logWarning("cannot renew AWS credentials: {}", e.toString()))
-                .onComplete(result -> scheduleRefresh()));
+    context.setTimer(REFRESH_INTERVAL_MILLIS, timerId -> refreshCredentials());
+  }
+
+  private void refreshCredentials() {
+    try {
+      context
+          .executeBlocking(provider::resolveCredentials)
+          .onSuccess(renewed -> credentials = renewed)
+          .onFailure(e -> warningLog.logWarning("cannot renew AWS credentials: {}", e.toString()))
+          .onComplete(result -> scheduleRefresh());
+    } catch (RejectedExecutionException closing) {
+      // Vert.x stops its workers before its event loops, so the timer can fire in between.
+    }
   }
 
   /**
