@@ -81,6 +81,13 @@ public final class Main implements Callable<Integer> {
     subcommands.put("store", StoreCommand.class);
     subcommands.put("replica", ReplicaCommand.class);
     subcommands.put("get", GetCommand.class);
+    subcommands.put("status", StatusCommand.class);
+    subcommands.put("orgs", OrgsCommand.class);
+    subcommands.put("explain", ExplainCommand.class);
+    subcommands.put("jobs", JobsCommand.class);
+    subcommands.put("resume", ResumeCommand.class);
+    subcommands.put("export", ExportCommand.class);
+    subcommands.put("import", ImportCommand.class);
     subcommands.put("fsck", FsckCommand.class);
     subcommands.put("bench", BenchCommand.class);
     subcommands.put("chaos", ChaosCommand.class);

@@ -85,6 +85,50 @@ public final class Invoices {
 
   private Invoices() {}
 
+  /** Stores an invoice that another system has issued, and makes later numbers exceed its own. */
+  public static Invoice importInvoice(
+      Transaction transaction,
+      InvoiceRequest request,
+      long number,
+      Status status,
+      long createdAtMillis) {
+    InvoiceDraft.checkRequest(request);
+    checkNumber("number", number);
+    Rejections.checkUnique(!hasInvoice(transaction, request.getId()), "invoice", request.getId());
+    Rejections.checkUnique(
+        transaction.get(EntryNames.ofInvoice(number)) == null,
+        "invoice number",
+        Long.toString(number));
+    transaction.put(EntryNames.ofInvoiceId(request.getId()), Codec.LONG, number);
+    long lastNumber = Math.max(number, transaction.getLong(EntryNames.LAST_INVOICE_NUMBER));
+    transaction.put(EntryNames.LAST_INVOICE_NUMBER, Codec.LONG, lastNumber);
+    return putInvoice(
+        transaction,
+        InvoiceDraft.buildInvoice(transaction, request)
+            .setNumber(number)
+            .setStatus(status)
+            .setCreatedAtMillis(createdAtMillis));
+  }
+
+  /** Sets the number of the next invoice. Call it after the last {@link #importInvoice}. */
+  public static void importNextNumber(Transaction transaction, long nextNumber) {
+    checkNumber("next_invoice_number", nextNumber);
+    long lastNumber = transaction.getLong(EntryNames.LAST_INVOICE_NUMBER);
+    if (nextNumber <= lastNumber) {
+      throw new InvalidInputException(
+          "next_invoice_number",
+          "exceed the highest invoice number " + lastNumber,
+          Long.toString(nextNumber));
+    }
+    transaction.put(EntryNames.LAST_INVOICE_NUMBER, Codec.LONG, nextNumber - 1);
+  }
+
+  private static void checkNumber(String field, long number) {
+    if (number < 1) {
+      throw new InvalidInputException(field, "be positive", Long.toString(number));
+    }
+  }
+
   public static boolean hasInvoice(StateView view, String id) {
     return view.getLong(EntryNames.ofInvoiceId(id)) != 0;
   }

@@ -28,6 +28,7 @@ import io.orgledger.ledger.webhook.Deliveries;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operations on jobs. A {@code String} input is the job's id.
@@ -74,6 +75,25 @@ public final class Jobs {
   public static JobDefinition checkDefinition(JobDefinition definition, Instant now) {
     getValidatedFirstRun(definition, now);
     return definition;
+  }
+
+  /**
+   * Schedules a job from another system. A cron job continues with its first run at or after {@code
+   * nextRun}, so that a run between the old system's stop and the import is not skipped.
+   */
+  public static void importJob(
+      Transaction transaction, JobDefinition definition, @Nullable Instant nextRun) {
+    String id = definition.getId();
+    Rejections.checkUnique(transaction.get(EntryNames.ofJob(id)) == null, "job", id);
+    if (nextRun != null && !definition.hasCron()) {
+      throw new InvalidInputException("next_run_at requires cron");
+    }
+    Instant now = transaction.getTime();
+    scheduleRun(
+        transaction,
+        Job.newBuilder().setDefinition(definition).setUpdatedAtMillis(now.toEpochMilli()),
+        getValidatedFirstRun(definition, nextRun == null ? now : nextRun.minusSeconds(1)),
+        now);
   }
 
   private static Instant getValidatedFirstRun(JobDefinition definition, Instant now) {

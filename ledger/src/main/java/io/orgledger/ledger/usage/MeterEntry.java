@@ -25,7 +25,12 @@ final class MeterEntry {
   private BigDecimal billed;
 
   MeterEntry() {
-    this(BigDecimal.ZERO, BigDecimal.ZERO, new ArrayList<>());
+    this(BigDecimal.ZERO);
+  }
+
+  /** Creates a meter whose whole total is billed. */
+  MeterEntry(BigDecimal billed) {
+    this(billed, billed, new ArrayList<>());
   }
 
   private MeterEntry(BigDecimal total, BigDecimal billed, List<Slot> slots) {

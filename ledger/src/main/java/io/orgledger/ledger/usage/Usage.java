@@ -14,8 +14,12 @@ import io.orgledger.api.Transaction;
 import io.orgledger.api.Write;
 import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.usage.UsageReport.MeterUsage;
+import io.orgledger.ledger.value.Identifiers;
+import io.orgledger.ledger.value.Rejections;
 import io.orgledger.ledger.value.Timestamps;
+import java.math.BigDecimal;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Records and reads usage. The key of every operation is the organization. */
@@ -38,14 +42,40 @@ public final class Usage {
     return Write.of(org, RequestId.of(eventId, event.timestamp()), RECORD, event);
   }
 
+  /** Creates {@code meter} with {@code total}, of which the events {@code unbilled} are a part. */
+  public static void importMeter(
+      Transaction transaction, String meter, BigDecimal total, List<UsageEvent> unbilled) {
+    String name = EntryNames.ofMeter(Identifiers.checkIdentifier("a meter", meter));
+    Rejections.checkUnique(transaction.get(name) == null, "meter", meter);
+    countNewMeter(transaction);
+    BigDecimal billed = total;
+    for (UsageEvent event : unbilled) {
+      billed = billed.subtract(event.quantity());
+    }
+    transaction.put(name, new MeterEntry(billed).encode());
+    unbilled.forEach(event -> recordEvent(transaction, event));
+  }
+
+  /** Decodes the value of an entry named by {@link EntryNames#ofMeter}. */
+  public static MeterUsage decodeMeter(byte[] value) {
+    MeterEntry entry = MeterEntry.decode(value);
+    return new MeterUsage(entry.getTotal(), entry.getUnbilled());
+  }
+
+  private static void countNewMeter(Transaction transaction) {
+    if (transaction.add(EntryNames.METER_COUNT, 1) > MAX_METER_COUNT) {
+      throw new RejectedException(
+          ErrorCodes.LIMIT_EXCEEDED,
+          "an organization may have at most " + MAX_METER_COUNT + " meters");
+    }
+  }
+
   private static Empty recordEvent(Transaction transaction, UsageEvent event) {
     String meter = event.meter();
     String name = EntryNames.ofMeter(meter);
     byte[] stored = transaction.get(name);
-    if (stored == null && transaction.add(EntryNames.METER_COUNT, 1) > MAX_METER_COUNT) {
-      throw new RejectedException(
-          ErrorCodes.LIMIT_EXCEEDED,
-          "an organization may have at most " + MAX_METER_COUNT + " meters");
+    if (stored == null) {
+      countNewMeter(transaction);
     }
     MeterEntry entry = stored == null ? new MeterEntry() : MeterEntry.decode(stored);
     Slot usage =
@@ -63,10 +93,8 @@ public final class Usage {
   private static UsageReport readReport(StateView view) {
     Map<String, MeterUsage> meters = new LinkedHashMap<>();
     for (Entry stored : view.scan(NameRange.ofPrefix(EntryNames.METER_PREFIX), MAX_METER_COUNT)) {
-      MeterEntry entry = MeterEntry.decode(stored.value());
       meters.put(
-          stored.name().substring(EntryNames.METER_PREFIX.length()),
-          new MeterUsage(entry.getTotal(), entry.getUnbilled()));
+          stored.name().substring(EntryNames.METER_PREFIX.length()), decodeMeter(stored.value()));
     }
     return new UsageReport(meters);
   }

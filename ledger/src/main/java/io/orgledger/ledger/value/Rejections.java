@@ -19,6 +19,14 @@ public final class Rejections {
 
   private Rejections() {}
 
+  /** Refuses the second occurrence of {@code id} in an imported organization. */
+  public static void checkUnique(boolean isFirst, String kind, String id) {
+    if (!isFirst) {
+      throw new RejectedException(
+          ALREADY_EXISTS, kind + " " + InvalidInputException.quoteText(id) + " occurs twice");
+    }
+  }
+
   public static RejectedException newNotFound(String kind, String id) {
     return new RejectedException(
         NOT_FOUND, "there is no " + kind + " " + InvalidInputException.quoteText(id));

@@ -18,6 +18,7 @@ public final class Endpoints {
     new EntryEndpoints(owner).addRoutes(router);
     new OrganizationEndpoints(owner).addRoutes(router);
     new FleetEndpoints(replica).addRoutes(router);
+    new StatusEndpoints(replica).addRoutes(router);
     OperationsEndpoints.addRoutes(router, replica);
     router.addRoute("GET", "/metrics", new MetricsPage(replica, router, budget)::sendMetrics);
     return router;

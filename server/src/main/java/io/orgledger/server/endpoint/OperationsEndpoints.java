@@ -32,8 +32,14 @@ final class OperationsEndpoints {
         exchange ->
             exchange.awaitResult(
                 replica.getMembers(),
-                members -> exchange.sendJson(200, ClusterJson.toJson(replica.getName(), members))));
-    router.addRoute("GET", "/openapi.json", Access.PUBLIC, OperationsEndpoints::sendOpenApi);
+                members ->
+                    exchange.sendJson(
+                        200, ClusterJson.beginView(replica.getName(), members).endObject())));
+    router.addRoute(
+        "GET",
+        "/openapi.json",
+        Access.PUBLIC,
+        exchange -> sendResource(exchange, "openapi.json", Exchange.JSON));
     router.addRoute(
         "GET",
         "/v1/orgs/{org}/owner",
@@ -59,9 +65,9 @@ final class OperationsEndpoints {
     }
   }
 
-  private static void sendOpenApi(Exchange exchange) {
-    try (InputStream document = OperationsEndpoints.class.getResourceAsStream("openapi.json")) {
-      exchange.sendResponse(200, Exchange.JSON, document.readAllBytes());
+  static void sendResource(Exchange exchange, String name, CharSequence contentType) {
+    try (InputStream document = OperationsEndpoints.class.getResourceAsStream(name)) {
+      exchange.sendResponse(200, contentType, document.readAllBytes());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

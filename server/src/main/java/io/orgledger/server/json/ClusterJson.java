@@ -13,8 +13,8 @@ import java.util.Locale;
 public final class ClusterJson {
   private ClusterJson() {}
 
-  /** Returns the view of the replica {@code replicaName}. */
-  public static JsonWriter toJson(String replicaName, List<MemberInfo> members) {
+  /** Begins an object with the view of the replica {@code replicaName}. */
+  public static JsonWriter beginView(String replicaName, List<MemberInfo> members) {
     JsonWriter json =
         new JsonWriter().beginObject().putText("replica", replicaName).beginArray("members");
     for (MemberInfo member : members) {
@@ -26,7 +26,7 @@ public final class ClusterJson {
           .putText("log_id", member.logId())
           .endObject();
     }
-    return json.endArray().endObject();
+    return json.endArray();
   }
 
   public static void putExplanation(JsonWriter json, KeyExplanation explanation) {

@@ -27,7 +27,7 @@ public final class InvoiceJson {
   }
 
   /** Parses the members that a request shares with a job's action: all but the id and the time. */
-  static InvoiceRequest.Builder parseTemplate(JsonFields fields) {
+  public static InvoiceRequest.Builder parseTemplate(JsonFields fields) {
     InvoiceRequest.Builder request =
         InvoiceRequest.newBuilder()
             .setCurrency(fields.getText("currency").strip().toUpperCase(Locale.ROOT))

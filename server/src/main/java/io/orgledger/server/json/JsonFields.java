@@ -4,11 +4,13 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.orgledger.ledger.value.Decimals;
 import io.orgledger.ledger.value.Identifiers;
 import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.ledger.value.Timestamps;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,6 +66,23 @@ public final class JsonFields {
       }
     }
     return this;
+  }
+
+  /** Returns a shallow copy without the member {@code name}. */
+  public JsonFields omitMember(String name) {
+    ObjectNode copy = MAPPER.createObjectNode().setAll((ObjectNode) object);
+    return new JsonFields(
+        copy.without(name), prefix.substring(0, Math.max(0, prefix.length() - 1)));
+  }
+
+  /** Returns a hash of the members that does not depend on their order or spelling. */
+  public long computeContentHash() {
+    try (JsonParser parser = object.traverse()) {
+      parser.nextToken();
+      return ContentHash.hashValue(parser);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public Set<String> getNames() {
@@ -149,7 +168,7 @@ public final class JsonFields {
     return new InvalidInputException(prefix + name, "be " + choices, getText(name));
   }
 
-  private BigDecimal parseDecimal(String name) {
+  public BigDecimal parseDecimal(String name) {
     return Decimals.parseDecimal(prefix + name, getRequired(name).asText());
   }
 

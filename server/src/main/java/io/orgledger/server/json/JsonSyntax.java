@@ -16,7 +16,7 @@ public final class JsonSyntax {
   private JsonSyntax() {}
 
   /** Returns a new factory; an {@code ObjectMapper} modifies the one that it is given. */
-  static JsonFactory newFactory(int maxNumberLength) {
+  public static JsonFactory newFactory(int maxNumberLength) {
     return JsonFactory.builder()
         .streamReadConstraints(
             StreamReadConstraints.builder()
@@ -27,15 +27,18 @@ public final class JsonSyntax {
         .build();
   }
 
+  /** Returns the message without the names of Jackson's settings, which mean nothing to a user. */
+  public static String getReason(JsonProcessingException syntaxError) {
+    return syntaxError.getOriginalMessage()
+        .split(", from `| \\(start marker|: enable `| \\(not recognized")[0];
+  }
+
   /** Converts a parser's failure to the answer for the client. */
   static Problem toProblem(IOException failure) {
     if (!(failure instanceof JsonProcessingException syntaxError)) {
       return new Problem(400, "invalid", "the body is not JSON in UTF-8: " + failure.getMessage());
     }
-    // Jackson appends the names of its own settings, which mean nothing to a client.
-    String reason =
-        syntaxError.getOriginalMessage()
-            .split(", from `| \\(start marker|: enable `| \\(not recognized")[0];
+    String reason = getReason(syntaxError);
     if (failure instanceof StreamConstraintsException) {
       return new Problem(413, "limit_exceeded", reason + ")");
     }

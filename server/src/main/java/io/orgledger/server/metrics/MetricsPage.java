@@ -52,7 +52,8 @@ public record MetricsPage(Replica replica, Router router, RequestBudget budget) 
     return page.toString().getBytes(UTF_8);
   }
 
-  private static double computeStoreCost(Map<String, Long> metrics) {
+  /** Returns the dollars that the store requests in {@code metrics} cost. */
+  public static double computeStoreCost(Map<String, Long> metrics) {
     double dollars = 0;
     for (Map.Entry<String, Double> price : PRICES_BY_METHOD.entrySet()) {
       String series = "store_requests_total{" + formatLabel("method", price.getKey()) + "}";

@@ -1,0 +1,45 @@
+package io.orgledger.cli;
+
+import io.orgledger.api.StoreReader;
+import io.orgledger.server.transfer.Exporter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code orgledger export}. */
+@Command(
+    name = "export",
+    description = {
+      "Write every organization to a file that import restores. Needs no replica.",
+      "Exits with 1 if an organization was left out."
+    },
+    footer = {
+      "",
+      "Example:",
+      "  orgledger export --store s3://billing --endpoint http://127.0.0.1:9000 backup.jsonl"
+    })
+final class ExportCommand implements Callable<Integer> {
+  private static final int PAGE_SIZE = 2000;
+
+  @Mixin StoreOptions store;
+  @Mixin TransferOptions transfer;
+
+  @Parameters(paramLabel = "FILE", description = "A new file. It is FILE.partial until the end.")
+  Path file;
+
+  @Option(names = "--resume", description = "Continue an interrupted export to FILE.")
+  boolean resumeRequested;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (StoreReader reader = StoreReader.open(store.getLocation(), transfer.getSettings())) {
+      return transfer.reportTotals(
+          new Exporter(reader, transfer.concurrency, PAGE_SIZE, transfer, file)
+              .exportStore(store.urls + " at " + store.endpoints, resumeRequested));
+    }
+  }
+}

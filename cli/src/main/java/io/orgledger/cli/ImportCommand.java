@@ -1,0 +1,60 @@
+package io.orgledger.cli;
+
+import io.orgledger.api.StoreLocation;
+import io.orgledger.api.StoreWriter;
+import io.orgledger.server.transfer.Importer;
+import io.orgledger.server.transfer.Totals;
+import io.orgledger.server.transfer.Totals.Count;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code orgledger import}. */
+@Command(
+    name = "import",
+    description = {
+      "Create organizations from a migration file or an export. Needs no replica.",
+      "Run it again to resume. Exits with 1 if a line or an organization was left out."
+    },
+    footer = {
+      "",
+      "Example:",
+      "  orgledger import --store s3://billing --endpoint http://127.0.0.1:9000 orgs.jsonl"
+    })
+final class ImportCommand implements Callable<Integer> {
+  @Mixin StoreOptions store;
+  @Mixin TransferOptions transfer;
+
+  @Parameters(paramLabel = "FILE", description = "JSON Lines in UTF-8.")
+  Path file;
+
+  @Option(
+      names = "--dry-run",
+      description = "Check every line and print the totals, but import nothing.")
+  boolean dryRun;
+
+  @Spec CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException {
+    StoreLocation location = store.getLocation();
+    Flags.checkUsage(
+        spec, Files.isRegularFile(file), "FILE must be an existing regular file, got " + file);
+    try (StoreWriter writer = StoreWriter.open(location, transfer.getSettings())) {
+      Totals totals = new Importer(writer, transfer.concurrency, dryRun, transfer).importFile(file);
+      if (!dryRun && totals.getCount(Count.TIMERS) + totals.getCount(Count.OUTBOX_ENTRIES) > 0) {
+        spec.commandLine()
+            .getErr()
+            .println("Imported jobs and webhooks are paused until you run 'orgledger resume'.");
+      }
+      return transfer.reportTotals(totals);
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package io.orgledger.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls one replica's HTTP API, and retries what it answers with a retryable status. Thread-safe.
+ */
+final class ReplicaApi {
+  static final ObjectMapper MAPPER =
+      new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+
+  private static final Set<Integer> RETRYABLE_STATUSES = Set.of(429, 503, 504);
+  private static final int MAX_ATTEMPT_COUNT = 6;
+  private static final long FIRST_BACKOFF_MILLIS = 100;
+  private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
+
+  private final HttpClient http;
+  private final String baseUrl;
+  private final @Nullable String apiToken;
+
+  /** Receives one page of a listing. */
+  interface PageHandler {
+    void handlePage(JsonNode page) throws IOException, InterruptedException;
+  }
+
+  ReplicaApi(HttpClient http, String baseUrl, @Nullable String apiToken) {
+    this.http = http;
+    this.baseUrl = baseUrl;
+    this.apiToken = apiToken;
+  }
+
+  static String formatOrgPath(String org) {
+    return "/v1/orgs/" + encodeSegment(org);
+  }
+
+  static String encodeSegment(String identifier) {
+    return URLEncoder.encode(identifier, UTF_8).replace("+", "%20");
+  }
+
+  JsonNode getJson(String path) throws IOException, InterruptedException {
+    return sendRequest(newRequest(path).build());
+  }
+
+  JsonNode postCommand(String path) throws IOException, InterruptedException {
+    return sendRequest(
+        newRequest(path)
+            .header("Idempotency-Key", UUID.randomUUID().toString())
+            .POST(HttpRequest.BodyPublishers.noBody())
+            .build());
+  }
+
+  /**
+   * Reads all pages of a listing. {@code filter} is empty, or query parameters that start with an
+   * ampersand.
+   */
+  void readPages(String path, String filter, PageHandler handler)
+      throws IOException, InterruptedException {
+    for (String cursor = ""; cursor != null; ) {
+      JsonNode page = getJson(path + "?limit=1000&cursor=" + cursor + filter);
+      handler.handlePage(page);
+      cursor = page.path("next_cursor").textValue();
+    }
+  }
+
+  private HttpRequest.Builder newRequest(String path) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(baseUrl + path)).timeout(REQUEST_TIMEOUT);
+    return apiToken == null ? request : request.header("Authorization", "Bearer " + apiToken);
+  }
+
+  private JsonNode sendRequest(HttpRequest request) throws IOException, InterruptedException {
+    HttpResponse<String> response = sendAttempt(request);
+    for (int attemptCount = 1;
+        attemptCount < MAX_ATTEMPT_COUNT && RETRYABLE_STATUSES.contains(response.statusCode());
+        attemptCount++) {
+      Thread.sleep(FIRST_BACKOFF_MILLIS << (attemptCount - 1));
+      response = sendAttempt(request);
+    }
+    String summary = baseUrl + " answered " + response.statusCode();
+    JsonNode body;
+    try {
+      body = MAPPER.readTree(response.body());
+    } catch (JsonProcessingException e) {
+      throw new IOException(summary + " without JSON; --url must be a replica's --http address", e);
+    }
+    if (response.statusCode() == 401) {
+      throw new IOException(summary + ": --api-token is missing or wrong");
+    }
+    if (response.statusCode() != 200) {
+      throw new IOException(summary + ": " + TextOutput.escapeText(body.path("detail").asText()));
+    }
+    return body;
+  }
+
+  private HttpResponse<String> sendAttempt(HttpRequest request)
+      throws IOException, InterruptedException {
+    try {
+      return http.send(request, HttpResponse.BodyHandlers.ofString(UTF_8));
+    } catch (IOException e) {
+      throw new IOException("no answer from --url " + baseUrl + ": " + e, e);
+    }
+  }
+}

@@ -1,0 +1,117 @@
+# UNTESTED: this manifest has never been applied to a cluster.
+# Set the image, the role, the bucket and the region, and create the token first:
+#   kubectl create secret generic orgledger --from-literal=api-token="$(openssl rand -hex 32)"
+# Both ports are plain TCP here; docs/operations.md has the TLS flags.
+apiVersion: v1
+kind: ServiceAccount
+metadata:
+  name: orgledger
+  annotations:
+    # EKS then sets AWS_ROLE_ARN and AWS_WEB_IDENTITY_TOKEN_FILE.
+    eks.amazonaws.com/role-arn: arn:aws:iam::111122223333:role/orgledger
+---
+# A StatefulSet for its stable names, not for storage: a restarted pod gets its old keys back.
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: orgledger
+spec:
+  serviceName: orgledger-peers
+  replicas: 3
+  podManagementPolicy: Parallel
+  minReadySeconds: 10
+  selector:
+    matchLabels: {app: orgledger}
+  template:
+    metadata:
+      labels: {app: orgledger}
+    spec:
+      serviceAccountName: orgledger
+      # Service links would add ORGLEDGER_* variables, which is the namespace of the flags.
+      enableServiceLinks: false
+      # Above the preStop delay plus --drain-timeout.
+      terminationGracePeriodSeconds: 40
+      securityContext:
+        runAsNonRoot: true
+        fsGroup: 10001
+        seccompProfile: {type: RuntimeDefault}
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app: orgledger}
+      containers:
+        - name: replica
+          image: registry.example.com/orgledger:VERSION
+          args:
+            - replica
+            - --store=s3://billing/prod
+            - --name=$(POD_NAME)
+            - --listen=0.0.0.0:7000
+            - --advertise=$(POD_IP):7000
+            - --http=0.0.0.0:8080
+          env:
+            - name: POD_NAME
+              valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            - name: POD_IP
+              valueFrom: {fieldRef: {fieldPath: status.podIP}}
+            - name: ORGLEDGER_API_TOKEN
+              valueFrom: {secretKeyRef: {name: orgledger, key: api-token}}
+            - {name: AWS_REGION, value: us-east-1}
+          ports:
+            - {name: peer, containerPort: 7000}
+            - {name: http, containerPort: 8080}
+          # No CPU limit: to its peers, a throttled replica looks like a paused one.
+          resources:
+            requests: {cpu: "1", memory: 1Gi}
+            limits: {memory: 1Gi}
+          readinessProbe:
+            httpGet: {path: /readyz, port: http}
+            periodSeconds: 2
+          # Not /readyz: a restart does not help a replica that waits for the store.
+          livenessProbe:
+            httpGet: {path: /healthz, port: http}
+            initialDelaySeconds: 15
+            timeoutSeconds: 5
+            failureThreshold: 6
+          lifecycle:
+            # Lets the Service stop routing to this pod before it drains.
+            preStop: {exec: {command: [sleep, "5"]}}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: tmp, mountPath: /tmp}
+      volumes:
+        # Netty and zstd unpack their native libraries here.
+        - {name: tmp, emptyDir: {}}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: orgledger-peers
+spec:
+  clusterIP: None
+  selector: {app: orgledger}
+  ports:
+    - {name: peer, port: 7000}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: orgledger
+spec:
+  selector: {app: orgledger}
+  ports:
+    - {name: http, port: 8080}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: orgledger
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: orgledger}

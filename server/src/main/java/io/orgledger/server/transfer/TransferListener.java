@@ -1,0 +1,10 @@
+package io.orgledger.server.transfer;
+
+/** Observes an import or export. Both methods may be called on any thread. */
+public interface TransferListener {
+  /** Receives the cause for a line or organization that is left out. */
+  void onProblem(String message);
+
+  /** Receives the number of organizations processed so far. */
+  void onProgress(long orgCount);
+}
