@@ -38,6 +38,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     })
 public final class Main implements Callable<Integer> {
   private static final int HELP_WIDTH = 100;
+  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
 
   @Option(
       names = {"-h", "--help"},
@@ -57,12 +58,27 @@ public final class Main implements Callable<Integer> {
   private Main() {}
 
   public static void main(String[] arguments) {
+    exitIfUndecodable(arguments);
     System.exit(
         execute(
             List.of(arguments),
             System.getenv(),
             new PrintWriter(System.out, true, UTF_8),
             new PrintWriter(System.err, true, UTF_8)));
+  }
+
+  /** A damaged name would select another organization, which reads as empty without an error. */
+  private static void exitIfUndecodable(String[] arguments) {
+    String encoding = System.getProperty("sun.jnu.encoding");
+    for (int index = 0; index < arguments.length; index++) {
+      if (arguments[index].indexOf(REPLACEMENT_CHARACTER) >= 0 && !UTF_8.name().equals(encoding)) {
+        System.err.printf(
+            "orgledger: argument %d is not valid in the locale's encoding %s; set LC_ALL to an"
+                + " installed UTF-8 locale, such as C.UTF-8%n",
+            index + 1, encoding);
+        System.exit(ExitCode.USAGE);
+      }
+    }
   }
 
   /** Runs when no subcommand is given. */
