@@ -31,6 +31,9 @@ public final class FaultDriver {
     LOSE_PUT_RESPONSES_AND_KILL
   }
 
+  /** Exceeds the longest seal wait and the default request timeout. */
+  private static final int LONG_HOLD_MILLIS = 12_000;
+
   private final LocalCluster cluster;
   private final Recorder recorder;
   private final Random random;
@@ -54,7 +57,7 @@ public final class FaultDriver {
       Fault fault = queue.remove(0);
       List<Replica> replicas = new ArrayList<>(cluster.getReplicas());
       Collections.shuffle(replicas, random);
-      long holdMillis = random.nextInt(500, 5000);
+      long holdMillis = random.nextInt(6) == 0 ? LONG_HOLD_MILLIS : random.nextInt(500, 5000);
       String description = fault + " " + replicas.get(0).name() + " " + holdMillis + " ms";
       Session.printProgress(description);
       long startMicros = recorder.getTimeMicros();

@@ -24,7 +24,9 @@ final class ApiClient {
   private static final long DEFAULT_TIMEOUT_MILLIS = 10_000;
 
   /** Short values provoke {@code unknown} and {@code unavailable}; long ones span a failover. */
-  private static final long[] LOAD_TIMEOUTS_MILLIS = {40, 300, 1000, 2500, 2500, 2500};
+  private static final long[] LOAD_TIMEOUTS_MILLIS = {
+    40, 300, 1000, 2500, 2500, 2500, DEFAULT_TIMEOUT_MILLIS
+  };
 
   private static final long CLIENT_TIMEOUT_MARGIN_MILLIS = 1000;
 

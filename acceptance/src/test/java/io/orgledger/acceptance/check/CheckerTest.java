@@ -1,0 +1,208 @@
+package io.orgledger.acceptance.check;
+
+import static io.orgledger.acceptance.check.Guarantee.ANSWER_FORMAT;
+import static io.orgledger.acceptance.check.Guarantee.APPLIED_ONCE;
+import static io.orgledger.acceptance.check.Guarantee.AVAILABILITY;
+import static io.orgledger.acceptance.check.Guarantee.COLLECTIONS;
+import static io.orgledger.acceptance.check.Guarantee.COVERAGE;
+import static io.orgledger.acceptance.check.Guarantee.IDLE_JOBS;
+import static io.orgledger.acceptance.check.Guarantee.ID_CONFLICTS;
+import static io.orgledger.acceptance.check.Guarantee.INVOICES;
+import static io.orgledger.acceptance.check.Guarantee.JOBS;
+import static io.orgledger.acceptance.check.Guarantee.LINEARIZABLE;
+import static io.orgledger.acceptance.check.Guarantee.NOT_APPLIED;
+import static io.orgledger.acceptance.check.Guarantee.NO_LOST_WRITE;
+import static io.orgledger.acceptance.check.Guarantee.ONE_HISTORY;
+import static io.orgledger.acceptance.check.Guarantee.ONE_OWNER_PER_ROUND;
+import static io.orgledger.acceptance.check.Guarantee.ROUND_ORDER;
+import static io.orgledger.acceptance.check.Guarantee.STORE_INTEGRITY;
+import static io.orgledger.acceptance.check.Guarantee.STORE_READS;
+import static io.orgledger.acceptance.check.Guarantee.TRANSACTIONS;
+import static io.orgledger.acceptance.check.Guarantee.USAGE;
+import static io.orgledger.acceptance.check.Guarantee.WEBHOOKS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.acceptance.history.Call;
+import io.orgledger.acceptance.history.History;
+import io.orgledger.acceptance.history.Phase;
+import io.orgledger.acceptance.history.Recorder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Shows that each check can fail, by putting one defect at a time into a correct history. */
+final class CheckerTest {
+  /** A defect, with a part of the message that must report it. */
+  record Defect(Guarantee guarantee, String expectedMessage, Consumer<SampleHistory> edit) {
+    @Override
+    public String toString() {
+      return guarantee + ": " + expectedMessage;
+    }
+  }
+
+  @TempDir Path directory;
+
+  static List<Defect> listDefects() {
+    return List.of(
+        inResponse(NO_LOST_WRITE, "last saved write", "final usage", "/version", "4"),
+        inResponse(ONE_HISTORY, "each version", "pay", "/version", "3"),
+        inResponse(ONE_HISTORY, "each version", "transaction", "/version", "6"),
+        inResponse(ROUND_ORDER, "not to decrease", "pay", "/round", "1"),
+        inResponse(ROUND_ORDER, "not to decrease", "usage", "/round", "3"),
+        inResponse(ONE_OWNER_PER_ROUND, "one holder", "second owner", "/replica", "'r2'"),
+        inResponse(STORE_READS, "include every version", "store read", "/version", "4"),
+        new Defect(
+            STORE_READS, "definitive", history -> failStep(history, "store read", Phase.FINAL)),
+        new Defect(
+            AVAILABILITY, "definitive", history -> failStep(history, "first probe", Phase.PROBE)),
+        inResponse(AVAILABILITY, "one holder", "second probe", "/replica", "'r3'"),
+        inResponse(APPLIED_ONCE, "be a duplicate", "retry", "/status", "'saved'"),
+        inResponse(APPLIED_ONCE, "be a duplicate", "retry", "/version", "2"),
+        inResponse(APPLIED_ONCE, "be recognized", "retry", "/status", "'rejected'"),
+        inResponse(LINEARIZABLE, "include every version", "owner read", "/version", "4"),
+        inResponse(LINEARIZABLE, "include every version", "void", "/version", "3"),
+        new Defect(
+            LINEARIZABLE, "a write to follow", history -> history.moveBefore("owner read", "pay")),
+        // The write was applied by the attempt that was answered "not applied".
+        inResponse(LINEARIZABLE, "a write to follow", "unknown event", "/status", "'unavailable'"),
+        // The webhook left before its write.
+        new Defect(
+            LINEARIZABLE,
+            "include every version",
+            history -> history.moveBefore("declined charge", "read before collection")),
+        inResponse(NOT_APPLIED, "no version beyond", "final usage", "/version", "6"),
+        inRequest(ID_CONFLICTS, "content differs", "retry", "/quantity", "9"),
+        inRequest(ID_CONFLICTS, "content differs", "conflict", "/quantity", "'2.0'"),
+        new Defect(
+            ID_CONFLICTS, "unsaved id", history -> history.setRequestId("conflict", "unused")),
+        inResponse(USAGE, "meters", "usage", "/meters/api/total", "'7'"),
+        inResponse(USAGE, "meters", "store read", "/meters/api/unbilled", "'5'"),
+        inResponse(USAGE, "valid event", "unavailable event", "/status", "'rejected'"),
+        inResponse(INVOICES, "number", "invoice", "/number", "2"),
+        inResponse(INVOICES, "currency", "invoice", "/currency", "'EUR'"),
+        inResponse(INVOICES, "status", "invoice", "/status", "'paid'"),
+        inResponse(INVOICES, "lines", "invoice", "/lines/0/amount", "3"),
+        inResponse(INVOICES, "lines", "invoice", "/lines/0/quantity", "'4'"),
+        inResponse(INVOICES, "total", "invoice", "/total", "3"),
+        inResponse(INVOICES, "the invoice", "invoices", "/invoices/0/lines", "[]"),
+        inResponse(INVOICES, "the status", "invoices", "/invoices/0/status", "'open'"),
+        inResponse(INVOICES, "were created", "invoices", "/invoices/0/id", "'other'"),
+        inResponse(INVOICES, "listed numbers", "invoices", "/invoices", "[]"),
+        inResponse(INVOICES, "error code", "overlapping run", "/version", "2"),
+        inResponse(INVOICES, "error code", "void", "/version", "3"),
+        inResponse(TRANSACTIONS, "the sums", "transaction", "/results/0/value", "'8'"),
+        inResponse(TRANSACTIONS, "entries", "entries", "/entries/0/value", "'8'"),
+        inRequest(TRANSACTIONS, "error code", "transaction", "/operations/0/max", "3"),
+        inRequest(TRANSACTIONS, "error code", "transaction above max", "/operations/0/max", "8"),
+        inRequest(
+            TRANSACTIONS,
+            "error code",
+            "transaction",
+            "/conditions",
+            "[{'name':'n','exists':true}]"),
+        inResponse(COLLECTIONS, "charged once", "declined charge", "/status", "'paid'"),
+        inRequest(COLLECTIONS, "saved collection", "charge", "/data/invoice/total", "9"),
+        new Defect(
+            COLLECTIONS,
+            "saved collection",
+            history -> history.setRequestId("repeated charge", "w9")),
+        inResponse(
+            COLLECTIONS, "new webhook_id", "second collection", "/collection/webhook_id", "'w1'"),
+        inResponse(
+            COLLECTIONS, "to end", "collected invoices", "/invoices/0/status", "'collecting'"),
+        inResponse(COLLECTIONS, "the status", "collected invoices", "/invoices/0/status", "'open'"),
+        new Defect(
+            COLLECTIONS,
+            "the status",
+            history -> history.removeStep("charge").removeStep("repeated charge")),
+        inResponse(JOBS, "be listed", "jobs", "/jobs", "[]"),
+        inResponse(JOBS, "run_count", "jobs", "/jobs/0/run_count", "2"),
+        inResponse(JOBS, "run_count", "cancellation", "/run_count", "1"),
+        inResponse(JOBS, "each minute", "cron job", "/next_run_at", "'2027-01-07T09:58:00Z'"),
+        inResponse(JOBS, "total of tick", "job usage", "/meters/tick/total", "'4.5'"),
+        inResponse(JOBS, "job's invoices", "job invoices", "/invoices", "[]"),
+        new Defect(
+            JOBS, "one id each", history -> history.setRequestId("repeated job webhook", "w9")),
+        new Defect(IDLE_JOBS, "without traffic", history -> history.removeStep("job webhook")),
+        inResponse(WEBHOOKS, "signature", "charge", "/signature_valid", "false"),
+        inRequest(WEBHOOKS, "repeated body", "repeated charge", "/timestamp", "'later'"),
+        inRequest(WEBHOOKS, "payload", "job webhook", "/data/payload", "2"),
+        inResponse(WEBHOOKS, "empty outbox", "deliveries", "/deliveries", "[{}]"),
+        inResponse(STORE_INTEGRITY, "no damage", "fsck", "/damage_count", "1"),
+        new Defect(STORE_INTEGRITY, "no damage", history -> failStep(history, "fsck", Phase.FINAL)),
+        inResponse(ANSWER_FORMAT, "documented", "first event", "/id", "'b'"),
+        inResponse(ANSWER_FORMAT, "documented", "owner read", "/round", "null"),
+        inResponse(ANSWER_FORMAT, "documented", "void", "/code", "'other'"),
+        new Defect(
+            ANSWER_FORMAT,
+            "documented",
+            history -> history.editStep("usage", step -> step.status = 500)),
+        new Defect(COVERAGE, "final read", history -> history.removeStep("final usage")),
+        new Defect(COVERAGE, "STORE_INTEGRITY", history -> history.removeStep("fsck")));
+  }
+
+  @Test
+  void acceptsCorrectHistory() throws IOException {
+    assertThat(findViolations(new SampleHistory())).isEmpty();
+  }
+
+  @Test
+  void acceptsAttemptThatIsDuplicateOfItself() throws IOException {
+    SampleHistory history = new SampleHistory().setMember("first event", "/status", "'duplicate'");
+
+    assertThat(findViolations(history)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listDefects")
+  void reportsDefect(Defect defect) throws IOException {
+    SampleHistory history = new SampleHistory();
+    defect.edit().accept(history);
+
+    assertThat(findViolations(history))
+        .filteredOn(violation -> violation.guarantee() == defect.guarantee())
+        .map(violation -> violation.detail().lines().findFirst().orElseThrow())
+        .anySatisfy(message -> assertThat(message).contains(defect.expectedMessage()));
+  }
+
+  @Test
+  void hasDefectForEveryGuarantee() {
+    assertThat(listDefects()).map(Defect::guarantee).contains(Guarantee.values());
+  }
+
+  private static Defect inResponse(
+      Guarantee guarantee, String message, String label, String pointer, String json) {
+    return new Defect(guarantee, message, history -> history.setMember(label, pointer, json));
+  }
+
+  private static Defect inRequest(
+      Guarantee guarantee, String message, String label, String pointer, String json) {
+    return new Defect(
+        guarantee, message, history -> history.setRequestMember(label, pointer, json));
+  }
+
+  private static void failStep(SampleHistory history, String label, Phase phase) {
+    history.editStep(
+        label,
+        step -> {
+          step.status = Call.NO_RESPONSE;
+          step.phase = phase;
+        });
+  }
+
+  private List<Violation> findViolations(SampleHistory history) throws IOException {
+    Path file = directory.resolve("history.jsonl.gz");
+    try (Recorder recorder = new Recorder(file)) {
+      history.toCalls().forEach(recorder::recordCall);
+    }
+    Checker checker = new Checker();
+    History.readGroups(file, checker::checkGroup);
+    checker.checkCoverage();
+    return checker.getViolations();
+  }
+}
