@@ -1,4 +1,6 @@
 package io.orgledger.internal.state;
+import static java.util.Objects.requireNonNull;
+import com.google.protobuf.ByteString;
 
 import io.orgledger.internal.state.KeyState.Direction;
 import java.util.ArrayList;
@@ -16,22 +18,56 @@ final class EntryBuffer {
   /** Heap of a change with its item, name, value and map entry, besides their bytes. */
   private static final int CHANGE_OVERHEAD_BYTES = 200;
 
+  /** Values up to this size are overwritten in place. */
+  private static final int MAX_INLINE_BYTES = 256;
+
   private final TreeMap<String, Change> changes = new TreeMap<>(EntryNames.ORDER);
   private SortedItems base;
   private @Nullable Change newest;
   private long changePackedBytes;
   private long changeStateBytes;
 
-  /** The latest item of a name, in a doubly linked list that is ordered by version. */
+  /**
+   * The latest item of a name, in a doubly linked list that is ordered by version. Rewriting a small
+   * value stores no reference, so the garbage collector has no object to copy and no card to scan.
+   */
   private static final class Change {
-    final Item item;
-    final long version;
+    final String name;
+    final int nameBytes;
+    long version;
+    int packedBytes;
+    long stateBytes;
     @Nullable Change older;
     @Nullable Change newer;
 
-    Change(Item item, long version) {
-      this.item = item;
-      this.version = version;
+    // Exactly one of these two is set.
+    private byte @Nullable [] inlineValue;
+    private @Nullable Item item;
+
+    Change(String name, int nameBytes) {
+      this.name = name;
+      this.nameBytes = nameBytes;
+    }
+
+    Item getItem() {
+      return inlineValue == null
+          ? requireNonNull(item)
+          : new Item(name, nameBytes, Item.Kind.VALUE, ByteString.copyFrom(inlineValue));
+    }
+
+    void setItem(Item newItem) {
+      packedBytes = newItem.getPackedBytes();
+      stateBytes = newItem.getStateBytes();
+      ByteString payload = newItem.payload();
+      if (newItem.kind() != Item.Kind.VALUE || payload.size() > MAX_INLINE_BYTES) {
+        inlineValue = null;
+        item = newItem;
+      } else if (inlineValue != null && inlineValue.length == payload.size()) {
+        payload.copyTo(inlineValue, 0);
+      } else {
+        inlineValue = payload.toByteArray();
+        item = null;
+      }
     }
   }
 
@@ -40,18 +76,33 @@ final class EntryBuffer {
   }
 
   void put(Item item, long version) {
-    Change change = new Change(item, version);
-    Change replaced = changes.put(item.name(), change);
-    if (replaced != null) {
-      unlink(replaced);
+    Change change = findChange(item.name());
+    if (change == null) {
+      change = new Change(item.name(), item.nameBytes());
+      changes.put(item.name(), change);
+      linkAsNewest(change);
+    } else if (change != newest) {
+      unlink(change);
+      linkAsNewest(change);
     }
+    addSizes(change, -1);
+    change.setItem(item);
+    change.version = version;
+    addSizes(change, 1);
+  }
+
+  private void addSizes(Change change, int sign) {
+    changePackedBytes += (long) sign * change.packedBytes;
+    changeStateBytes += sign * change.stateBytes;
+  }
+
+  private void linkAsNewest(Change change) {
     change.older = newest;
+    change.newer = null;
     if (newest != null) {
       newest.newer = change;
     }
     newest = change;
-    changePackedBytes += item.getPackedBytes();
-    changeStateBytes += item.getStateBytes();
   }
 
   private void unlink(Change change) {
@@ -63,13 +114,16 @@ final class EntryBuffer {
     } else {
       newest = change.older;
     }
-    changePackedBytes -= change.item.getPackedBytes();
-    changeStateBytes -= change.item.getStateBytes();
+  }
+
+  /** Tries the latest name first, which saves the map's cache misses when a write repeats it. */
+  private @Nullable Change findChange(String name) {
+    return newest != null && newest.name.equals(name) ? newest : changes.get(name);
   }
 
   @Nullable Item find(String name) {
-    Change change = changes.get(name);
-    return change != null ? change.item : base.find(name);
+    Change change = findChange(name);
+    return change != null ? change.getItem() : base.find(name);
   }
 
   ItemCursor openCursor(ScanRange range) {
@@ -82,7 +136,7 @@ final class EntryBuffer {
             .values()
             .iterator();
     return ItemCursor.merge(
-        () -> iterator.hasNext() ? iterator.next().item : null,
+        () -> iterator.hasNext() ? iterator.next().getItem() : null,
         base.openCursor(range),
         range.direction());
   }
@@ -93,7 +147,7 @@ final class EntryBuffer {
     for (Change change = newest;
         change != null && change.version > version;
         change = change.older) {
-      items.add(change.item);
+      items.add(change.getItem());
     }
     return items;
   }
@@ -105,6 +159,7 @@ final class EntryBuffer {
       Change change = iterator.next();
       if (change.version <= version) {
         unlink(change);
+        addSizes(change, -1);
         iterator.remove();
       }
     }

@@ -78,7 +78,7 @@ public interface KeyState {
 
   /**
    * Applies one write, which gets version {@code getVersion() + 1}. Reads no page and checks no
-   * limit. Names must be well-formed UTF-16, and values are retained, not copied.
+   * limit. Names must be well-formed UTF-16, and large values are retained, not copied.
    *
    * @param requests the ids that the write saves, whose own {@code version} is ignored: none for a
    *     timer, one for a request, more for an import
