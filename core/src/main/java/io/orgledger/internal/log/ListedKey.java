@@ -36,6 +36,9 @@ public final class ListedKey {
   /** Whether the writes after the logged version wait for a run, being too large for the root. */
   boolean deferred;
 
+  /** The writes whose callbacks the log writer holds. */
+  int pendingWriteCount;
+
   private record Waiter(long version, Runnable callback) {}
 
   ListedKey(String key, long round, KeyState state, Runnable onAcquired) {
@@ -89,7 +92,7 @@ public final class ListedKey {
   }
 
   public int getWaiterCount() {
-    return waiters.size();
+    return waiters.size() + pendingWriteCount;
   }
 
   /** Runs {@code callback} once {@code version} is saved, which may be at once. */
@@ -220,10 +223,13 @@ public final class ListedKey {
     loggedVersion = version;
   }
 
-  /** Runs the callbacks that waited for the root in flight, which the store has accepted. */
+  /** Notes that the store has accepted the root in flight. */
   void markSaved() {
     savedVersion = loggedVersion;
     savedListing = loggedListing;
+  }
+
+  void runSavedCallbacks() {
     Runnable acquired = onAcquired;
     if (acquired != null) {
       onAcquired = null;

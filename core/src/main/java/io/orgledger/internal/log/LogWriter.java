@@ -48,16 +48,20 @@ public final class LogWriter {
   private final Metrics.Counter savedWriteCount;
   private final List<DeferredWrites> storedDeferredWrites = new ArrayList<>();
   private List<ListedKey> dirtyKeys = new ArrayList<>();
+  private List<PendingWrite> pendingWrites = new ArrayList<>();
   private List<Runnable> commitCallbacks = new ArrayList<>();
   private List<Runnable> confirmCallbacks = new ArrayList<>();
   private Reachability reachability = Reachability.getDefaultInstance();
   private Scheduler.@Nullable Cancellable timer;
   private @Nullable String rootEtag;
   private long sequence;
-  private int pendingWriteCount;
+
   private boolean committing;
   private boolean confirming;
   private boolean closed;
+
+  /** Listed for each commit: a reference from the long-lived key would dirty a card per write. */
+  private record PendingWrite(ListedKey key, long version, Runnable onSaved) {}
 
   /** Receives the end of the log. */
   public interface Listener {
@@ -106,13 +110,15 @@ public final class LogWriter {
     return listed;
   }
 
-  /** Notes that a write was applied to the key's state. */
-  public void appendWrite(ListedKey key) {
+  /** Logs the write that was just applied to the key's state, and runs {@code onSaved} later. */
+  public void appendWrite(ListedKey key, Runnable onSaved) {
     if (!key.isServing()) {
       checkInvariant(false, "key=%s: write at released round %d", key.getKey(), key.getRound());
     }
-    if (CommitPacer.isBatchFull(++pendingWriteCount)
-        && !CommitPacer.isBatchFull(pendingWriteCount - 1)) {
+    pendingWrites.add(new PendingWrite(key, key.getVersion(), onSaved));
+    key.pendingWriteCount++;
+    int writeCount = pendingWrites.size();
+    if (CommitPacer.isBatchFull(writeCount) && !CommitPacer.isBatchFull(writeCount - 1)) {
       cancelTimer();
     }
     markDirty(key);
@@ -176,7 +182,7 @@ public final class LogWriter {
       return;
     }
     if (needsCommit() || (!confirmCallbacks.isEmpty() && !confirming)) {
-      long delayNanos = pacer.getDelayNanos(pendingWriteCount, scheduler.getNanos());
+      long delayNanos = pacer.getDelayNanos(pendingWrites.size(), scheduler.getNanos());
       timer = scheduler.schedule(Math.max(0, delayNanos), this::startRequest);
     }
   }
@@ -199,9 +205,9 @@ public final class LogWriter {
 
   private void startCommit() {
     committing = true;
-    int writeCount = pendingWriteCount;
-    pendingWriteCount = 0;
-    pacer.recordStart(writeCount, scheduler.getNanos());
+    List<PendingWrite> writes = pendingWrites;
+    pendingWrites = new ArrayList<>();
+    pacer.recordStart(writes.size(), scheduler.getNanos());
     List<ListedKey> keys = appendBatch();
     List<Runnable> callbacks = commitCallbacks;
     callbacks.addAll(confirmCallbacks);
@@ -224,15 +230,27 @@ public final class LogWriter {
           rootEtag = ((StoreClient.Swapped) result).etag();
           hedging.finishPut(getCommitStallNanos());
           commitCount.increment();
-          savedWriteCount.add(writeCount);
+          savedWriteCount.add(writes.size());
           runSet.deleteRuns(droppedRuns);
-          for (int i = 0; i < keys.size() && !closed; i++) {
-            keys.get(i).markSaved();
-          }
+          completeWrites(keys, writes);
           committing = false;
           runCallbacks(callbacks);
         });
     runSet.startMaintenance();
+  }
+
+  /** Answers the writes in order of arrival, and before the callback of their round's release. */
+  private void completeWrites(List<ListedKey> keys, List<PendingWrite> writes) {
+    keys.forEach(ListedKey::markSaved);
+    for (int i = 0; i < writes.size() && !closed; i++) {
+      PendingWrite write = writes.get(i);
+      write.key().pendingWriteCount--;
+      // The write of a deferred key goes on waiting, for a run.
+      write.key().whenSaved(write.version(), write.onSaved());
+    }
+    for (int i = 0; i < keys.size() && !closed; i++) {
+      keys.get(i).runSavedCallbacks();
+    }
   }
 
   /** Adds the dirty keys' records to the root's batches, and returns the keys that it advances. */

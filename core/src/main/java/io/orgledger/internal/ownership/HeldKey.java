@@ -179,15 +179,14 @@ final class HeldKey {
             outcome.afterSave().run();
           }
         };
+    if (call != null && (status == Status.STATUS_SAVED || status == Status.STATUS_DUPLICATE)) {
+      call.unresolvedCount++;
+    }
     if (status == Status.STATUS_SAVED) {
-      owner.log.appendWrite(listing);
+      owner.log.appendWrite(listing, answer);
       owner.timers.updateKey(this);
       owner.checkpointer.onWrite(this, nowNanos);
-    }
-    if (status == Status.STATUS_SAVED || status == Status.STATUS_DUPLICATE) {
-      if (call != null) {
-        call.unresolvedCount++;
-      }
+    } else if (status == Status.STATUS_DUPLICATE) {
       listing.whenSaved(response.getVersion(), answer);
     } else if (status == Status.STATUS_UNAVAILABLE) {
       answer.run();

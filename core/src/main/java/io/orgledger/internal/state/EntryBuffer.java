@@ -1,7 +1,8 @@
 package io.orgledger.internal.state;
-import static java.util.Objects.requireNonNull;
-import com.google.protobuf.ByteString;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
 import io.orgledger.internal.state.KeyState.Direction;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -28,8 +29,9 @@ final class EntryBuffer {
   private long changeStateBytes;
 
   /**
-   * The latest item of a name, in a doubly linked list that is ordered by version. Rewriting a small
-   * value stores no reference, so the garbage collector has no object to copy and no card to scan.
+   * The latest item of a name, in a doubly linked list that is ordered by version. Rewriting a
+   * small value stores no reference, so the garbage collector has no object to copy and no card to
+   * scan.
    */
   private static final class Change {
     final String name;
