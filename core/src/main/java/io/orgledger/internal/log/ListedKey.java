@@ -1,4 +1,6 @@
 package io.orgledger.internal.log;
+import java.util.List;
+import io.orgledger.internal.base.Prefetcher;
 
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 
@@ -133,6 +135,17 @@ public final class ListedKey {
     if (state != null) {
       state.discard();
     }
+  }
+
+  /** Loads what {@link #createRecord} will use, for the group of keys from index {@code start}. */
+  static void prefetchRecords(List<ListedKey> keys, int start) {
+    int sum = 0;
+    int end = Math.min(keys.size(), start + Prefetcher.GROUP_SIZE);
+    for (int index = start; index < end; index++) {
+      ListedKey listed = keys.get(index);
+      sum += listed.key.length() + (listed.state == null ? 0 : listed.state.prefetchDelta());
+    }
+    Prefetcher.consumeValue(sum);
   }
 
   long getLoggedVersion() {

@@ -1,4 +1,5 @@
 package io.orgledger.internal.log;
+import io.orgledger.internal.base.Prefetcher;
 
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 
@@ -44,6 +45,7 @@ public final class LogWriter {
   private final CommitPacer pacer;
   private final HedgePolicy hedging;
   private final RunSet runSet;
+
   private final Metrics.Counter commitCount;
   private final Metrics.Counter savedWriteCount;
   private final List<DeferredWrites> storedDeferredWrites = new ArrayList<>();
@@ -271,8 +273,10 @@ public final class LogWriter {
     RecordBatch.Builder batch = RecordBatch.newBuilder();
     Segment segment = new Segment(keys.size());
     long rootBytes = runSet.getBatchBytes();
-    for (ListedKey key : keys) {
-      key.dirty = false;
+    for (int i = 0; i < keys.size(); i++) {
+ if (i % Prefetcher.GROUP_SIZE == 0) { ListedKey.prefetchRecords(keys, i); }
+ ListedKey key = keys.get(i);
+ key.dirty = false;
       boolean wasDeferred = key.deferred;
       LogRecord record =
           key.takeRootRecord(rootBytes > MAX_ROOT_BYTES ? 0 : settings.maxRootRecordBytes());

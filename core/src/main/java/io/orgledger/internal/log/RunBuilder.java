@@ -1,4 +1,5 @@
 package io.orgledger.internal.log;
+import io.orgledger.internal.base.Prefetcher;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.proto.Delta;
@@ -30,7 +31,8 @@ final class RunBuilder {
         return order != 0 ? order : Long.compare(left.afterVersion(), right.afterVersion());
       };
 
-  private final List<Input> inputs = new ArrayList<>();
+  private final List<ListedKey> inputKeys = new ArrayList<>();
+private final long[] afterVersions;
   private final boolean oldest;
   private final Segment segment;
   private final RunIndex.Builder index = RunIndex.newBuilder();
@@ -55,31 +57,34 @@ final class RunBuilder {
    */
   RunBuilder(List<Segment> sources, boolean oldest) {
     this.oldest = oldest;
-    int largestKeyCount = 0;
+    List<Input> inputs = new ArrayList<>();
     for (Segment source : sources) {
-      largestKeyCount = Math.max(largestKeyCount, source.getKeyCount());
+      
       for (int i = 0; i < source.getKeyCount(); i++) {
         ListedKey key = source.getKey(i);
         inputs.add(new Input(key.getKeyHash(), key, source.getAfterVersion(i)));
       }
     }
     inputs.sort(INPUT_ORDER);
-    segment = new Segment(largestKeyCount);
+    afterVersions = new long[inputs.size()];
+ListedKey previous = null;
+for (Input input : inputs) {
+ if (input.key() != previous) { previous = input.key(); afterVersions[inputKeys.size()] = input.afterVersion(); inputKeys.add(previous); }
+}
+segment = new Segment(inputKeys.size());
   }
 
   /** Encodes the next slice, and returns whether any key remains. */
   boolean encodeSlice() {
     long sliceBytes = 0;
-    for (int count = 0;
-        count < SLICE_KEYS && sliceBytes < SLICE_BYTES && position < inputs.size();
-        count++) {
-      Input input = inputs.get(position);
-      while (position < inputs.size() && inputs.get(position).key() == input.key()) {
-        position++;
+    int end = Math.min(inputKeys.size(), position + SLICE_KEYS);
+    for (; position < end && sliceBytes < SLICE_BYTES; position++) {
+      if (position % Prefetcher.GROUP_SIZE == 0) {
+        ListedKey.prefetchRecords(inputKeys, position);
       }
-      sliceBytes += encodeKey(input.key(), input.afterVersion());
+      sliceBytes += encodeKey(inputKeys.get(position), afterVersions[position]);
     }
-    return position < inputs.size();
+    return position < inputKeys.size();
   }
 
   private int encodeKey(ListedKey key, long afterVersion) {

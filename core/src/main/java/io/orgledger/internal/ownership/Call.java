@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class Call {
   /** Where the call waits. It has one location, although earlier attempts may still be answered. */
   enum Location {
+ /** In the router, until its group of new calls is routed. */
+ ARRIVED,
     /** In the current {@link Owner}: for a takeover, a page or a commit. */
     LOCAL,
     FORWARDED,
@@ -32,7 +34,7 @@ final class Call {
   /** The message that brought the call; the default instance for a local one. */
   final Forward origin;
 
-  Location location = Location.LOCAL;
+  Location location = Location.ARRIVED;
 
   /** Attempts that may have applied the write, or still may (safety rule 5). */
   int unresolvedCount;

@@ -1,4 +1,6 @@
 package io.orgledger.internal.ownership;
+import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.base.Prefetcher;
 
 import io.orgledger.internal.log.LogReaderCache;
 import io.orgledger.internal.log.LogWriter;
@@ -157,6 +159,20 @@ public final class Owner {
       custody.onAcquired(acquired.getKey(), acquired.getRound());
       recoverer.onAcquired(acquired);
     }
+  }
+
+  /** Loads what a group of calls will use, in two loops, since a shorter one overlaps more. */
+  void prefetchStates(List<Call> calls) {
+    HeldKey[] keys = new HeldKey[calls.size()];
+    for (int index = 0; index < keys.length; index++) {
+      keys[index] = heldKeys.get(calls.get(index).getKey());
+    }
+    int sum = 0;
+    for (int index = 0; index < keys.length; index++) {
+      KeyState state = keys[index] == null ? null : keys[index].getListing().getState();
+      sum += state == null ? 0 : state.prefetchRequest(calls.get(index).request);
+    }
+    Prefetcher.consumeValue(sum);
   }
 
   /** Takes {@code call} if this replica holds its key, or will unless a head put is rejected. */

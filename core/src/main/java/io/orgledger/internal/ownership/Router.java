@@ -1,4 +1,5 @@
 package io.orgledger.internal.ownership;
+import io.orgledger.internal.base.Prefetcher;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -46,7 +47,9 @@ public final class Router {
   private final Metrics.Counter forwardNanos;
   private final Metrics.Counter overloadCount;
   private final Metrics.Counter timeoutCount;
-  private List<Call> delayedCalls = new ArrayList<>();
+  private List<Call> arrivedCalls = new ArrayList<>();
+private boolean routingScheduled;
+ private List<Call> delayedCalls = new ArrayList<>();
   private @Nullable Owner owner;
   private long lastForwardId;
   private boolean sweepScheduled;
@@ -146,8 +149,23 @@ public final class Router {
       sendAnswer(call, Refusals.OVERLOADED, false);
     } else {
       scheduleSweep();
-      route(call);
+      arrivedCalls.add(call);
+      if (arrivedCalls.size() == Prefetcher.GROUP_SIZE) {
+        routeArrivedCalls();
+      } else if (!routingScheduled) {
+        routingScheduled = true;
+        scheduler.execute(() -> { routingScheduled = false; routeArrivedCalls(); });
+      }
     }
+  }
+
+  private void routeArrivedCalls() {
+    List<Call> calls = arrivedCalls;
+    arrivedCalls = new ArrayList<>();
+    if (owner != null) {
+      owner.prefetchStates(calls);
+    }
+    calls.forEach(this::route);
   }
 
   /** Gives {@code call} its next location, from this replica's keys and view. */

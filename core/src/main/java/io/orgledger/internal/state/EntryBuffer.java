@@ -51,6 +51,10 @@ final class EntryBuffer {
       this.nameBytes = nameBytes;
     }
 
+    int prefetch() {
+      return name.length() + (inlineValue == null ? 0 : inlineValue.length);
+    }
+
     Item getItem() {
       return inlineValue == null
           ? requireNonNull(item)
@@ -126,6 +130,10 @@ final class EntryBuffer {
   @Nullable Item find(String name) {
     Change change = findChange(name);
     return change != null ? change.getItem() : base.find(name);
+  }
+
+  int prefetchNewest() {
+    return newest == null ? 0 : newest.prefetch();
   }
 
   ItemCursor openCursor(ScanRange range) {

@@ -80,6 +80,10 @@ final class IdBuffer {
     return entry == 0 ? null : records.get((entry & getMask()) - 1);
   }
 
+  int prefetchSlot(long sortKey) {
+    return slots[(int) sortKey & getMask()];
+  }
+
   /** Returns the index of the first record after {@code version}. */
   int findFirstAfter(long version) {
     int index = records.getCount();

@@ -30,6 +30,10 @@ final class IdReader {
     recentRuns = new RecentIdRuns(newRuns, ageSeconds);
   }
 
+  int prefetchId(long idHigh, int idLow) {
+    return buffer.prefetchSlot(IdRecords.computeSortKey(idHigh, idLow)) + recentRuns.getRunCount();
+  }
+
   RequestLookup findRequest(long floorMillis, Request request, long nowMillis, PagePins pins) {
     // The sentinel must not stand for a supplied timestamp, which would then escape its window.
     long timestampMillis =

@@ -33,12 +33,14 @@ final class IdRecords implements Page {
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
-  private byte[] bytes;
+  private static final @Nullable ByteString[] NO_RESULTS = {};
+
+ private byte[] bytes;
   private int count;
   private long resultBytes;
 
   /** Indexed by record, and only as long as needed, since most results are empty. */
-  private @Nullable ByteString[] results = new ByteString[0];
+  private @Nullable ByteString[] results = NO_RESULTS;
 
   IdRecords(int capacity) {
     bytes = new byte[Math.multiplyExact(capacity, RECORD_BYTES)];
@@ -169,6 +171,10 @@ final class IdRecords implements Page {
       sorted.append(this, start + (int) (entry & indexMask));
     }
     return sorted;
+  }
+
+  int prefetchLast() {
+    return count == 0 ? 0 : bytes[count * RECORD_BYTES - 1] + results.length;
   }
 
   int getCount() {

@@ -1,4 +1,5 @@
 package io.orgledger.internal.state;
+import io.orgledger.internal.base.Prefetcher;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.proto.Delta;
@@ -36,6 +37,15 @@ public interface KeyState {
 
   /** Returns the whole state at the current version, however large its buffer. Writes no page. */
   Snapshot encodeSnapshot();
+
+  /**
+   * Reads the memory that {@link #encodeDelta} needs for the latest write, and returns an arbitrary
+   * value that depends on it. See {@link Prefetcher}.
+   */
+  int prefetchDelta();
+
+  /** Like {@link #prefetchDelta}, for the memory that running {@code request} is likely to need. */
+  int prefetchRequest(Request request);
 
   /** Estimates the encoded size of the writes after the base version, in constant time. */
   long getLogBytes();

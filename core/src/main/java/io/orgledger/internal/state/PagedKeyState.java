@@ -102,6 +102,18 @@ final class PagedKeyState implements KeyState {
         .build();
   }
 
+  @Override
+  public int prefetchDelta() {
+    return entries.prefetchNewest() + ids.getRecords().prefetchLast();
+  }
+
+  @Override
+  public int prefetchRequest(Request request) {
+    return prefetchDelta()
+        + idReader.prefetchId(request.getIdHigh(), request.getIdLow())
+        + (int) limits.estimateStateBytes(layout.root());
+  }
+
   private Delta.Builder encodeBuffers(List<Item> items, int firstId) {
     Delta.Builder delta =
         encodeHeader().setItems(UnsafeByteOperations.unsafeWrap(Item.pack(items)));

@@ -47,6 +47,10 @@ final class RecentIdRuns {
     filters = new PageCache.Handle[firstKeys.length];
   }
 
+  int getRunCount() {
+    return pageStarts.length - 1;
+  }
+
   /** Returns true only if the filters of all recent runs are at hand and none has the key. */
   boolean excludes(long sortKey) {
     for (int run = 0; run + 1 < pageStarts.length; run++) {
