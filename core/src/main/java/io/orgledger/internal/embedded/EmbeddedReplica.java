@@ -114,6 +114,8 @@ public final class EmbeddedReplica implements Replica {
     Request[] requests = new Request[batch.size()];
     for (int index = 0; index < requests.length; index++) {
       requests[index] = Messages.encodeWrite(batch.get(index));
+      // The size is memoized, which takes its computation for a forward off the protocol thread.
+      int unused = requests[index].getSerializedSize();
     }
     enqueue(
         requests,

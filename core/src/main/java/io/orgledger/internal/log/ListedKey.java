@@ -1,15 +1,15 @@
 package io.orgledger.internal.log;
-import java.util.List;
-import io.orgledger.internal.base.Prefetcher;
 
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 
+import io.orgledger.internal.base.Prefetcher;
 import io.orgledger.internal.membership.View;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Listing;
 import io.orgledger.internal.proto.LogRecord;
 import io.orgledger.internal.state.KeyState;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,10 @@
 package io.orgledger.internal.log;
-import io.orgledger.internal.base.Prefetcher;
 
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Prefetcher;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.log.RunBuilder.DeferredWrites;
 import io.orgledger.internal.proto.Listing;
@@ -274,9 +274,11 @@ public final class LogWriter {
     Segment segment = new Segment(keys.size());
     long rootBytes = runSet.getBatchBytes();
     for (int i = 0; i < keys.size(); i++) {
- if (i % Prefetcher.GROUP_SIZE == 0) { ListedKey.prefetchRecords(keys, i); }
- ListedKey key = keys.get(i);
- key.dirty = false;
+      if (i % Prefetcher.GROUP_SIZE == 0) {
+        ListedKey.prefetchRecords(keys, i);
+      }
+      ListedKey key = keys.get(i);
+      key.dirty = false;
       boolean wasDeferred = key.deferred;
       LogRecord record =
           key.takeRootRecord(rootBytes > MAX_ROOT_BYTES ? 0 : settings.maxRootRecordBytes());

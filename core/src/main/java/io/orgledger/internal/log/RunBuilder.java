@@ -1,12 +1,14 @@
 package io.orgledger.internal.log;
-import io.orgledger.internal.base.Prefetcher;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.Prefetcher;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Listing;
 import io.orgledger.internal.proto.LogRecord;
 import io.orgledger.internal.proto.RunIndex;
 import io.orgledger.internal.store.ObjectFormat;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,6 +21,7 @@ import java.util.List;
 final class RunBuilder {
   private static final int SLICE_BYTES = 256 << 10;
   private static final int SLICE_KEYS = 1024;
+  private static final int INITIAL_BUFFER_BYTES = 16 << 10;
 
   /** The hash order lets a recoverer read the records of many keys with one ranged get. */
   private static final Comparator<Input> INPUT_ORDER =
@@ -32,12 +35,12 @@ final class RunBuilder {
       };
 
   private final List<ListedKey> inputKeys = new ArrayList<>();
-private final long[] afterVersions;
+  private final long[] afterVersions;
   private final boolean oldest;
   private final Segment segment;
   private final RunIndex.Builder index = RunIndex.newBuilder();
-  private final List<ByteString> keys = new ArrayList<>();
-  private final List<ByteString> records = new ArrayList<>();
+  private final ByteString.Output keys = ByteString.newOutput();
+  private final ByteString.Output records = ByteString.newOutput(INITIAL_BUFFER_BYTES);
   private final List<DeferredWrites> deferredWrites = new ArrayList<>();
   private int position;
 
@@ -59,7 +62,7 @@ private final long[] afterVersions;
     this.oldest = oldest;
     List<Input> inputs = new ArrayList<>();
     for (Segment source : sources) {
-      
+
       for (int i = 0; i < source.getKeyCount(); i++) {
         ListedKey key = source.getKey(i);
         inputs.add(new Input(key.getKeyHash(), key, source.getAfterVersion(i)));
@@ -67,11 +70,15 @@ private final long[] afterVersions;
     }
     inputs.sort(INPUT_ORDER);
     afterVersions = new long[inputs.size()];
-ListedKey previous = null;
-for (Input input : inputs) {
- if (input.key() != previous) { previous = input.key(); afterVersions[inputKeys.size()] = input.afterVersion(); inputKeys.add(previous); }
-}
-segment = new Segment(inputKeys.size());
+    ListedKey previous = null;
+    for (Input input : inputs) {
+      if (input.key() != previous) {
+        previous = input.key();
+        afterVersions[inputKeys.size()] = input.afterVersion();
+        inputKeys.add(previous);
+      }
+    }
+    segment = new Segment(inputKeys.size());
   }
 
   /** Encodes the next slice, and returns whether any key remains. */
@@ -96,13 +103,14 @@ segment = new Segment(inputKeys.size());
     int length = 0;
     if (delta.getLastVersion() > delta.getAfterVersion()) {
       ByteString frame = ObjectFormat.RUN_RECORD.encode(record);
-      records.add(frame);
+      appendBytes(records, frame);
       length = frame.size();
     }
-    keys.add(record.getKeyBytes());
+    ByteString keyBytes = record.getKeyBytes();
+    appendBytes(keys, keyBytes);
     index
         .addKeyHashes(key.getKeyHash())
-        .addKeyLengths(keys.get(keys.size() - 1).size())
+        .addKeyLengths(keyBytes.size())
         .addRounds(record.getRound())
         .addListings(record.getListingValue())
         .addLastVersions(delta.getLastVersion())
@@ -115,13 +123,18 @@ segment = new Segment(inputKeys.size());
     return length;
   }
 
+  private static void appendBytes(ByteString.Output output, ByteString bytes) {
+    try {
+      bytes.writeTo(output);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   Output build() {
     ByteString indexFrame =
-        ObjectFormat.RUN_INDEX.encode(index.setKeys(ByteString.copyFrom(keys)).build());
+        ObjectFormat.RUN_INDEX.encode(index.setKeys(keys.toByteString()).build());
     return new Output(
-        indexFrame.concat(ByteString.copyFrom(records)),
-        indexFrame.size(),
-        segment,
-        deferredWrites);
+        indexFrame.concat(records.toByteString()), indexFrame.size(), segment, deferredWrites);
   }
 }

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class Call {
   /** Where the call waits. It has one location, although earlier attempts may still be answered. */
   enum Location {
- /** In the router, until its group of new calls is routed. */
- ARRIVED,
+    /** In the router, until its group of new calls is routed. */
+    ARRIVED,
     /** In the current {@link Owner}: for a takeover, a page or a commit. */
     LOCAL,
     FORWARDED,

@@ -1,7 +1,6 @@
 package io.orgledger.internal.ownership;
-import io.orgledger.internal.state.KeyState;
-import io.orgledger.internal.base.Prefetcher;
 
+import io.orgledger.internal.base.Prefetcher;
 import io.orgledger.internal.log.LogReaderCache;
 import io.orgledger.internal.log.LogWriter;
 import io.orgledger.internal.membership.Member;
@@ -9,6 +8,7 @@ import io.orgledger.internal.membership.View;
 import io.orgledger.internal.proto.Acquired;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.HedgePolicy;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreScheduler.Priority;

@@ -1,10 +1,10 @@
 package io.orgledger.internal.ownership;
-import io.orgledger.internal.base.Prefetcher;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Prefetcher;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.membership.Member;
 import io.orgledger.internal.membership.Membership;
@@ -48,8 +48,8 @@ public final class Router {
   private final Metrics.Counter overloadCount;
   private final Metrics.Counter timeoutCount;
   private List<Call> arrivedCalls = new ArrayList<>();
-private boolean routingScheduled;
- private List<Call> delayedCalls = new ArrayList<>();
+  private boolean routingScheduled;
+  private List<Call> delayedCalls = new ArrayList<>();
   private @Nullable Owner owner;
   private long lastForwardId;
   private boolean sweepScheduled;
@@ -154,7 +154,11 @@ private boolean routingScheduled;
         routeArrivedCalls();
       } else if (!routingScheduled) {
         routingScheduled = true;
-        scheduler.execute(() -> { routingScheduled = false; routeArrivedCalls(); });
+        scheduler.execute(
+            () -> {
+              routingScheduled = false;
+              routeArrivedCalls();
+            });
       }
     }
   }

@@ -17,6 +17,7 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.internal.buffer.BufferInternal;
+import java.nio.ByteBuffer;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.http.SdkHttpRequest;
@@ -74,7 +75,9 @@ final class S3Exchange {
     if (opened.getMethod().equals(HttpMethod.GET)) {
       opened.end();
     } else {
-      opened.end(BufferInternal.buffer(Unpooled.wrappedBuffer(body.asReadOnlyByteBuffer())));
+      // A run has several buffers, which asReadOnlyByteBuffer would copy into one.
+      ByteBuffer[] buffers = body.asReadOnlyByteBufferList().toArray(ByteBuffer[]::new);
+      opened.end(BufferInternal.buffer(Unpooled.wrappedBuffer(buffers)));
     }
   }
 

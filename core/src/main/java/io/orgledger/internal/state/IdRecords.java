@@ -35,7 +35,7 @@ final class IdRecords implements Page {
 
   private static final @Nullable ByteString[] NO_RESULTS = {};
 
- private byte[] bytes;
+  private byte[] bytes;
   private int count;
   private long resultBytes;
 

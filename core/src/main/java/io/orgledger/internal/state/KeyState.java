@@ -1,7 +1,7 @@
 package io.orgledger.internal.state;
-import io.orgledger.internal.base.Prefetcher;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.Prefetcher;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Snapshot;
