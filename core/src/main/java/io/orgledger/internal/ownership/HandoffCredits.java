@@ -14,10 +14,7 @@ import java.util.Map;
  * that no head put waits in a queue while writes wait for it.
  */
 final class HandoffCredits {
-  /** A join has no deadline, and the joiner's JVM is cold. */
-  private static final int JOIN_CREDITS = 48;
-
-  private static final int DRAIN_CREDITS = 256;
+  private static final int MAX_CREDITS = 256;
   private static final int MAX_QUEUED_PROPOSALS = 8192;
   private static final long CREDIT_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
@@ -57,19 +54,20 @@ final class HandoffCredits {
     grantCredits();
   }
 
-  void runTick() {
+  void expireCredits() {
     long nowNanos = owner.getNanos();
     grantNanosByKey.values().removeIf(grantNanos -> nowNanos - grantNanos > CREDIT_TIMEOUT_NANOS);
-    grantCredits();
   }
 
-  private void grantCredits() {
-    grantCredits(drainProposals, DRAIN_CREDITS);
-    grantCredits(joinProposals, JOIN_CREDITS);
+  void grantCredits() {
+    grantCredits(drainProposals);
+    grantCredits(joinProposals);
   }
 
-  private void grantCredits(Map<String, QueuedProposal> queue, int creditLimit) {
-    while (grantNanosByKey.size() < creditLimit && !queue.isEmpty()) {
+  private void grantCredits(Map<String, QueuedProposal> queue) {
+    while (grantNanosByKey.size() < MAX_CREDITS
+        && !queue.isEmpty()
+        && owner.pacer.tryAcquirePermit()) {
       Iterator<QueuedProposal> iterator = queue.values().iterator();
       QueuedProposal queued = iterator.next();
       iterator.remove();

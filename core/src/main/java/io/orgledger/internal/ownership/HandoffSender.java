@@ -15,7 +15,8 @@ import java.util.Map;
  */
 final class HandoffSender {
   private static final int MAX_PROPOSED_KEYS = 4096;
-  private static final long PROPOSAL_INTERVAL_NANOS = MILLISECONDS.toNanos(750);
+  private static final long PROPOSAL_INTERVAL_NANOS = MILLISECONDS.toNanos(1000);
+  private static final int MAX_INTERVAL_DOUBLINGS = 3;
 
   /** A larger state is not sent; the successor reads it from the store. */
   static final int MAX_OFFER_BYTES = 4 << 20;
@@ -27,6 +28,7 @@ final class HandoffSender {
     final HeldKey held;
     final long successorLogId;
     long nextProposalNanos;
+    int proposalCount;
 
     Move(HeldKey held, long successorLogId, long nowNanos) {
       this.held = held;
@@ -37,6 +39,11 @@ final class HandoffSender {
 
   HandoffSender(Owner owner) {
     this.owner = owner;
+  }
+
+  /** Has every move proposed again at once, now with the priority of a drain. */
+  void startDrain() {
+    moves.clear();
   }
 
   void onViewChanged() {
@@ -68,7 +75,10 @@ final class HandoffSender {
   }
 
   private void proposeMove(Move move, long nowNanos) {
-    move.nextProposalNanos = nowNanos + PROPOSAL_INTERVAL_NANOS;
+    // The successor queues proposals, so repeating them only covers loss and differing views.
+    int maxDoublings = owner.isDraining() ? 1 : MAX_INTERVAL_DOUBLINGS;
+    move.nextProposalNanos =
+        nowNanos + (PROPOSAL_INTERVAL_NANOS << Math.min(move.proposalCount++, maxDoublings));
     Proposal.Builder builder =
         Proposal.newBuilder().setKey(move.held.getKey()).setDraining(owner.isDraining());
     KeyState state = move.held.getListing().getState();

@@ -8,11 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes over the keys that other logs offer: a planned handoff at once, then keys with a timer due
- * soon, then the rest at low concurrency. A key that gets a request leaves the queue at once.
+ * soon, then the rest at the pace that the CPU allows. A key that gets a request leaves the queue
+ * at once.
  */
 final class OfferQueue {
   private static final int URGENT_CONCURRENCY = 96;
-  private static final int BACKGROUND_CONCURRENCY = 16;
+  private static final int BACKGROUND_CONCURRENCY = 32;
 
   /** Beyond this, offers are dropped; their custodians repeat them. */
   private static final int MAX_QUEUED_OFFERS = 4096;
@@ -93,25 +94,29 @@ final class OfferQueue {
   }
 
   void startTakeovers() {
-    startTakeovers(urgentOffers, URGENT_CONCURRENCY);
-    startTakeovers(backgroundOffers, BACKGROUND_CONCURRENCY);
+    while (runningCount < URGENT_CONCURRENCY && !urgentOffers.isEmpty()) {
+      startFirstTakeover(urgentOffers);
+    }
+    while (runningCount < BACKGROUND_CONCURRENCY
+        && !backgroundOffers.isEmpty()
+        && owner.pacer.tryAcquirePermit()) {
+      startFirstTakeover(backgroundOffers);
+    }
   }
 
-  private void startTakeovers(Map<String, Offer> queue, int concurrency) {
-    while (runningCount < concurrency && !queue.isEmpty()) {
-      Offer offer = queue.values().iterator().next();
-      queue.remove(offer.getKey());
-      if (!acknowledgeIfListed(offer) && !owner.isDraining()) {
-        runningCount++;
-        owner
-            .getOrCreateTakeover(offer.getKey())
-            .addOffer(
-                offer,
-                () -> {
-                  runningCount--;
-                  startTakeovers();
-                });
-      }
+  private void startFirstTakeover(Map<String, Offer> queue) {
+    Offer offer = queue.values().iterator().next();
+    queue.remove(offer.getKey());
+    if (!acknowledgeIfListed(offer) && !owner.isDraining()) {
+      runningCount++;
+      owner
+          .getOrCreateTakeover(offer.getKey())
+          .addOffer(
+              offer,
+              () -> {
+                runningCount--;
+                startTakeovers();
+              });
     }
   }
 }

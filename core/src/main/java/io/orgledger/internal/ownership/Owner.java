@@ -46,6 +46,7 @@ public final class Owner {
   final HandoffCredits credits;
   final OfferQueue offers;
   final Custody custody;
+  final MovePacer pacer;
   private final Recoverer recoverer;
   private final Member self;
   private final Map<String, HeldKey> heldKeys = new LinkedHashMap<>();
@@ -71,6 +72,13 @@ public final class Owner {
     offers = new OfferQueue(this);
     custody = new Custody(this);
     recoverer = new Recoverer(this);
+    pacer =
+        new MovePacer(
+            this,
+            () -> {
+              credits.grantCredits();
+              offers.startTakeovers();
+            });
   }
 
   private StoreClient createStoreClient(ReplicaContext replica, Priority priority) {
@@ -81,6 +89,7 @@ public final class Owner {
   public void start() {
     context.metrics().setGauge("held_keys", () -> active ? heldKeys.size() : 0);
     context.metrics().setGauge("custody_keys", () -> active ? custody.getKeyCount() : 0);
+    pacer.start();
     onViewChanged();
     runTick();
   }
@@ -100,6 +109,7 @@ public final class Owner {
   /** Stops taking keys, and hands off the held ones as fast as their successors accept them. */
   public void startDrain() {
     draining = true;
+    handoffs.startDrain();
     onViewChanged();
   }
 
@@ -131,8 +141,7 @@ public final class Owner {
     List.copyOf(takeovers.values()).forEach(Takeover::expireIfIdle);
     checkpointer.runTick();
     handoffs.runTick();
-    credits.runTick();
-    offers.startTakeovers();
+    credits.expireCredits();
     custody.runTick();
     recoverer.runTick();
     schedule(TICK_NANOS, this::runTick);
