@@ -7,6 +7,7 @@ import io.orgledger.ledger.webhook.WebhookHandler;
 import io.orgledger.server.LedgerServer;
 import io.orgledger.server.ServerSettings;
 import io.orgledger.server.webhook.WebhookSender;
+import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,6 +57,14 @@ final class ReplicaCommand implements Callable<Integer> {
       description = "How long to hand off keys after SIGTERM. Default: ${DEFAULT-VALUE}.")
   int drainTimeoutSeconds;
 
+  // Off by default because it triples the time to readiness. Turn it on for one-core replicas that
+  // join under load: it removes the seconds of latency of a cold JVM (journal/handoff.md).
+  @Option(
+      names = "--warm-up",
+      description =
+          "Compile the hot paths on a temporary local store before joining. For one-core replicas.")
+  boolean warmUp;
+
   @Spec CommandSpec spec;
 
   /** Completes on a signal, and fails when the replica stops by itself. */
@@ -64,7 +73,7 @@ final class ReplicaCommand implements Callable<Integer> {
   private final CompletableFuture<Integer> exitCode = new CompletableFuture<>();
 
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
     Replica replica;
     ServerSettings serverSettings;
     WebhookSender webhooks;
@@ -84,6 +93,9 @@ final class ReplicaCommand implements Callable<Integer> {
               .build();
     } catch (IllegalArgumentException e) {
       throw new ParameterException(spec.commandLine(), String.valueOf(e.getMessage()), e);
+    }
+    if (warmUp) {
+      WarmUp.run();
     }
     try {
       // The port is bound first: joining fences a running replica of the same name, which a process

@@ -15,6 +15,10 @@ import java.util.Map;
  */
 final class HandoffCredits {
   private static final int MAX_CREDITS = 256;
+
+  /** A drain has a timeout, so its keys move this much faster than others at any load. */
+  private static final double DRAIN_COST = 0.4;
+
   private static final int MAX_QUEUED_PROPOSALS = 8192;
   private static final long CREDIT_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
@@ -60,14 +64,14 @@ final class HandoffCredits {
   }
 
   void grantCredits() {
-    grantCredits(drainProposals);
-    grantCredits(joinProposals);
+    grantCredits(drainProposals, DRAIN_COST);
+    grantCredits(joinProposals, 1);
   }
 
-  private void grantCredits(Map<String, QueuedProposal> queue) {
+  private void grantCredits(Map<String, QueuedProposal> queue, double cost) {
     while (grantNanosByKey.size() < MAX_CREDITS
         && !queue.isEmpty()
-        && owner.pacer.tryAcquirePermit()) {
+        && owner.pacer.tryAcquirePermit(cost)) {
       Iterator<QueuedProposal> iterator = queue.values().iterator();
       QueuedProposal queued = iterator.next();
       iterator.remove();

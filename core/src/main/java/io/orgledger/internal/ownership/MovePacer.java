@@ -44,12 +44,13 @@ final class MovePacer {
     scheduleSample(false);
   }
 
-  boolean tryAcquirePermit() {
-    if (permits < 1) {
+  /** Admits one takeover; {@code cost} is 1, or less for one that has a deadline. */
+  boolean tryAcquirePermit(double cost) {
+    if (permits < cost) {
       exhausted = true;
       return false;
     }
-    permits--;
+    permits -= cost;
     return true;
   }
 

@@ -99,7 +99,7 @@ final class OfferQueue {
     }
     while (runningCount < BACKGROUND_CONCURRENCY
         && !backgroundOffers.isEmpty()
-        && owner.pacer.tryAcquirePermit()) {
+        && owner.pacer.tryAcquirePermit(1)) {
       startFirstTakeover(backgroundOffers);
     }
   }

@@ -40,6 +40,7 @@ public final class Owner {
   final HedgePolicy headHedging;
   final LogReaderCache logReaders;
   final ViewStability stability;
+  final RecentJoins recentJoins;
   final Checkpointer checkpointer;
   final TimerQueue timers;
   final HandoffSender handoffs;
@@ -65,6 +66,7 @@ public final class Owner {
     headHedging = new HedgePolicy(log.getSettings().hedgeFraction());
     logReaders = new LogReaderCache(takeoverStore, context.settings().maxLogBytes());
     stability = new ViewStability(context.scheduler(), context.settings().settleNanos());
+    recentJoins = new RecentJoins(context.scheduler());
     checkpointer = new Checkpointer(this);
     timers = new TimerQueue(this);
     handoffs = new HandoffSender(this);
@@ -123,6 +125,7 @@ public final class Owner {
 
   public void onViewChanged() {
     stability.onViewChanged(getView());
+    recentJoins.onViewChanged(getView(), getLogId());
     handoffs.onViewChanged();
     recoverer.onViewChanged();
   }

@@ -38,6 +38,9 @@ public final class Router {
   private static final long UNRESPONSIVE_NANOS = MILLISECONDS.toNanos(500);
   private static final long RESEND_NANOS = MILLISECONDS.toNanos(1500);
 
+  /** Later resends wait longer, since a slow peer is more likely than repeated loss. */
+  private static final int MAX_RESEND_FACTOR = 2;
+
   private final Scheduler scheduler;
   private final Membership membership;
   private final PeerOutbox outbox;
@@ -183,8 +186,16 @@ public final class Router {
       return;
     }
     Member preferred = membership.getView().findPreferredOwner(call.keyHash);
+    Member previousOwner =
+        current != null && preferred != null && call.attempt == 0 && call.origin.getHopCount() == 0
+            ? current.recentJoins.findPreviousOwner(call.keyHash, preferred)
+            : null;
     if (call.origin.getToHolder()) {
       postponeCall(call);
+    } else if (current != null
+        && previousOwner != null
+        && previousOwner.logId() != current.getLogId()) {
+      forwardCall(call, previousOwner.logId(), false);
     } else if (current != null
         && !current.isDraining()
         && (preferred == null
@@ -345,7 +356,7 @@ public final class Router {
         completeCall(call, Refusals.TIMEOUT);
       } else {
         unresponsiveLogIds.add(call.targetLogId);
-        if (nowNanos - call.sentNanos > RESEND_NANOS) {
+        if (nowNanos - call.sentNanos > RESEND_NANOS * Math.min(call.attempt, MAX_RESEND_FACTOR)) {
           route(call);
         }
       }
