@@ -38,8 +38,8 @@ public interface Transaction extends StateView {
   }
 
   /**
-   * Removes all entries, timers and outbox entries, and ends a pause, in time proportional to their
-   * number. The key keeps its round, version and request ids.
+   * Removes all entries, timers and outbox entries, and ends a pause, in constant time. The key
+   * keeps its round, version and request ids.
    */
   void clear();
 

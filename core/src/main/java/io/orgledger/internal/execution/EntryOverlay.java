@@ -18,6 +18,7 @@ final class EntryOverlay {
   private final KeyState state;
   private final PagePins pins;
   private final TreeMap<String, Mutation> mutations = new TreeMap<>(EntryNames.ORDER);
+  private boolean cleared;
   private boolean closed;
 
   EntryOverlay(KeyState state, PagePins pins) {
@@ -28,7 +29,10 @@ final class EntryOverlay {
   @Nullable ByteString get(String name) {
     checkOpen();
     Mutation mutation = mutations.get(name);
-    return mutation != null ? mutation.value() : state.get(name, pins);
+    if (mutation != null) {
+      return mutation.value();
+    }
+    return cleared ? null : state.get(name, pins);
   }
 
   /** Sets an entry, or deletes it if {@code value} is null. */
@@ -37,12 +41,11 @@ final class EntryOverlay {
     mutations.put(name, new Mutation(name, value));
   }
 
-  /** Deletes every entry whose name is at least {@code from}. */
-  void deleteFrom(String from) {
+  /** Deletes every entry without reading any, so the size of the key does not matter. */
+  void clear() {
     checkOpen();
-    List<String> names = state.scanNames(from, null, Direction.ASCENDING, Integer.MAX_VALUE, pins);
-    mutations.tailMap(from, true).clear();
-    names.forEach(name -> set(name, null));
+    mutations.clear();
+    cleared = true;
   }
 
   List<StateEntry> scan(String from, @Nullable String to, Direction direction, int limit) {
@@ -52,7 +55,7 @@ final class EntryOverlay {
     }
     NavigableMap<String, Mutation> changes =
         to == null ? mutations.tailMap(from, true) : mutations.subMap(from, true, to, false);
-    if (changes.isEmpty()) {
+    if (changes.isEmpty() && !cleared) {
       return state.scan(from, to, direction, limit, pins);
     }
     // Each deletion can hide one stored entry, so read that many more.
@@ -61,7 +64,9 @@ final class EntryOverlay {
       storedLimit += change.value() == null ? 1 : 0;
     }
     List<StateEntry> stored =
-        state.scan(from, to, direction, (int) Math.min(storedLimit, Integer.MAX_VALUE), pins);
+        cleared
+            ? List.of()
+            : state.scan(from, to, direction, (int) Math.min(storedLimit, Integer.MAX_VALUE), pins);
     boolean ascending = direction == Direction.ASCENDING;
     return mergeChanges(stored, ascending ? changes : changes.descendingMap(), ascending, limit);
   }
@@ -94,9 +99,13 @@ final class EntryOverlay {
     return merged.subList(0, Math.min(limit, merged.size()));
   }
 
-  /** Returns the changes in ascending order of name. */
+  /** Returns the clear, if there was one, and then the changes in ascending order of name. */
   List<Mutation> getMutations() {
-    return new ArrayList<>(mutations.values());
+    List<Mutation> changes = new ArrayList<>(mutations.values());
+    if (cleared) {
+      changes.add(0, Mutation.CLEAR);
+    }
+    return changes;
   }
 
   /** Makes later use fail, since another thread would race with the protocol thread. */

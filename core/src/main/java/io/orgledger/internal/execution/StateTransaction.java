@@ -44,7 +44,11 @@ class StateTransaction extends StateReader implements Transaction {
 
   @Override
   public void clear() {
-    overlay.deleteFrom(StoredNames.PAUSED);
+    ByteString importHash = overlay.get(StoredNames.IMPORT_HASH);
+    overlay.clear();
+    if (importHash != null) {
+      overlay.set(StoredNames.IMPORT_HASH, importHash);
+    }
     dueTimeChanged = true;
   }
 

@@ -11,10 +11,10 @@ import io.orgledger.internal.base.Text;
  * U+0000: then it gets the prefix {@link #ESCAPE}, which preserves the order.
  */
 final class StoredNames {
-  /** The content hash of the import that created the key. It sorts first and survives a clear. */
+  /** The content hash of the import that created the key. It survives a clear. */
   static final String IMPORT_HASH = "\0a";
 
-  /** Present while timers and outbox entries are paused. The first name that a clear deletes. */
+  /** Present while timers and outbox entries are paused. */
   static final String PAUSED = "\0b";
 
   static final String TIMER_QUEUE_PREFIX = "\0c";

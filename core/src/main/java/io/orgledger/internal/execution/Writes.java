@@ -71,7 +71,7 @@ final class Writes {
   private static void checkWriteSize(List<Mutation> mutations) {
     long byteCount = 0;
     for (Mutation mutation : mutations) {
-      // Deletions are free, so that any key can be cleared.
+      // Deletions are free, so that any key can be made smaller.
       if (mutation.value() != null) {
         byteCount += mutation.name().length() + (long) mutation.value().size();
       }

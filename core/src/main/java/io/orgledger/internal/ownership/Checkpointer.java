@@ -76,8 +76,11 @@ final class Checkpointer {
       held.checkpointDueNanos =
           nowNanos + period / 2 + owner.context.scheduler().getRandom().nextLong(period);
     }
-    // A large key does not queue behind the many small ones.
-    if (!held.checkpointing && held.logBytes >= settings.checkpointBytes()) {
+    // A large key does not queue behind the many small ones, and erased data does not linger.
+    KeyState state = held.getListing().getState();
+    if (!held.checkpointing
+        && (held.logBytes >= settings.checkpointBytes()
+            || (state != null && state.hasClearedPages()))) {
       if (runningCount < 2 * MAX_CONCURRENCY) {
         startCheckpoint(held);
       } else {

@@ -89,7 +89,7 @@ final class CheckpointWriter {
         overflows && capture.idBytes() > limitBytes / 2 ? this::flushIds : this::finishFlush);
   }
 
-  /** An erased key may get no further write, and its pages must not outlive their entries. */
+  /** The key may get no further write, and its pages must not outlive their entries. */
   private boolean deletesMostOfTree() {
     long tombstoneCount =
         capture.items().stream().filter(item -> item.kind() == Item.Kind.TOMBSTONE).count();

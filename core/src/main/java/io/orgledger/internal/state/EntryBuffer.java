@@ -19,6 +19,8 @@ final class EntryBuffer {
   /** Heap of a change with its item, name, value and map entry, besides their bytes. */
   private static final int CHANGE_OVERHEAD_BYTES = 200;
 
+  private static final long NOT_CLEARED = -1;
+
   /** Values up to this size are overwritten in place. */
   private static final int MAX_INLINE_BYTES = 256;
 
@@ -27,6 +29,9 @@ final class EntryBuffer {
   private @Nullable Change newest;
   private long changePackedBytes;
   private long changeStateBytes;
+
+  /** The version of the latest clear that the tree still predates, or {@link #NOT_CLEARED}. */
+  private long clearVersion = NOT_CLEARED;
 
   /**
    * The latest item of a name, in a doubly linked list that is ordered by version. Rewriting a
@@ -77,8 +82,27 @@ final class EntryBuffer {
     }
   }
 
-  EntryBuffer(SortedItems base) {
+  EntryBuffer(SortedItems base, boolean hidesTree) {
     this.base = base;
+    clearVersion = hidesTree ? 0 : NOT_CLEARED;
+  }
+
+  /** Removes all items and hides the tree, until a checkpoint of {@code version} replaces it. */
+  void clear(long version) {
+    clearVersion = version;
+    base = SortedItems.EMPTY;
+    changes.clear();
+    newest = null;
+    changePackedBytes = 0;
+    changeStateBytes = 0;
+  }
+
+  boolean hidesTree() {
+    return clearVersion != NOT_CLEARED;
+  }
+
+  boolean isClearedAfter(long version) {
+    return clearVersion > version;
   }
 
   void put(Item item, long version) {
@@ -164,6 +188,10 @@ final class EntryBuffer {
 
   /** Replaces everything up to {@code version} by {@code newBase}. */
   void rebase(long version, SortedItems newBase) {
+    if (isClearedAfter(version)) {
+      return;
+    }
+    clearVersion = NOT_CLEARED;
     base = newBase;
     for (Iterator<Change> iterator = changes.values().iterator(); iterator.hasNext(); ) {
       Change change = iterator.next();

@@ -56,6 +56,9 @@ public interface KeyState {
   /** Estimates the total size of the entries, in constant time. */
   long getStateBytes();
 
+  /** Returns whether the store has pages of cleared entries, which a checkpoint would delete. */
+  boolean hasClearedPages();
+
   WarmHint getWarmHint();
 
   /**
@@ -71,10 +74,6 @@ public interface KeyState {
    * (inclusive) to {@code to} (exclusive; null for no bound) in {@link EntryNames#ORDER}.
    */
   List<StateEntry> scan(
-      String from, @Nullable String to, Direction direction, int limit, PagePins pins);
-
-  /** Like {@link #scan}, but returns only names, so it loads no large value. */
-  List<String> scanNames(
       String from, @Nullable String to, Direction direction, int limit, PagePins pins);
 
   /** Classifies the id of the write {@code request} at wall time {@code nowMillis}. */

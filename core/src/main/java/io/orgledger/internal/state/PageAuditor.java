@@ -7,6 +7,7 @@ import io.orgledger.internal.store.ObjectNames;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -71,6 +72,13 @@ public final class PageAuditor {
                     pages.deleteObjects(
                         names.stream().filter(name -> audit.isCollectable(name, round)).toList()));
     new PageAuditor(pages, key, false, deleteUnreachable).walk(layout);
+  }
+
+  /** Deletes the pages below {@code root}, a whole tree that a saved checkpoint has dropped. */
+  static void deleteTree(PageStore pages, String key, Node root) {
+    Consumer<Audit> deleteReachable =
+        audit -> pages.deleteObjects(audit.reachableNames().stream().sorted().toList());
+    new PageAuditor(pages, key, false, deleteReachable).walk(new Layout(root, List.of(), 0));
   }
 
   private void walk(Layout layout) {

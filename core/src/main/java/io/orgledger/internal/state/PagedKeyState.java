@@ -55,7 +55,8 @@ final class PagedKeyState implements KeyState {
     this.layoutHeapBytes = layout.computeHeapBytes();
     this.entries =
         new EntryBuffer(
-            SortedItems.decode(headName, buffer.getItems(), kind -> kind != Item.Kind.REFERENCE));
+            SortedItems.decode(headName, buffer.getItems(), kind -> kind != Item.Kind.REFERENCE),
+            buffer.getCleared());
     this.ids = new IdBuffer(IdRecords.decode(headName, buffer.getIds()));
     this.entryReader = new EntryReader(key, context.pages, entries);
     this.idReader = new IdReader(key, context.pages, ids);
@@ -99,6 +100,7 @@ final class PagedKeyState implements KeyState {
     }
     return encodeBuffers(entries.getItemsAfter(afterVersion), ids.findFirstAfter(afterVersion))
         .setAfterVersion(afterVersion)
+        .setCleared(entries.isClearedAfter(afterVersion))
         .build();
   }
 
@@ -153,6 +155,9 @@ final class PagedKeyState implements KeyState {
       }
       nextVersion = records.getVersion(index);
     }
+    if (delta.getCleared()) {
+      entries.clear(lastVersion);
+    }
     for (int index = items.size() - 1; index >= 0; index--) {
       entries.put(items.get(index), lastVersion);
     }
@@ -166,7 +171,8 @@ final class PagedKeyState implements KeyState {
 
   @Override
   public Snapshot encodeSnapshot() {
-    return layout.encode(encodeBuffers(entries.openCursor(ScanRange.ALL).readAll(), 0).build());
+    List<Item> items = entries.openCursor(ScanRange.ALL).readAll();
+    return layout.encode(encodeBuffers(items, 0).setCleared(entries.hidesTree()).build());
   }
 
   @Override
@@ -183,7 +189,16 @@ final class PagedKeyState implements KeyState {
 
   @Override
   public long getStateBytes() {
-    return limits.estimateStateBytes(layout.root());
+    return limits.estimateStateBytes(getVisibleRoot(layout));
+  }
+
+  @Override
+  public boolean hasClearedPages() {
+    return entries.hidesTree() && layout.root().items().getCount() > 0;
+  }
+
+  private Node getVisibleRoot(Layout source) {
+    return entries.hidesTree() ? Node.EMPTY_ROOT : source.root();
   }
 
   @Override
@@ -217,7 +232,7 @@ final class PagedKeyState implements KeyState {
 
   @Override
   public @Nullable ByteString get(String name, PagePins pins) {
-    Item item = entryReader.find(beginRead(pins).root(), name, pins);
+    Item item = entryReader.find(getVisibleRoot(beginRead(pins)), name, pins);
     if (item == null) {
       return null;
     }
@@ -231,7 +246,9 @@ final class PagedKeyState implements KeyState {
   @Override
   public List<StateEntry> scan(
       String from, @Nullable String to, Direction direction, int limit, PagePins pins) {
-    List<Item> items = scanItems(new ScanRange(from, to, direction), limit, pins);
+    List<Item> items =
+        entryReader.scan(
+            getVisibleRoot(beginRead(pins)), new ScanRange(from, to, direction), limit, pins);
     List<StateEntry> found = new ArrayList<>(items.size());
     for (Item item : items) {
       ByteString value = entryReader.findValue(item, pins);
@@ -246,18 +263,6 @@ final class PagedKeyState implements KeyState {
   }
 
   @Override
-  public List<String> scanNames(
-      String from, @Nullable String to, Direction direction, int limit, PagePins pins) {
-    return scanItems(new ScanRange(from, to, direction), limit, pins).stream()
-        .map(Item::name)
-        .toList();
-  }
-
-  private List<Item> scanItems(ScanRange range, int limit, PagePins pins) {
-    return entryReader.scan(beginRead(pins).root(), range, limit, pins);
-  }
-
-  @Override
   public RequestLookup findRequest(Request request, long nowMillis, PagePins pins) {
     return idReader.findRequest(beginRead(pins).idFloorMillis(), request, nowMillis, pins);
   }
@@ -265,7 +270,7 @@ final class PagedKeyState implements KeyState {
   @Override
   public @Nullable String findLimitViolation(
       List<Mutation> mutations, ByteString result, PagePins pins) {
-    return limits.findViolation(beginRead(pins).root(), mutations, result, pins);
+    return limits.findViolation(getVisibleRoot(beginRead(pins)), mutations, result, pins);
   }
 
   @Override
@@ -275,7 +280,11 @@ final class PagedKeyState implements KeyState {
     this.nextDueMillis = nextDueMillis;
     ageSeconds = (context.scheduler.getNanos() - ageOriginNanos) / NANOS_PER_SECOND;
     for (Mutation mutation : mutations) {
-      entries.put(Item.ofValue(mutation.name(), mutation.value()), version);
+      if (mutation == Mutation.CLEAR) {
+        entries.clear(version);
+      } else {
+        entries.put(Item.ofValue(mutation.name(), mutation.value()), version);
+      }
     }
     for (StoredRequest request : requests) {
       ids.add(request, version, IdWindows.isLate(request.timestampMillis(), nowMillis));
@@ -330,9 +339,10 @@ final class PagedKeyState implements KeyState {
     checkpointing = true;
     Delta.Builder buffer = encodeHeader();
     IdRecords records = ids.getRecords();
+    Node clearedRoot = entries.hidesTree() ? layout.root() : Node.EMPTY_ROOT;
     CheckpointWriter.Capture capture =
         new CheckpointWriter.Capture(
-            layout,
+            new Layout(getVisibleRoot(layout), layout.idRuns(), layout.idFloorMillis()),
             ageSeconds,
             entries.openCursor(ScanRange.ALL).readAll(),
             entries.getItemsAfter(baseVersion),
@@ -349,7 +359,10 @@ final class PagedKeyState implements KeyState {
           callback.accept(
               new Checkpoint(
                   result.layout().encode(buffer.build()),
-                  () -> completeCheckpoint(round, buffer.getLastVersion(), idBytes, result)));
+                  () -> {
+                    completeCheckpoint(round, buffer.getLastVersion(), idBytes, result);
+                    PageAuditor.deleteTree(context.pages, key, clearedRoot);
+                  }));
         };
     Consumer<PageFailure> onFailure =
         failure -> {

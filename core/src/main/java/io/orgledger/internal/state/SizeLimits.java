@@ -47,6 +47,9 @@ final class SizeLimits {
         addedBytes += nameBytes + value.size();
       }
     }
+    if (!mutations.isEmpty() && mutations.get(0) == Mutation.CLEAR) {
+      return findTotalViolation(addedBytes);
+    }
     if (addedBytes == 0 || estimateStateBytes(root) + addedBytes <= maxStateBytes) {
       return null;
     }
@@ -69,6 +72,10 @@ final class SizeLimits {
                 buffer.openCursor(ScanRange.ALL).readAll(),
                 name -> reader.findInTree(root, name, pins))
             + growthBytes;
+    return findTotalViolation(stateBytes);
+  }
+
+  private @Nullable String findTotalViolation(long stateBytes) {
     return stateBytes <= maxStateBytes
         ? null
         : describe("the key's state after this write", stateBytes, maxStateBytes);

@@ -44,10 +44,11 @@ class KeyStateModelTest {
   private Snapshot head = Snapshot.getDefaultInstance();
   private long baseVersion;
   private long round = 1;
+  private boolean hasClears;
   private List<CheckpointResult> pendingCheckpoint;
 
   static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("state.seedCount", 60));
+    return LongStream.range(0, Long.getLong("state.seedCount", 90));
   }
 
   @ParameterizedTest
@@ -67,6 +68,7 @@ class KeyStateModelTest {
                 1));
     state = fixture.open(head);
     boolean hasTakeovers = seed % 2 == 0;
+    hasClears = seed % 3 == 2;
     for (int step = 0; step < STEP_COUNT; step++) {
       // Alternating phases make the tree grow and shrink by several levels.
       int deletePercent = step / 150 % 2 == 0 ? 15 : 85;
@@ -129,6 +131,10 @@ class KeyStateModelTest {
 
   private void applyRandomWrite(int deletePercent) {
     List<Mutation> mutations = new ArrayList<>();
+    if (hasClears && random.nextInt(25) == 0) {
+      mutations.add(Mutation.CLEAR);
+      expectedEntries.clear();
+    }
     for (int count = random.nextInt(random.nextInt(10) == 0 ? 60 : 4); count > 0; count--) {
       String name = selectName();
       if (random.nextInt(100) < deletePercent) {
@@ -186,10 +192,8 @@ class KeyStateModelTest {
                 .toList();
     List<StateEntry> actual =
         fixture.read(state, pins -> state.scan(from, to, direction, limit, pins));
-    List<String> names =
-        fixture.read(state, pins -> state.scanNames(from, to, direction, limit, pins));
+
     assertThat(actual).isEqualTo(expected);
-    assertThat(names).isEqualTo(expected.stream().map(StateEntry::name).toList());
   }
 
   private void checkRetry(StoredRequest stored) {

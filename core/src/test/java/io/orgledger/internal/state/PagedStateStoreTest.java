@@ -149,14 +149,33 @@ class PagedStateStoreTest {
     fixture.read(state, pins -> state.get(formatName(0), pins));
 
     for (int count = 0; count < 2; count++) {
-      List<String> names =
-          fixture.read(state, pins -> state.scanNames("", null, Direction.ASCENDING, 3000, pins));
-      assertThat(names).hasSize(3000);
+      List<StateEntry> entries =
+          fixture.read(state, pins -> state.scan("", null, Direction.ASCENDING, 3000, pins));
+      assertThat(entries).hasSize(3000);
     }
 
     assertThat(state.get(formatName(0), new PagePins())).isNotNull();
     assertThat(state.findRequest(request, fixture.wallMillis, new PagePins())).isNotNull();
     assertThat(fixture.getCounter("page_cache_bytes")).isBetween(400_000L, 500_000L);
+  }
+
+  @Test
+  void clearsLargeKeyWithoutReadingItAndDeletesItsPages() {
+    KeyState state = fixture.openCold(buildState(3000, 1000, 0));
+    long readCount = fixture.getCounter(READS);
+
+    assertThat(state.findLimitViolation(List.of(Mutation.CLEAR), ByteString.EMPTY, new PagePins()))
+        .isNull();
+    state.applyWrite(List.of(Mutation.CLEAR), List.of(), fixture.wallMillis, 0);
+
+    assertThat(state.scan("", null, Direction.ASCENDING, 1, new PagePins())).isEmpty();
+    assertThat(fixture.getCounter(READS)).isEqualTo(readCount);
+    assertThat(state.encodeDelta(state.getVersion() - 1).getSerializedSize()).isLessThan(20);
+    assertThat(state.hasClearedPages()).isTrue();
+    fixture.saveCheckpoint(state, 2);
+    fixture.runUntilIdle();
+    assertThat(state.hasClearedPages()).isFalse();
+    assertThat(fixture.objects).isEmpty();
   }
 
   @Test
