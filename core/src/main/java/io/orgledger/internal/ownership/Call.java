@@ -19,6 +19,8 @@ final class Call {
     FORWARDED,
     /** In the router, until its next attempt. */
     DELAYED,
+    /** Answered by its timeout, but still in a queue of the owner, so it keeps its capacity. */
+    EXPIRED,
     ANSWERED
   }
 
@@ -44,6 +46,10 @@ final class Call {
   long targetLogId;
   long sentNanos;
   int absentPageCount;
+
+  /** The capacity of {@link PendingCalls} that the call uses. */
+  int unitCount;
+
   @Nullable PagePins pins;
   @Nullable Call previous;
   @Nullable Call next;
@@ -71,6 +77,6 @@ final class Call {
   }
 
   boolean isAnswered() {
-    return location == Location.ANSWERED;
+    return location == Location.ANSWERED || location == Location.EXPIRED;
   }
 }

@@ -190,6 +190,8 @@ final class HeldKey {
       listing.whenSaved(response.getVersion(), answer);
     } else if (status == Status.STATUS_UNAVAILABLE) {
       answer.run();
+    } else if (call != null && !router.tryRetainResult(call, response)) {
+      router.completeCall(call, Refusals.OVERLOADED);
     } else {
       long version = listing.getVersion();
       owner.log.confirmOpen(() -> listing.whenSaved(version, answer));

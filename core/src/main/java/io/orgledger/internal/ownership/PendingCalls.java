@@ -13,7 +13,7 @@ final class PendingCalls {
   /** Keys share a counter by hash, which needs no allocation for a call. */
   private static final int COUNTER_COUNT = 1 << 14;
 
-  /** A call counts once, and once more for each of these units in its input. */
+  /** A call counts once, and once more for each of these units in its input and result. */
   private static final int BYTES_PER_UNIT = 4096;
 
   private final int capacity;
@@ -29,12 +29,9 @@ final class PendingCalls {
 
   /** Adds {@code call} unless the replica or the key is at its limit. */
   boolean tryAdd(Call call) {
-    int counter = getCounterIndex(call);
-    if (unitsByKeyHash[counter] >= capacity - usedUnits) {
+    if (!tryReserve(call, 1 + call.request.getInput().size() / BYTES_PER_UNIT)) {
       return false;
     }
-    unitsByKeyHash[counter] += getUnits(call);
-    usedUnits += getUnits(call);
     callCount++;
     call.previous = last;
     if (last == null) {
@@ -46,9 +43,27 @@ final class PendingCalls {
     return true;
   }
 
+  /** Counts a result that {@code call} retains, unless the replica or the key is at its limit. */
+  boolean tryAddResult(Call call, int resultBytes) {
+    return resultBytes < BYTES_PER_UNIT
+        || call.isAnswered()
+        || tryReserve(call, resultBytes / BYTES_PER_UNIT);
+  }
+
+  private boolean tryReserve(Call call, int unitCount) {
+    int counter = getCounterIndex(call);
+    if (unitsByKeyHash[counter] - call.unitCount >= capacity - usedUnits + call.unitCount) {
+      return false;
+    }
+    call.unitCount += unitCount;
+    unitsByKeyHash[counter] += unitCount;
+    usedUnits += unitCount;
+    return true;
+  }
+
   void remove(Call call) {
-    unitsByKeyHash[getCounterIndex(call)] -= getUnits(call);
-    usedUnits -= getUnits(call);
+    unitsByKeyHash[getCounterIndex(call)] -= call.unitCount;
+    usedUnits -= call.unitCount;
     callCount--;
     if (call.previous == null) {
       first = call.next;
@@ -81,9 +96,5 @@ final class PendingCalls {
 
   private static int getCounterIndex(Call call) {
     return (int) call.keyHash & (COUNTER_COUNT - 1);
-  }
-
-  private static int getUnits(Call call) {
-    return 1 + call.request.getInput().size() / BYTES_PER_UNIT;
   }
 }

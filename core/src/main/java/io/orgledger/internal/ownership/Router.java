@@ -100,6 +100,7 @@ public final class Router {
         .selectCalls(
             call ->
                 call.location == Location.LOCAL
+                    || call.location == Location.EXPIRED
                     || (call.location == Location.FORWARDED && call.targetLogId == logId))
         .forEach(this::route);
   }
@@ -177,7 +178,7 @@ public final class Router {
 
   /** Gives {@code call} its next location, from this replica's keys and view. */
   void route(Call call) {
-    if (call.isAnswered()) {
+    if (releaseIfAnswered(call)) {
       return;
     }
     call.location = Location.LOCAL;
@@ -233,7 +234,7 @@ public final class Router {
   }
 
   void forwardCall(Call call, long logId, boolean toHolder) {
-    if (call.isAnswered()) {
+    if (releaseIfAnswered(call)) {
       return;
     }
     if (call.forwardId == 0) {
@@ -284,16 +285,49 @@ public final class Router {
     return status == Status.STATUS_REJECTED || status == Status.STATUS_UNAVAILABLE;
   }
 
+  /** Returns whether there is capacity to keep a read's result until the log is confirmed open. */
+  boolean tryRetainResult(Call call, Response response) {
+    boolean retained = pending.tryAddResult(call, response.getResult().size());
+    overloadCount.add(retained ? 0 : 1);
+    return retained;
+  }
+
   void completeCall(Call call, Response response) {
     finishCall(call, response, false);
   }
 
   private void finishCall(Call call, Response response, boolean retry) {
-    if (call.isAnswered()) {
+    if (releaseIfAnswered(call)) {
       return;
     }
     call.location = Location.ANSWERED;
     pending.remove(call);
+    answerCall(call, response, retry);
+  }
+
+  /**
+   * Answers a call at its deadline. One that waits for the store keeps its capacity until the owner
+   * returns it, or an outage would fill the owner's queues without bound.
+   */
+  private void expireCall(Call call) {
+    timeoutCount.increment();
+    if (call.location == Location.LOCAL) {
+      call.location = Location.EXPIRED;
+      answerCall(call, Refusals.TIMEOUT, false);
+    } else {
+      completeCall(call, Refusals.TIMEOUT);
+    }
+  }
+
+  private boolean releaseIfAnswered(Call call) {
+    if (call.location == Location.EXPIRED) {
+      call.location = Location.ANSWERED;
+      pending.remove(call);
+    }
+    return call.isAnswered();
+  }
+
+  private void answerCall(Call call, Response response, boolean retry) {
     if (call.forwardId != 0) {
       forwardedCalls.remove(call.forwardId);
     }
@@ -348,12 +382,11 @@ public final class Router {
     for (Call call :
         pending.selectCalls(
             call ->
-                nowNanos - call.deadlineNanos >= 0
+                (nowNanos - call.deadlineNanos >= 0 && !call.isAnswered())
                     || (call.location == Location.FORWARDED
                         && nowNanos - call.sentNanos > UNRESPONSIVE_NANOS))) {
       if (nowNanos - call.deadlineNanos >= 0) {
-        timeoutCount.increment();
-        completeCall(call, Refusals.TIMEOUT);
+        expireCall(call);
       } else {
         unresponsiveLogIds.add(call.targetLogId);
         if (nowNanos - call.sentNanos > RESEND_NANOS * Math.min(call.attempt, MAX_RESEND_FACTOR)) {
