@@ -13,10 +13,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Frames on a socket, each a big-endian 32-bit length and that many bytes. Network thread only.
+ * Frames on a socket, each a big-endian 32-bit length, that many bytes, and their CRC-32C. The
+ * checksum of TCP misses some damage, which a handoff would then store. Network thread only.
  *
  * <p>TCP retransmits with exponential backoff, so a connection stays dead long after a partition
  * heals. Each side therefore answers received bytes within one tick, by a bare length of -1 if it
@@ -34,6 +36,7 @@ final class FrameSocket {
   private final NetSocketInternal socket;
   private final Promise<String> closeReason = Promise.promise();
   private final ByteBuffer header = ByteBuffer.allocate(Integer.BYTES);
+  private final ByteBuffer trailer = ByteBuffer.allocate(Integer.BYTES);
   private @Nullable ByteBuffer frame;
   private FrameHandler frameHandler = unused -> close("unexpected frame");
   private int maxFrameBytes = MAX_HANDSHAKE_FRAME_BYTES;
@@ -86,14 +89,17 @@ final class FrameSocket {
   Future<Void> writeFrames(List<? extends MessageLite> messages) {
     int totalBytes = 0;
     for (MessageLite message : messages) {
-      totalBytes += Integer.BYTES + message.getSerializedSize();
+      totalBytes += 2 * Integer.BYTES + message.getSerializedSize();
     }
     byte[] bytes = new byte[totalBytes];
     CodedOutputStream output = CodedOutputStream.newInstance(bytes);
     try {
       for (MessageLite message : messages) {
         output.writeFixed32NoTag(Integer.reverseBytes(message.getSerializedSize()));
+        int offset = output.getTotalBytesWritten();
         message.writeTo(output);
+        output.writeFixed32NoTag(
+            Integer.reverseBytes(computeChecksum(bytes, offset, message.getSerializedSize())));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -154,9 +160,14 @@ final class FrameSocket {
         }
         if (frame != null) {
           acknowledgementDue = true;
-          if (fillBuffer(frame, bytes)) {
+          if (fillBuffer(frame, bytes) && fillBuffer(trailer, bytes)) {
             byte[] completeFrame = frame.array();
             frame = null;
+            if (trailer.getInt(0) != computeChecksum(completeFrame, 0, completeFrame.length)) {
+              throw new IOException(
+                  "checksum mismatch in a frame of " + completeFrame.length + " bytes");
+            }
+            trailer.clear();
             frameHandler.handleFrame(completeFrame);
           }
         }
@@ -181,6 +192,12 @@ final class FrameSocket {
               + " bytes; the other side may use another protocol or TLS setting");
     }
     frame = ByteBuffer.allocate(length);
+  }
+
+  private static int computeChecksum(byte[] bytes, int offset, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, offset, length);
+    return (int) checksum.getValue();
   }
 
   /** Copies as many bytes as fit, and returns whether {@code target} is full. */

@@ -12,6 +12,7 @@ import io.orgledger.internal.network.Network;
 import io.orgledger.internal.proto.HandshakeChallenge;
 import io.orgledger.internal.proto.HandshakeResult;
 import io.orgledger.internal.proto.PeerMessage;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.net.NetClient;
 import io.vertx.core.net.NetServer;
 import io.vertx.core.net.NetSocket;
@@ -27,6 +28,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.UnaryOperator;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -130,20 +133,7 @@ class TcpNetworkTest {
     Peer sender = new Peer(SECRET, null, false);
     Peer receiver = new Peer(SECRET, null, false);
     List<NetSocket> proxiedSockets = new CopyOnWriteArrayList<>();
-    NetClient client = receiver.loop.getNetworkContext().owner().createNetClient();
-    NetServer proxy = receiver.loop.getNetworkContext().owner().createNetServer();
-    proxy.connectHandler(
-        inbound -> {
-          proxiedSockets.add(inbound.pause());
-          client
-              .connect(receiver.network.getPort(), "127.0.0.1")
-              .onSuccess(
-                  outbound -> {
-                    outbound.handler(inbound::write);
-                    inbound.handler(outbound::write).resume();
-                  });
-        });
-    String proxyAddress = "127.0.0.1:" + proxy.listen(0, "127.0.0.1").await().actualPort();
+    String proxyAddress = startProxy(receiver, proxiedSockets, UnaryOperator.identity());
     sender.sendMessages(receiver.address, List.of(createMessage(1)));
     sender.sendMessages(proxyAddress, List.of(createMessage(1)));
     receiver.events.take();
@@ -158,6 +148,42 @@ class TcpNetworkTest {
 
     assertThat(receiver.events.take()).isEqualTo(createMessage(3));
     assertThat(sender.events).isEmpty();
+  }
+
+  @Test
+  void closesAConnectionThatDamagesAFrame() throws Exception {
+    Peer sender = new Peer(SECRET, null, false);
+    Peer receiver = new Peer(SECRET, null, false);
+    // Only the message is long enough to be changed, and the change leaves it well formed.
+    String proxyAddress =
+        startProxy(
+            receiver,
+            new CopyOnWriteArrayList<>(),
+            bytes -> bytes.length() > 1_000 ? bytes.setByte(500, (byte) 1) : bytes);
+
+    sender.sendMessages(proxyAddress, List.of(createMessage(10_000)));
+
+    assertThat(sender.events.take()).isEqualTo(new Failure(proxyAddress, false));
+    assertThat(receiver.events).isEmpty();
+  }
+
+  /** Returns the address of a proxy that passes what it receives through {@code filter}. */
+  private static String startProxy(
+      Peer receiver, List<NetSocket> proxiedSockets, UnaryOperator<Buffer> filter) {
+    NetClient client = receiver.loop.getNetworkContext().owner().createNetClient();
+    NetServer proxy = receiver.loop.getNetworkContext().owner().createNetServer();
+    proxy.connectHandler(
+        inbound -> {
+          proxiedSockets.add(inbound.pause());
+          client
+              .connect(receiver.network.getPort(), "127.0.0.1")
+              .onSuccess(
+                  outbound -> {
+                    outbound.handler(inbound::write);
+                    inbound.handler(bytes -> outbound.write(filter.apply(bytes))).resume();
+                  });
+        });
+    return "127.0.0.1:" + proxy.listen(0, "127.0.0.1").await().actualPort();
   }
 
   @Test
@@ -224,11 +250,14 @@ class TcpNetworkTest {
     DataOutputStream output = new DataOutputStream(socket.getOutputStream());
     output.writeInt(frame.length);
     output.write(frame);
+    CRC32C checksum = new CRC32C();
+    checksum.update(frame);
+    output.writeInt((int) checksum.getValue());
   }
 
   private static void readFrame(Socket socket) throws Exception {
     DataInputStream input = new DataInputStream(socket.getInputStream());
-    input.skipNBytes(input.readInt());
+    input.skipNBytes(input.readInt() + (long) Integer.BYTES);
   }
 
   private final class Peer implements Network.Listener {
