@@ -1,5 +1,6 @@
 package io.orgledger.api;
 
+import io.orgledger.internal.base.Text;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -26,6 +27,9 @@ public final class StoreLocation {
       Pattern.compile("s3://([a-z0-9][a-z0-9.-]{1,61}[a-z0-9])(?:/+(\\P{Cc}*?))?/*");
   private static final Pattern LOOPBACK_HOST =
       Pattern.compile("(?i)localhost|\\[::1]|127(\\.[0-9]{1,3}){3}");
+
+  /** S3 limits a name to 1,024 bytes, and those of the longest keys and replicas need the rest. */
+  private static final int MAX_PREFIX_BYTES = 255;
 
   private final List<Shard> shards;
   private final @Nullable String region;
@@ -127,6 +131,9 @@ public final class StoreLocation {
                 + url);
       }
       String prefix = Objects.requireNonNullElse(matcher.group(2), "");
+      if (!prefix.isEmpty()) {
+        Text.checkIdentifier("the prefix of a store URL", prefix, MAX_PREFIX_BYTES);
+      }
       buckets.add(new Shard(matcher.group(1), prefix.isEmpty() ? "" : prefix + "/", null));
       return this;
     }

@@ -7,6 +7,12 @@ import org.junit.jupiter.api.Test;
 
 class StoreLocationTest {
   @Test
+  void refusesPrefixThatLeavesTooLittleOfAnObjectName() {
+    assertThatThrownBy(() -> StoreLocation.of("s3://billing/" + "é".repeat(128)))
+        .hasMessageContaining("prefix of a store URL must have 1 to 255 bytes");
+  }
+
+  @Test
   void normalizesTheSlashesAroundAPrefix() {
     assertThat(StoreLocation.of("s3://ledger")).hasToString("s3://ledger/");
     assertThat(StoreLocation.of("s3://ledger//")).hasToString("s3://ledger/");

@@ -106,7 +106,11 @@ final class S3ObjectStore implements ObjectStore {
 
   /** Returns whether the cause is the configuration, such as a wrong bucket, region or key. */
   static boolean isPermanent(Failed failure) {
-    return failure.reason().matches("(?s)" + STATUS_REASON_PREFIX + "(30[18]|40[013-5]|501)\\b.*");
+    // S3 reports an upload that was too slow with status 400, and expects a retry.
+    return failure
+        .reason()
+        .matches(
+            "(?s)" + STATUS_REASON_PREFIX + "(30[18]|40[013-5]|501)\\b(?! RequestTimeout\\b).*");
   }
 
   @Override

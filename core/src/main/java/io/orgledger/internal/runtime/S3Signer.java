@@ -20,6 +20,7 @@ import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
+import software.amazon.awssdk.profiles.ProfileFileSupplier;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
 import software.amazon.awssdk.regions.providers.AwsRegionProvider;
@@ -107,13 +108,20 @@ final class S3Signer {
             .addCredentialsProvider(EnvironmentVariableCredentialsProvider.create())
             .addCredentialsProvider(
                 new LazyProvider(() -> WebIdentityTokenFileCredentialsProvider.create()))
-            .addCredentialsProvider(new LazyProvider(() -> ProfileCredentialsProvider.create()))
+            .addCredentialsProvider(new LazyProvider(S3Signer::createProfileProvider))
             .addCredentialsProvider(new LazyProvider(() -> ContainerCredentialsProvider.create()));
     if (location.isInstanceMetadataEnabled()) {
       chain.addCredentialsProvider(
           new LazyProvider(() -> InstanceProfileCredentialsProvider.create()));
     }
     return chain.build();
+  }
+
+  /** Without a supplier the file is read once, and its temporary credentials would expire. */
+  private static AwsCredentialsProvider createProfileProvider() {
+    return ProfileCredentialsProvider.builder()
+        .profileFile(ProfileFileSupplier.defaultSupplier())
+        .build();
   }
 
   private static String resolveRegion(StoreLocation location) {

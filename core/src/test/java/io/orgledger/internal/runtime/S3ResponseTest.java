@@ -20,8 +20,11 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -60,6 +63,45 @@ class S3ResponseTest {
     setResponse(404, NO_SUCH_KEY);
     assertThat(getObject(store)).isEqualTo(new Absent());
     assertThat(replaceObject(store)).isEqualTo(new ObjectStore.Rejected());
+  }
+
+  @Test
+  void retriesOnlyTransientErrorsAtStartUp() {
+    assertThat(List.of("400 RequestTimeout Idle", "409 ConditionalRequestConflict", "503 SlowDown"))
+        .noneMatch(reason -> S3ObjectStore.isPermanent(new Failed("status " + reason, false)));
+    assertThat(List.of("301 PermanentRedirect", "400 ExpiredToken", "403", "404 NoSuchBucket"))
+        .allMatch(reason -> S3ObjectStore.isPermanent(new Failed("status " + reason, false)));
+  }
+
+  @Test
+  void rereadsCredentialsFileThatIsReplaced(@TempDir Path directory) throws Exception {
+    int port = startServer(new HttpServerOptions());
+    Path file = Files.writeString(directory.resolve("credentials"), formatProfile("old-id"));
+    // The child retries these errors until it signs with the new credentials.
+    handler =
+        request -> {
+          boolean isRenewed = request.getHeader("Authorization").contains("new-id/");
+          request.response().setStatusCode(isRenewed ? 404 : 500).end(NO_SUCH_KEY);
+        };
+    Process process =
+        startChildProcess(directory, port, Map.of("AWS_SHARED_CREDENTIALS_FILE", file.toString()));
+    while (lastRequest == null && process.isAlive()) {
+      Thread.sleep(20);
+    }
+
+    Files.move(
+        Files.writeString(directory.resolve("next"), formatProfile("new-id")),
+        file,
+        StandardCopyOption.ATOMIC_MOVE);
+    // The SDK compares the modification time with that of its last read.
+    Files.setLastModifiedTime(file, FileTime.from(Instant.now().plusSeconds(1)));
+
+    assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
+        .contains("no cluster exists");
+  }
+
+  private static String formatProfile(String accessKeyId) {
+    return "[default]\naws_access_key_id=" + accessKeyId + "\naws_secret_access_key=secret\n";
   }
 
   @Test
@@ -148,29 +190,17 @@ class S3ResponseTest {
               .setStatusCode(isSts ? 200 : 404)
               .end(isSts ? stsResponse : NO_SUCH_KEY);
         };
-    ProcessBuilder child =
-        new ProcessBuilder(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-XX:TieredStopAtLevel=1",
-            "-Dvertx.disableDnsResolver=true",
-            "-Djdk.net.hosts.file="
-                + Files.writeString(
-                    directory.resolve("hosts"), "127.0.0.1 localhost ledger.s3.test\n"),
-            "-cp",
-            System.getProperty("java.class.path"),
-            ChildProcess.class.getName(),
-            "http://s3.test:" + port);
-    child.environment().clear();
-    child.environment().put("AWS_EC2_METADATA_DISABLED", "true");
-    child.environment().put("AWS_REGION", "eu-west-1");
-    child.environment().put("AWS_ENDPOINT_URL_STS", "http://127.0.0.1:" + port);
-    child.environment().put("AWS_ROLE_ARN", "arn:aws:iam::123456789012:role/ledger");
-    child
-        .environment()
-        .put(
-            "AWS_WEB_IDENTITY_TOKEN_FILE",
-            Files.writeString(directory.resolve("token"), "jwt").toString());
-    Process process = child.redirectErrorStream(true).start();
+    Process process =
+        startChildProcess(
+            directory,
+            port,
+            Map.of(
+                "AWS_ENDPOINT_URL_STS",
+                "http://127.0.0.1:" + port,
+                "AWS_ROLE_ARN",
+                "arn:aws:iam::123456789012:role/ledger",
+                "AWS_WEB_IDENTITY_TOKEN_FILE",
+                Files.writeString(directory.resolve("token"), "jwt").toString()));
 
     assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
         .contains("no cluster exists");
@@ -186,6 +216,27 @@ class S3ResponseTest {
         .isEqualTo("https://ledger.s3.eu-west-1.amazonaws.com/");
     assertThat(getBucketUri("s3://my.ledger", "cn-north-1"))
         .isEqualTo("https://s3.cn-north-1.amazonaws.com.cn/my.ledger");
+  }
+
+  private static Process startChildProcess(
+      Path directory, int port, Map<String, String> environment) throws Exception {
+    ProcessBuilder child =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-XX:TieredStopAtLevel=1",
+            "-Dvertx.disableDnsResolver=true",
+            "-Djdk.net.hosts.file="
+                + Files.writeString(
+                    directory.resolve("hosts"), "127.0.0.1 localhost ledger.s3.test\n"),
+            "-cp",
+            System.getProperty("java.class.path"),
+            ChildProcess.class.getName(),
+            "http://s3.test:" + port);
+    child.environment().clear();
+    child.environment().put("AWS_EC2_METADATA_DISABLED", "true");
+    child.environment().put("AWS_REGION", "eu-west-1");
+    child.environment().putAll(environment);
+    return child.redirectErrorStream(true).start();
   }
 
   static final class ChildProcess {
