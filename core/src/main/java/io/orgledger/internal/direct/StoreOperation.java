@@ -51,6 +51,10 @@ final class StoreOperation<T> {
     finish(() -> future.completeExceptionally(error));
   }
 
+  void failAsTimeout(String problem) {
+    fail(new OrgledgerException(Reason.TIMEOUT, "cannot " + description + ": " + problem, null));
+  }
+
   void failAsCorrupt(@Nullable String problem) {
     fail(new OrgledgerException(Reason.CORRUPT, "cannot " + description + ": " + problem, null));
   }
@@ -75,9 +79,7 @@ final class StoreOperation<T> {
   private void expire() {
     session.retired = true;
     long timeoutMillis = worker.settings.timeout().toMillis();
-    String message =
-        "cannot " + description + ": the store gave no usable answer for " + timeoutMillis + " ms";
-    fail(new OrgledgerException(Reason.TIMEOUT, message, null));
+    failAsTimeout("the store gave no usable answer for " + timeoutMillis + " ms");
   }
 
   private void finish(Runnable completion) {

@@ -12,6 +12,8 @@ import java.util.function.Consumer;
 
 /** One consistent version of a key, read from the store, whose pages load on demand. */
 final class StoredKey {
+  private static final int MAX_RESTART_COUNT = 19;
+
   /** 0 if the key has no head. */
   final long round;
 
@@ -94,6 +96,11 @@ final class StoredKey {
           if (!(result instanceof KeyState.PageFailure failure)) {
             reading.operation.reportProgress();
             onLoaded.run();
+          } else if (failure.absent() && reading.absentPages.size() == MAX_RESTART_COUNT) {
+            reading.operation.failAsTimeout(
+                "checkpoints deleted a page during each of "
+                    + (MAX_RESTART_COUNT + 1)
+                    + " passes; read the key while it gets fewer writes");
           } else if (failure.absent() && reading.absentPages.add(failure.reason())) {
             // Only a page that a head still references after it was found absent is lost.
             load(reading);

@@ -14,6 +14,9 @@ import io.orgledger.internal.store.InMemoryObjectStore;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
@@ -69,6 +72,26 @@ class StoreFaultTest {
             });
 
     assertThat(result.join().requireValue()).isEqualTo(VALUE_BYTES + 1);
+  }
+
+  @Test
+  void timesOutWhenPagesAreDeletedDuringEveryPass() {
+    List<Map<String, Found>> versions = new ArrayList<>();
+    for (int count = 0; count < 25; count++) {
+      objects.clear();
+      importValue(VALUE_BYTES);
+      versions.add(Map.copyOf(objects));
+    }
+    Iterator<Map<String, Found>> newerVersions = versions.iterator();
+
+    var result =
+        readLength(
+            () -> {
+              objects.clear();
+              objects.putAll(newerVersions.next());
+            });
+
+    assertFailure(result, Reason.TIMEOUT, "each of 20 passes");
   }
 
   @Test
