@@ -86,7 +86,11 @@ final class LogSealer {
 
   /** Seals the log if its root is still {@code expected}, and reports the status afterwards. */
   void sealIfUnchanged(long logId, Open expected, Reason reason, Consumer<RootStatus> callback) {
-    Root sealed = expected.root().toBuilder().setState(LogState.LOG_STATE_SEALED).build();
+    Root sealed =
+        expected.root().toBuilder()
+            .setState(LogState.LOG_STATE_SEALED)
+            .setSealedBy(context.settings.name())
+            .build();
     context.storeClient.compareAndSwap(
         ObjectNames.getRootName(logId),
         ObjectFormat.ROOT.encode(sealed),

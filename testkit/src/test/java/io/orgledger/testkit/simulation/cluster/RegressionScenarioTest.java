@@ -9,13 +9,29 @@ import io.orgledger.internal.ownership.OwnershipSettings;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.testkit.simulation.StoreFault;
+import io.orgledger.testkit.simulation.StoreLatency;
 import io.orgledger.testkit.simulation.model.Action.Kind;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The bugs that random seeds have found, each as a script that does not depend on the seed. */
 class RegressionScenarioTest {
+  @Test
+  void countsOneSealWhenSeveralMonitorsSendOne() {
+    Scenario scenario = new Scenario(ClusterSettings.DEFAULT);
+    List<SimulatedReplica> monitors = Stream.of("a", "b", "c").map(scenario::startReplica).toList();
+    SimulatedReplica crashed = scenario.startReplica("d");
+    scenario.store.setLatency(StoreLatency.S3_STANDARD);
+
+    crashed.getProcess().crash();
+    scenario.world.runFor(Scenario.TIMEOUT);
+
+    assertThat(monitors.stream().mapToLong(monitor -> monitor.getMetric("seals_total")).sum())
+        .isEqualTo(1);
+  }
+
   @Test
   void firesTimerOfKeyThatMemoryLimitKeepsUnloading() {
     Scenario scenario = new Scenario(createSettingsWithoutMemory());
