@@ -29,5 +29,8 @@ public final class ErrorCodes {
   /** The operation succeeded, but the caller's result codec threw, so the value is null. */
   public static final String UNDECODABLE_RESULT = "undecodable_result";
 
+  /** The key's stored state is damaged. The message names the cause. */
+  public static final String CORRUPT_STATE = "corrupt_state";
+
   private ErrorCodes() {}
 }

@@ -165,6 +165,8 @@ public final class ApplicationRunner implements OperationRunner {
       return fireEarliest(key, round, state, pins);
     } catch (PageMissException e) {
       return PAGE_MISS;
+    } catch (RejectedException e) {
+      return createError(Status.STATUS_REJECTED, round, state, e.getCode(), e.getMessage());
     }
   }
 
@@ -182,12 +184,12 @@ public final class ApplicationRunner implements OperationRunner {
     if (entry != null
         && entry.dueMillis() <= nowMillis
         && (timer == null || entry.dueMillis() < timer.dueMillis())) {
-      OutboxTransitions.Attempt attempt = outboxes.startAttempt(transaction, entry.id(), round);
+      OutboxTransitions.Attempt attempt = outboxes.startAttempt(transaction, entry, round);
       afterSave = attempt == null ? null : dispatcher.reserve(attempt);
     } else if (timer == null || timer.dueMillis() > nowMillis) {
       return createError(
           Status.STATUS_UNAVAILABLE, round, state, ErrorCodes.UNAVAILABLE, "no timer can fire now");
-    } else if (!timers.fire(transaction, timer.id(), pins)) {
+    } else if (!timers.fire(transaction, timer, pins)) {
       return PAGE_MISS;
     }
     return new Completed(

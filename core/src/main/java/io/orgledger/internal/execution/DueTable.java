@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.NameRange;
+import io.orgledger.api.RejectedException;
 import io.orgledger.internal.proto.StoredOutboxEntry;
 import io.orgledger.internal.proto.StoredTimer;
 import io.orgledger.internal.state.KeyState.Direction;
@@ -102,9 +104,28 @@ final class DueTable<T extends MessageLite> {
     }
     String name = entries.get(0).name();
     int idIndex = queuePrefix.length() + TIME_DIGITS;
-    return new Due(
-        HexFormat.fromHexDigitsToLong(name, queuePrefix.length(), idIndex),
-        name.substring(idIndex));
+    try {
+      return new Due(
+          HexFormat.fromHexDigitsToLong(name, queuePrefix.length(), idIndex),
+          name.substring(idIndex));
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      throw createCorruption("has a malformed due time");
+    }
+  }
+
+  /** Returns the record that {@code due} has queued. */
+  T getQueued(EntryOverlay overlay, Due due) {
+    T record = find(overlay, due.id());
+    if (record == null || dueMillisGetter.applyAsLong(record) != due.dueMillis()) {
+      throw createCorruption("is queued for " + due.dueMillis() + " ms, but has no such record");
+    }
+    return record;
+  }
+
+  /** Any other exception would stop this replica, and then each next holder of the key. */
+  private RejectedException createCorruption(String problem) {
+    return new RejectedException(
+        ErrorCodes.CORRUPT_STATE, "a stored " + idDescription + " " + problem);
   }
 
   private void setQueueEntry(
@@ -119,7 +140,7 @@ final class DueTable<T extends MessageLite> {
     try {
       return parser.parseFrom(value);
     } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("malformed record for a " + idDescription, e);
+      throw createCorruption("has a malformed record: " + e.getMessage());
     }
   }
 }

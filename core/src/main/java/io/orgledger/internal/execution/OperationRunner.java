@@ -12,8 +12,8 @@ public interface OperationRunner {
   Outcome runRequest(String key, long round, KeyState state, Request request, PagePins pins);
 
   /**
-   * Fires the earliest timer, which is due, as one write with status SAVED. Any other status means
-   * that no timer can fire now; the caller tries again later.
+   * Fires the earliest timer, which is due, as one write with status SAVED. UNAVAILABLE means that
+   * no timer can fire now, and REJECTED that the stored timers are damaged.
    */
   Outcome fireTimer(String key, long round, KeyState state, PagePins pins);
 

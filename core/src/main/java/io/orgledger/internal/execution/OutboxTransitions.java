@@ -1,7 +1,5 @@
 package io.orgledger.internal.execution;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.orgledger.api.Application.OutboxBinding;
 import io.orgledger.api.Codec;
@@ -58,10 +56,11 @@ final class OutboxTransitions {
     parkedCount = metrics.getCounter("outbox_parked_total");
   }
 
-  /** Applies one write for the due entry {@code id}. Returns null if that starts no attempt. */
-  @Nullable Attempt startAttempt(StateTransaction transaction, String id, long round) {
+  /** Applies one write for the entry {@code due}. Returns null if that starts no attempt. */
+  @Nullable Attempt startAttempt(StateTransaction transaction, DueTable.Due due, long round) {
+    String id = due.id();
     StoredOutboxEntry.Builder entry =
-        requireNonNull(DueTable.OUTBOX.find(transaction.overlay, id)).toBuilder();
+        DueTable.OUTBOX.getQueued(transaction.overlay, due).toBuilder();
     OutboxBinding<?, ?> binding = bindings.get(entry.getOutbox());
     long nowMillis = transaction.nowMillis;
     if (binding == null) {

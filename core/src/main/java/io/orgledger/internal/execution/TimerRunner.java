@@ -1,7 +1,5 @@
 package io.orgledger.internal.execution;
 
-import static java.util.Objects.requireNonNull;
-
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.RejectedException;
 import io.orgledger.internal.base.Metrics;
@@ -39,9 +37,10 @@ final class TimerRunner {
     }
   }
 
-  /** Applies one write for the due timer {@code id}, or returns false after a page miss. */
-  boolean fire(StateTransaction transaction, String id, PagePins pins) {
-    StoredTimer timer = requireNonNull(DueTable.TIMERS.find(transaction.overlay, id));
+  /** Applies one write for the timer {@code due}, or returns false after a page miss. */
+  boolean fire(StateTransaction transaction, DueTable.Due due, PagePins pins) {
+    String id = due.id();
+    StoredTimer timer = DueTable.TIMERS.getQueued(transaction.overlay, due);
     var command = commands.find(timer.getCommand(), timer.getCommandVersion());
     String error;
     if (command == null) {

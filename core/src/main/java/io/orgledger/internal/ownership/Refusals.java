@@ -1,5 +1,6 @@
 package io.orgledger.internal.ownership;
 
+import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;
 
@@ -18,7 +19,7 @@ final class Refusals {
   private Refusals() {}
 
   static Response createCorrupt(String reason) {
-    return createUnavailable("corrupt_state", reason);
+    return createUnavailable(ErrorCodes.CORRUPT_STATE, reason);
   }
 
   /** Returns {@code refusal} as the answer to a write that another attempt may have applied. */

@@ -7,6 +7,7 @@ import io.orgledger.internal.execution.OperationRunner.Outcome;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.PagePins;
+import io.orgledger.internal.store.ObjectNames;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Set;
@@ -22,6 +23,7 @@ final class TimerQueue {
   private static final int MAX_LOADING_KEYS = 48;
   private static final long SHORT_RETRY_MILLIS = 100;
   private static final long RETRY_MILLIS = 1000;
+  private static final long CORRUPTION_RETRY_MILLIS = 30_000;
 
   /** The longest sleep, which bounds the lateness that a jump of the wall clock causes. */
   private static final long MAX_SLEEP_MILLIS = 500;
@@ -127,6 +129,13 @@ final class TimerQueue {
       loadPages(held, state, pins);
     } else if (completed.response().getStatus() == Status.STATUS_SAVED) {
       held.complete(completed, null, owner.getNanos());
+    } else if (completed.response().getStatus() == Status.STATUS_REJECTED) {
+      owner.reportCorruption(
+          "object "
+              + ObjectNames.getHeadName(held.getKey())
+              + ": "
+              + completed.response().getErrorMessage());
+      suspendKey(held, CORRUPTION_RETRY_MILLIS);
     } else {
       suspendKey(held, SHORT_RETRY_MILLIS);
     }

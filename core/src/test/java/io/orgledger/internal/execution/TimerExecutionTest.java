@@ -2,6 +2,7 @@ package io.orgledger.internal.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.api.Application;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
@@ -10,6 +11,7 @@ import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.NameRange;
 import io.orgledger.api.Timer;
 import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.state.Mutation;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -50,6 +52,18 @@ class TimerExecutionTest {
   private final RunnerFixture fixture =
       new RunnerFixture(Application.newBuilder().addCommand(APPEND).addCommand(HOURLY));
   private final Instant start = fixture.getTime();
+
+  @Test
+  void reportsQueueEntryWithoutTimerAndChangesNothing() {
+    for (String suffix : List.of("0000000000000001absent", "not-a-time")) {
+      RunnerFixture damaged = new RunnerFixture(Application.newBuilder());
+      Mutation queueEntry = new Mutation(StoredNames.TIMER_QUEUE_PREFIX + suffix, ByteString.EMPTY);
+      damaged.state.applyWrite(List.of(queueEntry), List.of(), damaged.getWallMillis(), 1);
+
+      assertThat(damaged.fireTimer().response().getErrorCode()).isEqualTo(ErrorCodes.CORRUPT_STATE);
+      assertThat(damaged.state.getVersion()).isEqualTo(1);
+    }
+  }
 
   @Test
   void firesEachTimerOnceInOrderOfDueTime() {
