@@ -31,10 +31,10 @@ final class DuplicateFilter {
     if (sequence <= window.highestSequence - WINDOW_SIZE) {
       return false;
     }
-    for (long reused = Math.max(window.highestSequence, sequence - WINDOW_SIZE) + 1;
-        reused <= sequence;
-        reused++) {
-      window.received.clear(Math.floorMod(reused, WINDOW_SIZE));
+    for (long count = Math.min(WINDOW_SIZE, sequence - window.highestSequence);
+        count > 0;
+        count--) {
+      window.received.clear(Math.floorMod(sequence - count + 1, WINDOW_SIZE));
     }
     window.highestSequence = Math.max(window.highestSequence, sequence);
     int index = Math.floorMod(sequence, WINDOW_SIZE);

@@ -31,13 +31,15 @@ public final class MemberCodec {
         .build();
   }
 
+  /** An unknown state becomes JOINED, which advances no member that a table already has. */
   static Member fromRecord(MemberRecord record) {
+    boolean isKnownState = record.getState() != MemberRecord.State.UNRECOGNIZED;
     return new Member(
         record.getLogId(),
         record.getName(),
         record.getGeneration(),
         record.getAddress(),
-        STATES.get(record.getState().getNumber()));
+        isKnownState ? STATES.get(record.getStateValue()) : Member.State.JOINED);
   }
 
   /** Returns a name that holds the whole identity, so that one LIST replaces a GET per member. */

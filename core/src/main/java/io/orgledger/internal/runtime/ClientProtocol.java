@@ -40,8 +40,11 @@ public final class ClientProtocol {
     return fingerprint;
   }
 
+  /** Omits the members whose state this release does not know. */
   public static List<Member> decodeView(ClientView view) {
     return view.getMembersList().stream()
+        .filter(
+            entry -> Integer.compareUnsigned(entry.getState(), Member.State.values().length) < 0)
         .map(
             entry ->
                 new Member(

@@ -27,6 +27,14 @@ class DuplicateFilterTest {
   }
 
   @Test
+  void acceptsHighestSequenceOnce() {
+    DuplicateFilter filter = new DuplicateFilter();
+
+    assertThat(filter.acceptMessage(1, 2, Long.MAX_VALUE)).isTrue();
+    assertThat(filter.acceptMessage(1, 2, Long.MAX_VALUE)).isFalse();
+  }
+
+  @Test
   void numbersEachPairOfLogsSeparately() {
     DuplicateFilter filter = new DuplicateFilter();
 

@@ -7,6 +7,9 @@ import java.math.BigInteger;
 
 /** Reads what {@link BinaryWriter} wrote. Damaged bytes cause {@link IllegalArgumentException}. */
 public final class BinaryReader {
+  /** Far above any sum of inputs. Arithmetic on a longer value could take quadratic time. */
+  private static final int MAX_UNSCALED_BYTES = 64;
+
   private final byte[] bytes;
   private int offset;
 
@@ -52,6 +55,10 @@ public final class BinaryReader {
       return BigDecimal.valueOf(readSigned(), scale);
     }
     int length = skipField();
+    if (length > MAX_UNSCALED_BYTES) {
+      throw new IllegalArgumentException(
+          "decimal has " + length + " bytes, limit is " + MAX_UNSCALED_BYTES);
+    }
     return new BigDecimal(new BigInteger(bytes, offset - length, length), scale);
   }
 

@@ -14,7 +14,11 @@ public final class Timestamps {
 
   /** Returns the number of whole quarter hours between the epoch and {@code epochMillis}. */
   public static int toQuarterHour(long epochMillis) {
-    return Math.toIntExact(Math.floorDiv(epochMillis, QUARTER_HOUR_MILLIS));
+    long quarterHour = Math.floorDiv(epochMillis, QUARTER_HOUR_MILLIS);
+    if (quarterHour != (int) quarterHour) {
+      throw new InvalidInputException("the time " + epochMillis + " ms is out of range");
+    }
+    return (int) quarterHour;
   }
 
   /**
