@@ -20,6 +20,7 @@ import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.ledger.Ledger;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.cluster.ClusterSettings;
@@ -50,12 +51,15 @@ public final class GoldenBucket {
   static final Command<Long, byte[]> STEP =
       Command.of("step", 1, Codec.LONG, Codec.BYTES, GoldenBucket::runStep);
 
-  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  static final Application APPLICATION =
+      Application.newBuilder().addCommand(STEP).addAll(Ledger.newApplication()).build();
+
+  static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   final SimulatedWorld world;
   final NavigableMap<String, Found> objects;
 
-  private GoldenBucket(long seed) {
+  GoldenBucket(long seed) {
     world = new SimulatedWorld(seed);
     objects = world.getStore().getObjects();
   }
@@ -64,18 +68,26 @@ public final class GoldenBucket {
   public static void main(String[] arguments) throws IOException {
     GoldenBucket bucket = new GoldenBucket(1);
     bucket.runWorkload();
+    bucket.writeFile(Path.of(arguments[0]));
+  }
+
+  void writeFile(Path path) throws IOException {
     List<String> lines = new ArrayList<>();
-    bucket.objects.forEach(
+    objects.forEach(
         (name, object) ->
             lines.add(
                 name + " " + Base64.getEncoder().encodeToString(object.body().toByteArray())));
-    Files.write(Path.of(arguments[0]), lines);
+    Files.write(path, lines);
   }
 
   static GoldenBucket load(int formatVersion) {
+    return load("format-" + formatVersion);
+  }
+
+  static GoldenBucket load(String fileName) {
     // With the seed of the workload, a new replica would reuse a log id.
     GoldenBucket bucket = new GoldenBucket(2);
-    String resource = "/golden/format-" + formatVersion + ".txt";
+    String resource = "/golden/" + fileName + ".txt";
     try (InputStream input = GoldenBucket.class.getResourceAsStream(resource)) {
       for (String line : new String(input.readAllBytes(), UTF_8).lines().toList()) {
         String[] fields = line.split(" ", 2);
@@ -130,18 +142,28 @@ public final class GoldenBucket {
   SimulatedReplica startReplica(String name, ClusterSettings settings) {
     SimulatedReplica replica =
         new SimulatedReplica(
-            world,
-            name,
-            world.startProcess(name + ":7000"),
-            settings,
-            Application.newBuilder().addCommand(STEP).build());
+            world, name, world.startProcess(name + ":7000"), settings, APPLICATION);
     world.waitUntil(replica::isReady, TIMEOUT);
     return replica;
   }
 
+  SimulatedReplica startReplicaWithoutCheckpoints(String name) {
+    EngineSettings tiny = ClusterSettings.TINY.engine();
+    return startReplica(
+        name,
+        new ClusterSettings(
+            new EngineSettings(
+                tiny.log(), ClusterSettings.DEFAULT.engine().ownership(), tiny.state()),
+            ClusterSettings.TINY.listInterval(),
+            Duration.ZERO));
+  }
+
   Response submitStep(SimulatedReplica replica, String key, long step) {
+    return submitRequest(replica, Messages.encodeWrite(createWrite(key, step)));
+  }
+
+  Response submitRequest(SimulatedReplica replica, Request request) {
     List<Response> responses = new ArrayList<>();
-    Request request = Messages.encodeWrite(createWrite(key, step));
     replica
         .getProcess()
         .execute(() -> replica.getEngine().submit(request, TIMEOUT.toNanos(), responses::add));
@@ -173,15 +195,7 @@ public final class GoldenBucket {
     submitSteps(first, 1, 80);
     world.runFor(Duration.ofSeconds(10));
     first.getProcess().crash();
-    EngineSettings tiny = ClusterSettings.TINY.engine();
-    SimulatedReplica second =
-        startReplica(
-            "second",
-            new ClusterSettings(
-                new EngineSettings(
-                    tiny.log(), ClusterSettings.DEFAULT.engine().ownership(), tiny.state()),
-                ClusterSettings.TINY.listInterval(),
-                Duration.ZERO));
+    SimulatedReplica second = startReplicaWithoutCheckpoints("second");
     submitSteps(second, 81, WRITE_COUNT);
     world.runFor(Duration.ofSeconds(30));
     second.getProcess().crash();
