@@ -87,7 +87,7 @@ public final class GoldenLedger {
 
   static List<Request> listBillingWrites(String org) {
     InvoiceRequest collected =
-        createInvoice("collected", START_TIME.minus(Duration.ofHours(48))).setCollect(true).build();
+        createInvoice("collected", START_TIME.minus(Duration.ofDays(2))).setCollect(true).build();
     JobDefinition once =
         JobDefinition.newBuilder()
             .setId("once")
