@@ -93,8 +93,7 @@ public final class Main {
       Session session = new Session(deployment, recorder, provider, settings.seed());
       session.startLoad(settings.writerCount());
       new FaultDriver(cluster, recorder, settings.seed()).injectFaults(settings.duration());
-      session.stopLoadAndProbe();
-      session.readFinalState();
+      session.stopLoadAndReadOwners();
       cluster.killProcesses();
       cluster.startStore();
       session.readFinalStore();
@@ -126,8 +125,7 @@ public final class Main {
       Session session = new Session(deployment, recorder, provider, settings.seed());
       session.startLoad(settings.writerCount());
       Tasks.sleepMillis(settings.duration().toMillis());
-      session.stopLoadAndProbe();
-      session.readFinalState();
+      session.stopLoadAndReadOwners();
       session.readFinalStore();
     }
     return settings.directory();

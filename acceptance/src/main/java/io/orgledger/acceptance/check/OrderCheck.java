@@ -75,7 +75,9 @@ record OrderCheck(Findings findings, OrgHistory history) {
         .map(SavedWrite::call)
         .filter(call -> call.getOutcome() == Outcome.OK)
         .forEach(calls::add);
-    calls.addAll(history.listObservations());
+    history.listObservations().stream()
+        .filter(call -> call.getKind() != Kind.EXPORT)
+        .forEach(calls::add);
     // A write precedes the observations of its version.
     calls.sort(
         Comparator.comparingLong(Call::getVersion)

@@ -18,11 +18,16 @@ public enum Kind {
   LIST_JOBS("GET", "/v1/orgs/{org}/jobs?limit=1000"),
   LIST_DELIVERIES("GET", "/v1/orgs/{org}/deliveries"),
   READ_OWNER("GET", "/v1/orgs/{org}/owner"),
+  LIST_ORGS("GET", "/v1/orgs?limit=16"),
   READ_READINESS("GET", "/readyz"),
   /** {@code orgledger get}. The status is 200 for exit code 0. */
   STORE_USAGE,
   /** {@code orgledger get --entries}. */
   STORE_ENTRIES,
+  /** One organization of {@code orgledger export}, which has a version and no round. */
+  EXPORT,
+  /** One organization of a {@link #LIST_ORGS} page, which the replica has read from the store. */
+  LISTED_ORG,
   /** {@code orgledger fsck}. */
   FSCK,
   /** A request that the provider received. Its request id is the {@code webhook-id}. */
@@ -55,6 +60,6 @@ public enum Kind {
   }
 
   public boolean isStoreRead() {
-    return this == STORE_USAGE || this == STORE_ENTRIES;
+    return this == STORE_USAGE || this == STORE_ENTRIES || this == EXPORT || this == LISTED_ORG;
   }
 }

@@ -1,5 +1,6 @@
 package io.orgledger.acceptance.workload;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.acceptance.history.Call;
 import io.orgledger.acceptance.history.Json;
 import io.orgledger.acceptance.history.Kind;
@@ -8,8 +9,8 @@ import io.orgledger.acceptance.history.Recorder;
 import io.orgledger.acceptance.history.Request;
 import java.net.URI;
 import java.time.Duration;
-import java.time.LocalTime;
-import java.time.ZoneOffset;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -57,7 +58,7 @@ public final class Session {
   }
 
   public static void printProgress(String message) {
-    System.err.println(LocalTime.now(ZoneOffset.UTC).withNano(0) + " " + message);
+    System.err.println(Instant.now().truncatedTo(ChronoUnit.SECONDS) + " " + message);
   }
 
   /** Starts {@code writerCount} writers, half as many readers, job creation and store reads. */
@@ -80,19 +81,29 @@ public final class Session {
     }
     Random storeRandom = new Random(random.nextLong());
     startLoop(() -> readRandomStoreObject(storeRandom), 0);
+    startLoop(this::listOrgs, 100);
     printProgress("load started");
   }
 
-  /** Tests the 10 s bound. All faults must have ended. */
-  public void stopLoadAndProbe() {
+  /** Tests the 10 s bound, and reads every organization. All faults must have ended. */
+  public void stopLoadAndReadOwners() {
     isLoadRunning = false;
     printProgress("load stopped; waiting for stable membership");
     waitForReadiness();
     Tasks.sleepMillis(STABILITY_PERIOD.toMillis());
-    loops.forEach(CompletableFuture::join);
-
     recorder.setPhase(Phase.PROBE);
-    List<URI> replicas = listReadyReplicas();
+    List<URI> replicas = pollReadiness();
+    // Waiting for the clients' retries first would extend the bound.
+    if (!replicas.isEmpty()) {
+      probeKeys(replicas);
+    }
+    loops.forEach(CompletableFuture::join);
+    if (!replicas.isEmpty()) {
+      readFinalState();
+    }
+  }
+
+  private void probeKeys(List<URI> replicas) {
     retryingClient.setReplicas(replicas);
     probedOrgs.addAll(organizations.getActive());
     probedOrgs.addAll(organizations.getDormant());
@@ -107,7 +118,7 @@ public final class Session {
   }
 
   /** Waits for jobs and webhooks, and then reads every organization through its owner. */
-  public void readFinalState() {
+  private void readFinalState() {
     printProgress("waiting for jobs and webhooks");
     // No request may reach an idle organization before this wait ends.
     Tasks.waitUntil(
@@ -136,6 +147,7 @@ public final class Session {
   public void readFinalStore() {
     printProgress("reading the store");
     store.runFsck();
+    store.runExport(probedOrgs);
     for (String org : organizations.getActive().subList(0, FINAL_STORE_READ_COUNT)) {
       store.readUsage(org);
     }
@@ -162,22 +174,31 @@ public final class Session {
   private void readRandomStoreObject(Random storeRandom) {
     switch (storeRandom.nextInt(12)) {
       case 0 -> store.runFsck();
-      case 1, 2, 3 -> store.readEntries(organizations.pickActive(storeRandom));
+      case 1 -> store.runExport(organizations.getActive());
+      case 2, 3, 4 -> store.readEntries(organizations.pickActive(storeRandom));
       default -> store.readUsage(organizations.pickActive(storeRandom));
     }
+  }
+
+  /** A listing reads the store without the start of a JVM, so its intervals are much tighter. */
+  private void listOrgs() {
+    String cursor = "";
+    do {
+      Call page = retryingClient.sendRequest(Request.ofRead(Kind.LIST_ORGS, "", cursor));
+      for (JsonNode position : page.response().path("orgs")) {
+        String org = Json.getText(position, "org");
+        if (organizations.getActive().contains(org)) {
+          recorder.recordCall(
+              Request.ofRead(Kind.LISTED_ORG, org), page.startMicros(), page.status(), position);
+        }
+      }
+      cursor = page.response().path("next_cursor").asText("");
+    } while (isLoadRunning && !cursor.isEmpty());
   }
 
   private void waitForReadiness() {
     Tasks.waitUntil(
         () -> pollReadiness().size() == deployment.replicas().size(), READINESS_TIMEOUT);
-  }
-
-  private List<URI> listReadyReplicas() {
-    List<URI> replicas = pollReadiness();
-    if (replicas.isEmpty()) {
-      throw new IllegalStateException("no replica is ready among " + deployment.replicas());
-    }
-    return replicas;
   }
 
   private List<URI> pollReadiness() {

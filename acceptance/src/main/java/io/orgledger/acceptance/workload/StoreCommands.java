@@ -1,5 +1,6 @@
 package io.orgledger.acceptance.workload;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.acceptance.history.Call;
 import io.orgledger.acceptance.history.Json;
 import io.orgledger.acceptance.history.Kind;
@@ -12,7 +13,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Reads the store through the command line, and records the output. */
 final class StoreCommands {
@@ -37,6 +41,49 @@ final class StoreCommands {
   /** Also deletes garbage, which must be safe beside live replicas. */
   void runFsck() {
     recordCommand(Request.ofRead(Kind.FSCK, ""), "fsck", "--json", "--collect");
+  }
+
+  /** Records the exported version of each of {@code orgs}, or 0 if the export lacks it. */
+  void runExport(List<String> orgs) {
+    try {
+      Path directory = Files.createTempDirectory("acceptance");
+      Path file = directory.resolve("export.jsonl");
+      long startMicros = recorder.getTimeMicros();
+      Output output = runCommand("export", file.toString());
+      if (output.succeeded()) {
+        Map<String, Long> versions = readVersions(file);
+        for (String org : orgs) {
+          JsonNode response = Json.newObject("version", versions.getOrDefault(org, 0L));
+          recorder.recordCall(Request.ofRead(Kind.EXPORT, org), startMicros, 200, response);
+        }
+      } else {
+        recorder.recordCall(
+            Request.ofRead(Kind.EXPORT, ""),
+            startMicros,
+            Call.NO_RESPONSE,
+            Json.parseText(output.stderr()));
+      }
+      try (Stream<Path> files = Files.list(directory)) {
+        for (Path outputFile : files.toList()) {
+          Files.delete(outputFile);
+        }
+      }
+      Files.delete(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read the export", e);
+    }
+  }
+
+  private static Map<String, Long> readVersions(Path exportFile) throws IOException {
+    try (Stream<String> lines = Files.lines(exportFile)) {
+      return lines
+          .map(Json::parseText)
+          .collect(
+              Collectors.toMap(
+                  part -> Json.getText(part, "org"),
+                  part -> part.at("/snapshot/version").asLong(),
+                  Math::max));
+    }
   }
 
   private void recordCommand(Request request, String... arguments) {

@@ -4,6 +4,7 @@ import static io.orgledger.acceptance.history.Kind.CANCEL_JOB;
 import static io.orgledger.acceptance.history.Kind.COLLECT;
 import static io.orgledger.acceptance.history.Kind.CREATE_INVOICE;
 import static io.orgledger.acceptance.history.Kind.EVENT;
+import static io.orgledger.acceptance.history.Kind.EXPORT;
 import static io.orgledger.acceptance.history.Kind.FSCK;
 import static io.orgledger.acceptance.history.Kind.LIST_DELIVERIES;
 import static io.orgledger.acceptance.history.Kind.LIST_ENTRIES;
@@ -102,6 +103,7 @@ final class SampleHistory {
     addRejection(
         "transaction above max", TRANSACTION, ADD, "condition_failed", formatPosition(3, 5));
     addRead("store read", STORE_USAGE, USAGE + "," + formatPosition(3, 5));
+    addRead("export", EXPORT, "'version':5");
     addRead("owner read", READ_USAGE, USAGE + "," + formatPosition(3, 5));
     phase = Phase.PROBE;
     addRead("first probe", READ_OWNER, "'replica':'r2'," + formatPosition(3, 5));
