@@ -66,6 +66,12 @@ final class MainTest {
         "bench preload | --store s3://BUCKET/PREFIX is required",
         "bench preload --store ledger | must be s3://BUCKET/PREFIX",
         "cluster --replicas 0 | --replicas must be 1 to",
+        "chaos | --data-dir DIR is required",
+        "chaos --data-dir run --faults flood | partition-bridge",
+        "chaos --data-dir run --replicas 2 | --replicas must be at least 3",
+        "chaos --data-dir run --partition 1/2 | --partition needs --replica-url",
+        "chaos --data-dir run --stable-every 5s | at least --max-fault-duration",
+        "chaos provider --data-dir run --listen 7000 | --listen must be HOST:PORT",
       })
   void reportsUsageErrorBeforeStartingAnything(String commandLine, String expectedMessage) {
     CommandResult result = runCommand(commandLine);

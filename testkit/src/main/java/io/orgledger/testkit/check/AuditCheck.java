@@ -68,7 +68,7 @@ public final class AuditCheck {
       hasFailed = true;
       findings.addViolation(
           Property.STORE_ORDER,
-          "put %d, of %s by %s at %s: %s"
+          "audit record %d, for %s by %s at %s: %s"
               .formatted(
                   record.sequence(),
                   name,
