@@ -28,3 +28,11 @@ differ by tens of milliseconds, while an acknowledgement takes about 60 ms.
   connections, and neither store connections nor the end of a partition wait for it.
 - Binding a proxy's port straight after closing it failed once with "address in use". The proxy now waits for the
   selector's next poll, in which the JDK releases the socket.
+- `Process.onExit()` for a process that exited long ago. It waits for the pid, which on a busy machine belongs to
+  another process or thread by then. One run waited 6 minutes while killing its replicas. This cause is inferred
+  from the timestamps and the JDK's code; no thread dump was taken. The future is now created at the start.
+
+## Does it catch a real fault?
+
+With the emulator switched to `ignore_if_match` after start-up, a 25 s run with pauses and partitions gave 580
+violations of 11 of the 15 properties, among them lost writes, forks, stale reads and a double charge.

@@ -88,10 +88,7 @@ public final class ProxyNetwork implements LocalCluster.Routing, AutoCloseable {
     List<TcpProxy> proxies = requireNonNull(proxiesByName.get(name));
     pidsByName.put(name, process.getPid());
     // Peers must get "connection refused" from a dead replica, as they do without the proxy.
-    ProcessHandle.of(process.getPid())
-        .map(ProcessHandle::onExit)
-        .orElse(CompletableFuture.completedFuture(null))
-        .thenRunAsync(() -> proxies.forEach(TcpProxy::close));
+    process.runAfterExit(() -> proxies.forEach(TcpProxy::close));
   }
 
   /**

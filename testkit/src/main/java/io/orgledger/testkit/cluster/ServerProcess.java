@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -30,6 +31,10 @@ public final class ServerProcess {
   private final URI url;
   private final Path logFile;
   private final Process process;
+
+  /** A later {@code onExit()} would wait for whichever process has reused the pid by then. */
+  private final CompletableFuture<Process> exit;
+
   private final long startNanos = System.nanoTime();
   private volatile boolean isStopRequested;
   private volatile Duration cpuTime = Duration.ZERO;
@@ -70,7 +75,8 @@ public final class ServerProcess {
     }
     process = builder.start();
     RUNNING_PROCESSES.add(process);
-    process.onExit().thenAccept(RUNNING_PROCESSES::remove);
+    exit = process.onExit();
+    exit.thenAccept(RUNNING_PROCESSES::remove);
   }
 
   public String getName() {
@@ -96,6 +102,10 @@ public final class ServerProcess {
 
   public boolean isAlive() {
     return process.isAlive();
+  }
+
+  public void runAfterExit(Runnable action) {
+    exit.thenRunAsync(action);
   }
 
   /** Returns whether the process has exited without a signal from this class. */
@@ -139,7 +149,7 @@ public final class ServerProcess {
   /** Sends SIGKILL and waits for the exit. */
   public void kill() {
     sendKill();
-    process.onExit().join();
+    exit.join();
   }
 
   /** Sends SIGTERM, and returns the time until the exit. */
