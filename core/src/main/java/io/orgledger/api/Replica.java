@@ -30,7 +30,8 @@ public interface Replica extends AutoCloseable {
 
   /**
    * Verifies that the store enforces conditional puts, joins the cluster, and blocks until the
-   * replica serves.
+   * replica serves. The other replicas learn of it by gossip shortly afterwards; if the only other
+   * one drains before that, its keys move by the slower crash recovery.
    *
    * @throws OrgledgerException with the cause, if that fails or exceeds the start timeout; the
    *     replica is then closed

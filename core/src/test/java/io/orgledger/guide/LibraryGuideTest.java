@@ -23,8 +23,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs the examples of docs/library.md, and checks that the page quotes them exactly. */
+/** Runs the examples of docs/library.md, and checks that it and the README quote them exactly. */
 class LibraryGuideTest {
   private static final Path SOURCE_DIRECTORY = Path.of("src/test/java/io/orgledger/guide");
   private static final Pattern JAVA_BLOCK = Pattern.compile("```java\n(.*?)```", Pattern.DOTALL);
@@ -34,15 +36,16 @@ class LibraryGuideTest {
       Billing.createApplication(
           (idempotencyKey, cents) -> completedFuture("receipt-" + receiptCount.incrementAndGet()));
 
-  @Test
-  void quotesOnlyCompiledCode() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"../docs/library.md", "../README.md"})
+  void quotesOnlyCompiledCode(String page) throws IOException {
     String sources =
         removeWhitespace(
             Files.readString(SOURCE_DIRECTORY.resolve("Billing.java"))
                 + Files.readString(SOURCE_DIRECTORY.resolve("LibraryGuideTest.java")));
     List<String> blocks =
         JAVA_BLOCK
-            .matcher(Files.readString(Path.of("../docs/library.md")))
+            .matcher(Files.readString(Path.of(page)))
             .results()
             .map(match -> match.group(1))
             .toList();
