@@ -9,6 +9,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -29,12 +30,26 @@ final class BenchReportCommand implements Callable<Integer> {
   @Parameters(arity = "1..*", paramLabel = "FILE", description = "The file of each partition.")
   List<Path> resultFiles;
 
+  @Option(
+      names = "--partial",
+      description = "Accept a subset of the partitions, so that each machine can verify its own.")
+  boolean partial;
+
+  @Option(
+      names = "--no-verify",
+      description = "Only merge the figures, and report them as unverified.")
+  boolean skipsVerification;
+
   @Spec CommandSpec spec;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     store.disableInstanceMetadata();
-    RunResult run = RunResult.mergeFiles(resultFiles);
+    RunResult run =
+        partial ? RunResult.mergePartialFiles(resultFiles) : RunResult.mergeFiles(resultFiles);
+    if (skipsVerification) {
+      return report.printReport(run, null);
+    }
     return report.printReport(
         run,
         TotalsVerifier.verifyTotals(

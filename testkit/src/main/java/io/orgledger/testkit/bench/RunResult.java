@@ -36,6 +36,13 @@ public record RunResult(
 
   /** Merges the result files of a run, which must have each partition once. */
   public static RunResult mergeFiles(List<Path> files) throws IOException {
+    RunResult merged = mergePartialFiles(files);
+    merged.checkPartitions();
+    return merged;
+  }
+
+  /** Merges the result files of some partitions of a run. */
+  public static RunResult mergePartialFiles(List<Path> files) throws IOException {
     RunResult merged = readFile(files.get(0));
     for (Path file : files.subList(1, files.size())) {
       RunResult other = readFile(file);
@@ -47,7 +54,6 @@ public record RunResult(
       merged.expectedTotals.addAll(other.expectedTotals);
       merged.usage.add(other.usage);
     }
-    merged.checkPartitions();
     return merged;
   }
 
