@@ -1,4 +1,6 @@
 package io.orgledger.internal.embedded;
+import java.util.ArrayList;
+import io.orgledger.api.Codec;
 
 import io.orgledger.api.Command;
 import io.orgledger.api.Handoff;
@@ -110,10 +112,10 @@ public final class EmbeddedReplica implements Replica {
     if (writes.isEmpty()) {
       return;
     }
-    List<Write<R>> batch = List.copyOf(writes);
-    Request[] requests = new Request[batch.size()];
-    for (int index = 0; index < requests.length; index++) {
-      requests[index] = Messages.encodeWrite(batch.get(index));
+    Request[] requests = new Request[writes.size()];
+// Only the codecs are retained, since young collections copy what waits for a commit.
+List<Codec<R>> codecs = new ArrayList<>(requests.length);
+    for (Write<R> write : writes) { int index = codecs.size(); codecs.add(write.command().getResultCodec()); requests[index] = Messages.encodeWrite(write);
       // The size is memoized, which takes its computation for a forward off the protocol thread.
       int unused = requests[index].getSerializedSize();
     }
@@ -121,7 +123,7 @@ public final class EmbeddedReplica implements Replica {
         requests,
         timeout,
         executor,
-        (index, response) -> listener.onResult(index, decode(batch.get(index), response)));
+        (index, response) -> listener.onResult(index, Messages.decodeWriteResult(response, codecs.get(index))));
   }
 
   @Override

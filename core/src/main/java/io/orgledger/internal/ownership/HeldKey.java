@@ -169,15 +169,14 @@ final class HeldKey {
   void complete(Completed outcome, @Nullable Call call, long nowNanos) {
     Response response = outcome.response();
     Status status = response.getStatus();
-    Runnable answer =
+    Runnable afterSave = outcome.afterSave();
+Runnable answer =
         () -> {
           commitNanos += owner.getNanos() - nowNanos;
           if (call != null) {
             router.completeCall(call, response);
           }
-          if (outcome.afterSave() != null) {
-            outcome.afterSave().run();
-          }
+          if (afterSave != null) { afterSave.run(); }
         };
     if (call != null && (status == Status.STATUS_SAVED || status == Status.STATUS_DUPLICATE)) {
       call.unresolvedCount++;

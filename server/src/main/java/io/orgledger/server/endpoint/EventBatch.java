@@ -25,7 +25,9 @@ final class EventBatch implements WriteListener<Empty> {
   private static final String NDJSON = "application/x-ndjson";
 
   private final Exchange exchange;
-  private final List<ParsedEvent> events;
+  // The ids and organizations as one text, since young collections copy what waits for a commit.
+private final JsonWriter identities = new JsonWriter();
+private final int[] identityOffsets;
   private final WriteResult<?>[] results;
   // Invalid events have no write, so the two lists have different indexes.
   private final int[] eventIndexByWrite;
@@ -33,9 +35,15 @@ final class EventBatch implements WriteListener<Empty> {
   private @Nullable JsonWriter unsentLines;
   private int pendingCount;
 
-  EventBatch(Exchange exchange) {
-    this.exchange = exchange;
-    events = EventBatchParser.parseBatch(exchange.takeBody());
+  static void submitEvents(Exchange exchange, Replica replica) {
+List<ParsedEvent> events = EventBatchParser.parseBatch(exchange.takeBody());
+new EventBatch(exchange, events).submitWrites(events, replica); }
+
+private EventBatch(Exchange exchange, List<ParsedEvent> events) { this.exchange = exchange;
+identityOffsets = new int[events.size() + 1];
+for (int index = 0; index < events.size(); index++) {
+UsageJson.putEventIdentity(identities, events.get(index));
+identityOffsets[index + 1] = identities.endLine().getLength(); }
     results = new WriteResult<?>[events.size()];
     eventIndexByWrite = new int[events.size()];
     pendingCount = events.size();
@@ -43,7 +51,7 @@ final class EventBatch implements WriteListener<Empty> {
     streaming = accept != null && accept.contains(NDJSON);
   }
 
-  void submitTo(Replica replica) {
+  private void submitWrites(List<ParsedEvent> events, Replica replica) {
     Duration timeout = exchange.getTimeout();
     List<Write<Empty>> writes = new ArrayList<>(events.size());
     for (int index = 0; index < events.size(); index++) {
@@ -78,7 +86,7 @@ final class EventBatch implements WriteListener<Empty> {
     if (pendingCount == 0) {
       JsonWriter json = new JsonWriter().beginObject().beginArray("results");
       for (int position = 0; position < results.length; position++) {
-        UsageJson.putEventResult(json.beginObject(), events.get(position), results[position]);
+        putResult(json.beginObject(), position, results[position]);
         json.endObject();
       }
       exchange.sendJson(200, json.endArray().endObject());
@@ -95,7 +103,7 @@ final class EventBatch implements WriteListener<Empty> {
     }
     JsonWriter lines = unsentLines;
     lines.beginObject().putNumber("index", index);
-    UsageJson.putEventResult(lines, events.get(index), result);
+    putResult(lines, index, result);
     lines.endObject().endLine();
     if (pendingCount == 0) {
       unsentLines = null;
@@ -103,7 +111,12 @@ final class EventBatch implements WriteListener<Empty> {
     }
   }
 
-  private void flushLines() {
+  private void putResult(JsonWriter json, int index, WriteResult<?> result) {
+// The end excludes the line feed.
+json.copyMembers(identities, identityOffsets[index], identityOffsets[index + 1] - 1);
+UsageJson.putEventResult(json, result); }
+
+private void flushLines() {
     if (unsentLines != null) {
       exchange.sendChunk(NDJSON, unsentLines.toByteArray());
       unsentLines = null;

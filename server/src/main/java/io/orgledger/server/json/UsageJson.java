@@ -28,7 +28,11 @@ public final class UsageJson {
     json.endObject();
   }
 
-  public static void putEventResult(JsonWriter json, ParsedEvent event, WriteResult<?> result) {
+  /** Adds the members by which a client finds the event of a result. */
+public static void putEventIdentity(JsonWriter json, ParsedEvent event) {
+json.putText("id", event.id()).putText("org", event.org()); }
+
+public static void putEventResult(JsonWriter json, WriteResult<?> result) {
     String status =
         switch (result.status()) {
           case SAVED -> "saved";
@@ -37,7 +41,7 @@ public final class UsageJson {
           case UNAVAILABLE -> "unavailable";
           case UNKNOWN -> "unknown";
         };
-    json.putText("id", event.id()).putText("org", event.org()).putText("status", status);
+    json.putText("status", status);
     if (result.round() != 0) {
       json.putNumber("round", result.round()).putNumber("version", result.version());
     }
