@@ -3,6 +3,7 @@ package io.orgledger.server;
 import io.orgledger.api.Replica;
 import io.orgledger.server.endpoint.Endpoints;
 import io.orgledger.server.http.AccessControl;
+import io.orgledger.server.http.EventBudget;
 import io.orgledger.server.http.EventLoops;
 import io.orgledger.server.http.RequestBudget;
 import io.orgledger.server.http.RequestDispatcher;
@@ -80,7 +81,13 @@ public final class LedgerServer implements AutoCloseable {
 
   private Future<HttpServer> startListener(Context context, Router router, RequestBudget budget) {
     AccessControl accessControl = new AccessControl(settings.apiToken(), settings.adminToken());
-    RequestDispatcher dispatcher = new RequestDispatcher(context, router, accessControl, budget);
+    RequestDispatcher dispatcher =
+        new RequestDispatcher(
+            context,
+            router,
+            accessControl,
+            budget,
+            EventBudget.createForLoop(settings.threadCount()));
     int port = settings.address().getPort();
     return vertx
         .createHttpServer(newOptions())

@@ -1,7 +1,6 @@
 package io.orgledger.internal.embedded;
-import java.util.ArrayList;
-import io.orgledger.api.Codec;
 
+import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
 import io.orgledger.api.Handoff;
 import io.orgledger.api.KeyExplanation;
@@ -23,6 +22,7 @@ import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.runtime.Callbacks;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -113,9 +113,12 @@ public final class EmbeddedReplica implements Replica {
       return;
     }
     Request[] requests = new Request[writes.size()];
-// Only the codecs are retained, since young collections copy what waits for a commit.
-List<Codec<R>> codecs = new ArrayList<>(requests.length);
-    for (Write<R> write : writes) { int index = codecs.size(); codecs.add(write.command().getResultCodec()); requests[index] = Messages.encodeWrite(write);
+    // Only the codecs are retained, since young collections copy what waits for a commit.
+    List<Codec<R>> codecs = new ArrayList<>(requests.length);
+    for (Write<R> write : writes) {
+      int index = codecs.size();
+      codecs.add(write.command().getResultCodec());
+      requests[index] = Messages.encodeWrite(write);
       // The size is memoized, which takes its computation for a forward off the protocol thread.
       int unused = requests[index].getSerializedSize();
     }
@@ -123,7 +126,8 @@ List<Codec<R>> codecs = new ArrayList<>(requests.length);
         requests,
         timeout,
         executor,
-        (index, response) -> listener.onResult(index, Messages.decodeWriteResult(response, codecs.get(index))));
+        (index, response) ->
+            listener.onResult(index, Messages.decodeWriteResult(response, codecs.get(index))));
   }
 
   @Override

@@ -170,13 +170,15 @@ final class HeldKey {
     Response response = outcome.response();
     Status status = response.getStatus();
     Runnable afterSave = outcome.afterSave();
-Runnable answer =
+    Runnable answer =
         () -> {
           commitNanos += owner.getNanos() - nowNanos;
           if (call != null) {
             router.completeCall(call, response);
           }
-          if (afterSave != null) { afterSave.run(); }
+          if (afterSave != null) {
+            afterSave.run();
+          }
         };
     if (call != null && (status == Status.STATUS_SAVED || status == Status.STATUS_DUPLICATE)) {
       call.unresolvedCount++;

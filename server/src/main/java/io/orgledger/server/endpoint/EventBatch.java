@@ -26,26 +26,32 @@ final class EventBatch implements WriteListener<Empty> {
 
   private final Exchange exchange;
   // The ids and organizations as one text, since young collections copy what waits for a commit.
-private final JsonWriter identities = new JsonWriter();
-private final int[] identityOffsets;
+  private final JsonWriter identities = new JsonWriter();
+  private final int[] identityOffsets;
   private final WriteResult<?>[] results;
   // Invalid events have no write, so the two lists have different indexes.
   private final int[] eventIndexByWrite;
+  private final int[] budgetIndexByWrite;
   private final boolean streaming;
   private @Nullable JsonWriter unsentLines;
   private int pendingCount;
 
   static void submitEvents(Exchange exchange, Replica replica) {
-List<ParsedEvent> events = EventBatchParser.parseBatch(exchange.takeBody());
-new EventBatch(exchange, events).submitWrites(events, replica); }
+    exchange.getEventBudget().checkCapacity();
+    List<ParsedEvent> events = EventBatchParser.parseBatch(exchange.takeBody());
+    new EventBatch(exchange, events).submitWrites(events, replica);
+  }
 
-private EventBatch(Exchange exchange, List<ParsedEvent> events) { this.exchange = exchange;
-identityOffsets = new int[events.size() + 1];
-for (int index = 0; index < events.size(); index++) {
-UsageJson.putEventIdentity(identities, events.get(index));
-identityOffsets[index + 1] = identities.endLine().getLength(); }
+  private EventBatch(Exchange exchange, List<ParsedEvent> events) {
+    this.exchange = exchange;
+    identityOffsets = new int[events.size() + 1];
+    for (int index = 0; index < events.size(); index++) {
+      UsageJson.putEventIdentity(identities, events.get(index));
+      identityOffsets[index + 1] = identities.endLine().getLength();
+    }
     results = new WriteResult<?>[events.size()];
     eventIndexByWrite = new int[events.size()];
+    budgetIndexByWrite = new int[events.size()];
     pendingCount = events.size();
     String accept = exchange.getHeader(HttpHeaders.ACCEPT);
     streaming = accept != null && accept.contains(NDJSON);
@@ -69,10 +75,15 @@ identityOffsets[index + 1] = identities.endLine().getLength(); }
     if (!writes.isEmpty()) {
       replica.submitAll(writes, timeout, exchange.getEventLoop(), this);
     }
+    // Last, so that an exception leaks no count. Results arrive in a later task of this event loop.
+    for (int index = 0; index < writes.size(); index++) {
+      budgetIndexByWrite[index] = exchange.getEventBudget().addEvent(writes.get(index).key());
+    }
   }
 
   @Override
   public void onResult(int index, WriteResult<Empty> result) {
+    exchange.getEventBudget().removeEvent(budgetIndexByWrite[index]);
     completeEvent(eventIndexByWrite[index], result);
   }
 
@@ -112,11 +123,12 @@ identityOffsets[index + 1] = identities.endLine().getLength(); }
   }
 
   private void putResult(JsonWriter json, int index, WriteResult<?> result) {
-// The end excludes the line feed.
-json.copyMembers(identities, identityOffsets[index], identityOffsets[index + 1] - 1);
-UsageJson.putEventResult(json, result); }
+    // The end excludes the line feed.
+    json.copyMembers(identities, identityOffsets[index], identityOffsets[index + 1] - 1);
+    UsageJson.putEventResult(json, result);
+  }
 
-private void flushLines() {
+  private void flushLines() {
     if (unsentLines != null) {
       exchange.sendChunk(NDJSON, unsentLines.toByteArray());
       unsentLines = null;

@@ -39,6 +39,7 @@ public final class Exchange {
   private final Executor eventLoop;
   private final HttpServerRequest request;
   private final RequestBudget budget;
+  private final EventBudget eventBudget;
   private final long startNanos = System.nanoTime();
   private Map<String, String> pathParameters = Map.of();
   private @Nullable Route route;
@@ -46,7 +47,12 @@ public final class Exchange {
   private long reservedBytes;
   private boolean finished;
 
-  Exchange(Executor eventLoop, HttpServerRequest request, RequestBudget budget) {
+  Exchange(
+      Executor eventLoop,
+      HttpServerRequest request,
+      RequestBudget budget,
+      EventBudget eventBudget) {
+    this.eventBudget = eventBudget;
     this.eventLoop = eventLoop;
     this.request = request;
     this.budget = budget;
@@ -113,6 +119,10 @@ public final class Exchange {
 
   public void putHeader(CharSequence name, CharSequence value) {
     request.response().putHeader(name, value);
+  }
+
+  public EventBudget getEventBudget() {
+    return eventBudget;
   }
 
   /** Returns the executor that all requests of this event loop share. */

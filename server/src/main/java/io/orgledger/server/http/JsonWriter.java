@@ -79,12 +79,16 @@ public final class JsonWriter {
   }
 
   /** Adds the members that {@code source} has between two of its lengths. */
-public JsonWriter copyMembers(JsonWriter source, int start, int end) {
-beginValue().append(source.text, start, end); return this; }
+  public JsonWriter copyMembers(JsonWriter source, int start, int end) {
+    beginValue().append(source.text, start, end);
+    return this;
+  }
 
-public int getLength() { return text.length(); }
+  public int getLength() {
+    return text.length();
+  }
 
-/** Adds a string to the current array. */
+  /** Adds a string to the current array. */
   public JsonWriter addText(String value) {
     beginValue().append('"');
     if (isPlainText(value)) {

@@ -17,17 +17,23 @@ public final class RequestDispatcher {
   private final Router router;
   private final AccessControl accessControl;
   private final RequestBudget budget;
+  private final EventBudget eventBudget;
 
   public RequestDispatcher(
-      Context context, Router router, AccessControl accessControl, RequestBudget budget) {
+      Context context,
+      Router router,
+      AccessControl accessControl,
+      RequestBudget budget,
+      EventBudget eventBudget) {
     this.eventLoop = task -> context.runOnContext(unused -> task.run());
     this.router = router;
     this.accessControl = accessControl;
     this.budget = budget;
+    this.eventBudget = eventBudget;
   }
 
   public void dispatchRequest(HttpServerRequest request) {
-    Exchange exchange = new Exchange(eventLoop, request, budget);
+    Exchange exchange = new Exchange(eventLoop, request, budget, eventBudget);
     try {
       Route route = router.findRoute(exchange, request.method().name(), request.path());
       accessControl.checkAccess(request, route.access());
@@ -55,7 +61,7 @@ public final class RequestDispatcher {
       problem = new Problem(400, "invalid", "the request is not valid HTTP/1.1");
     }
     request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
-    new Exchange(eventLoop, request, budget).sendError(problem);
+    new Exchange(eventLoop, request, budget, eventBudget).sendError(problem);
     request.connection().close();
   }
 }

@@ -29,10 +29,11 @@ public final class UsageJson {
   }
 
   /** Adds the members by which a client finds the event of a result. */
-public static void putEventIdentity(JsonWriter json, ParsedEvent event) {
-json.putText("id", event.id()).putText("org", event.org()); }
+  public static void putEventIdentity(JsonWriter json, ParsedEvent event) {
+    json.putText("id", event.id()).putText("org", event.org());
+  }
 
-public static void putEventResult(JsonWriter json, WriteResult<?> result) {
+  public static void putEventResult(JsonWriter json, WriteResult<?> result) {
     String status =
         switch (result.status()) {
           case SAVED -> "saved";
