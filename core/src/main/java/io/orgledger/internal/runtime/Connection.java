@@ -1,11 +1,15 @@
 package io.orgledger.internal.runtime;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.MessageLite;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +30,12 @@ public final class Connection<T> {
 
   private static final long MAX_UNDELIVERED_BYTES = 4 << 20;
 
+  /**
+   * Received bytes after which the protocol thread turns to its other events. Otherwise a commit
+   * and its answers would wait behind the whole backlog, and the thread would then idle.
+   */
+  private static final long MAX_DELIVERED_BYTES_PER_TURN = 32 << 10;
+
   /** The heap that a queued message needs beyond its encoded size. */
   private static final int MESSAGE_OVERHEAD_BYTES = 64;
 
@@ -36,6 +46,8 @@ public final class Connection<T> {
   private final AtomicLong undeliveredBytes = new AtomicLong();
   private final Promise<Void> closed = Promise.promise();
 
+  private final Queue<Delivery> deliveries = new ConcurrentLinkedQueue<>();
+
   // Protocol thread.
   private List<MessageLite> turnMessages = new ArrayList<>();
 
@@ -43,6 +55,9 @@ public final class Connection<T> {
   private final List<MessageLite> unsentMessages = new ArrayList<>();
   private @Nullable FrameSocket socket;
   private boolean finishing;
+
+  /** A call of the listener. {@code byteCount} is positive. */
+  private record Delivery(long byteCount, Runnable call) {}
 
   /** Why a connection ended. Only after {@code LOST} may the other side have received a message. */
   public enum CloseCause {
@@ -147,7 +162,7 @@ public final class Connection<T> {
         socket.close(reason);
       }
       writeUnsentMessages();
-      loop.execute(() -> listener.onClosed(finalCause, reason));
+      queueDelivery(MESSAGE_OVERHEAD_BYTES, () -> listener.onClosed(finalCause, reason));
     }
   }
 
@@ -169,18 +184,37 @@ public final class Connection<T> {
   private void deliverFrame(FrameSocket source, byte[] frame) throws IOException {
     T message = listener.decodeFrame(frame);
     long byteCount = (long) frame.length + MESSAGE_OVERHEAD_BYTES;
-    if (undeliveredBytes.addAndGet(byteCount) > MAX_UNDELIVERED_BYTES) {
+    if (queueDelivery(byteCount, () -> listener.onMessage(message)) > MAX_UNDELIVERED_BYTES) {
       source.setPaused(true);
     }
-    loop.execute(
-        () -> {
-          long previousBytes = undeliveredBytes.getAndAdd(-byteCount);
-          if (previousBytes > MAX_UNDELIVERED_BYTES
-              && previousBytes - byteCount <= MAX_UNDELIVERED_BYTES) {
-            loop.getNetworkContext().runOnContext(unused -> source.setPaused(false));
-          }
-          listener.onMessage(message);
-        });
+  }
+
+  /** Returns the undelivered bytes. One {@link #runDeliveries} is pending while there are any. */
+  private long queueDelivery(long byteCount, Runnable call) {
+    deliveries.add(new Delivery(byteCount, call));
+    long totalBytes = undeliveredBytes.addAndGet(byteCount);
+    if (totalBytes == byteCount) {
+      loop.execute(this::runDeliveries);
+    }
+    return totalBytes;
+  }
+
+  private void runDeliveries() {
+    long turnBytes = 0;
+    long remainingBytes;
+    do {
+      Delivery delivery = deliveries.remove();
+      turnBytes += delivery.byteCount();
+      remainingBytes = undeliveredBytes.addAndGet(-delivery.byteCount());
+      if (remainingBytes <= MAX_UNDELIVERED_BYTES
+          && remainingBytes + delivery.byteCount() > MAX_UNDELIVERED_BYTES) {
+        loop.getNetworkContext().runOnContext(unused -> requireNonNull(socket).setPaused(false));
+      }
+      delivery.call().run();
+    } while (remainingBytes > 0 && turnBytes < MAX_DELIVERED_BYTES_PER_TURN && !loop.isStopped());
+    if (remainingBytes > 0) {
+      loop.execute(this::runDeliveries);
+    }
   }
 
   private void addQueuedBytes(long byteCount) {
