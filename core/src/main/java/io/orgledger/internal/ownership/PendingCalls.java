@@ -16,6 +16,9 @@ final class PendingCalls {
   /** A call counts once, and once more for each of these units in its input and result. */
   private static final int BYTES_PER_UNIT = 4096;
 
+  /** A result is decoded and encoded again on its way to the caller. */
+  private static final int RESULT_COPY_COUNT = 4;
+
   private final int capacity;
   private final int[] unitsByKeyHash = new int[COUNTER_COUNT];
   private int usedUnits;
@@ -45,9 +48,8 @@ final class PendingCalls {
 
   /** Counts a result that {@code call} retains, unless the replica or the key is at its limit. */
   boolean tryAddResult(Call call, int resultBytes) {
-    return resultBytes < BYTES_PER_UNIT
-        || call.isAnswered()
-        || tryReserve(call, resultBytes / BYTES_PER_UNIT);
+    int unitCount = resultBytes / (BYTES_PER_UNIT / RESULT_COPY_COUNT);
+    return unitCount == 0 || call.isAnswered() || tryReserve(call, unitCount);
   }
 
   private boolean tryReserve(Call call, int unitCount) {

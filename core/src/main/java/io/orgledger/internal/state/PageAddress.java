@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * A page object or a byte range of one, with the contents that its referrer expects.
  *
  * @param height of a tree node, and 0 for other kinds
- * @param length 0 for a whole node or value; for a whole id page, the length of its filter
+ * @param length 0 for a node; for a value, the size of its entry; for a whole id page, the length
+ *     of its filter
  */
 record PageAddress(
     String key, long round, long pageId, Kind kind, int height, int offset, int length) {
@@ -32,7 +33,9 @@ record PageAddress(
   }
 
   static PageAddress ofValue(String key, PageReference reference) {
-    return new PageAddress(key, reference.getRound(), reference.getPageId(), Kind.VALUE, 0, 0, 0);
+    int entryBytes = (int) Math.max(0, Math.min(reference.getStateBytes(), Integer.MAX_VALUE));
+    return new PageAddress(
+        key, reference.getRound(), reference.getPageId(), Kind.VALUE, 0, 0, entryBytes);
   }
 
   static PageAddress ofFilter(String key, long round, IdRun.Page page) {
@@ -60,7 +63,7 @@ record PageAddress(
   }
 
   GetRequest toGetRequest() {
-    return kind == Kind.ID_PAGE
+    return kind == Kind.ID_PAGE || kind == Kind.VALUE
         ? GetRequest.of(getObjectName())
         : GetRequest.ofRange(getObjectName(), offset, length);
   }

@@ -9,16 +9,23 @@ import io.orgledger.internal.state.KeyState.PageFailure;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.StoreClient;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's page I/O and cache. */
 final class PageStore {
+  /** Without a bound, a few dozen concurrent reads of the largest values would fill the heap. */
+  private static final long MAX_LOADING_VALUE_BYTES = 32 << 20;
+
+  private final Queue<Runnable> waitingValueReads = new ArrayDeque<>();
   private final Scheduler scheduler;
   private final PageCache cache;
   private final Loader foreground;
@@ -27,6 +34,7 @@ final class PageStore {
   private final Metrics.Counter writeCount;
   private final Metrics.Counter writtenBytes;
   private final Metrics.Counter deleteCount;
+  private long loadingValueBytes;
 
   /** The loads in flight at one priority, each with the callbacks that wait for it. */
   private record Loader(StoreClient client, Map<PageAddress, List<Waiter>> loads) {}
@@ -140,8 +148,9 @@ final class PageStore {
       Consumer<Page> onLoaded,
       Consumer<PageFailure> onFailure) {
     readCount.increment();
-    client.get(
-        address.toGetRequest(),
+    sendGet(
+        client,
+        address,
         result -> {
           if (!(result instanceof Found found)) {
             onFailure.accept(
@@ -157,6 +166,31 @@ final class PageStore {
           }
           onLoaded.accept(page);
         });
+  }
+
+  private void sendGet(StoreClient client, PageAddress address, Consumer<GetResult> callback) {
+    if (address.kind() != PageAddress.Kind.VALUE) {
+      client.get(address.toGetRequest(), callback);
+      return;
+    }
+    waitingValueReads.add(
+        () -> {
+          loadingValueBytes += address.length();
+          client.get(
+              address.toGetRequest(),
+              result -> {
+                loadingValueBytes -= address.length();
+                startValueReads();
+                callback.accept(result);
+              });
+        });
+    startValueReads();
+  }
+
+  private void startValueReads() {
+    while (loadingValueBytes < MAX_LOADING_VALUE_BYTES && !waitingValueReads.isEmpty()) {
+      waitingValueReads.remove().run();
+    }
   }
 
   long createPageId() {

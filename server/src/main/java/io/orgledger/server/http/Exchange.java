@@ -6,8 +6,10 @@ import io.orgledger.api.RejectedException;
 import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.server.http.Router.Access;
 import io.orgledger.server.http.Router.Route;
+import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import java.time.Duration;
@@ -34,6 +36,10 @@ public final class Exchange {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_TIMEOUT_MILLIS = 120_000;
   private static final int REQUEST_OVERHEAD_BYTES = 1024;
+
+  /** A smaller answer usually fits the socket buffer at once. */
+  private static final int MIN_COUNTED_ANSWER_BYTES = 256 << 10;
+
   private static final byte[] NO_BYTES = {};
 
   private final Executor eventLoop;
@@ -158,11 +164,25 @@ public final class Exchange {
 
   public void sendResponse(int status, CharSequence contentType, byte[] content) {
     HttpServerResponse response = request.response();
+    // The answer to a write is never refused, and has at most 1 MiB.
+    boolean isCounted =
+        !finished
+            && content.length >= MIN_COUNTED_ANSWER_BYTES
+            && request.method().equals(HttpMethod.GET);
+    if (isCounted && !budget.tryReserveAnswer(content.length)) {
+      sendError(new Problem(429, "unavailable", "too many large answers are being sent"));
+      return;
+    }
+    Future<Void> sent = Future.succeededFuture();
     if (finishExchange() && !response.closed()) {
       if (!response.headWritten()) {
         response.setStatusCode(status).putHeader(HttpHeaders.CONTENT_TYPE, contentType);
       }
-      response.end(Buffer.buffer(content));
+      sent = response.end(Buffer.buffer(content));
+    }
+    if (isCounted) {
+      int byteCount = content.length;
+      sent.onComplete(result -> budget.releaseBytes(byteCount));
     }
   }
 

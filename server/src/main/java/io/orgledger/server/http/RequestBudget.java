@@ -21,7 +21,16 @@ public final class RequestBudget {
   }
 
   boolean tryReserve(long byteCount) {
-    if (reservedBytes.addAndGet(byteCount) > maxBytes) {
+    return tryReserve(byteCount, maxBytes);
+  }
+
+  /** Answers may fill only half, so that clients that do not read leave room for writes. */
+  boolean tryReserveAnswer(long byteCount) {
+    return tryReserve(byteCount, maxBytes / 2);
+  }
+
+  private boolean tryReserve(long byteCount, long limitBytes) {
+    if (reservedBytes.addAndGet(byteCount) > limitBytes) {
       releaseBytes(byteCount);
       refusalCount.incrementAndGet();
       return false;
