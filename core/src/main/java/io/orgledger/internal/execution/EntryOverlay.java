@@ -18,6 +18,7 @@ final class EntryOverlay {
   private final KeyState state;
   private final PagePins pins;
   private final TreeMap<String, Mutation> mutations = new TreeMap<>(EntryNames.ORDER);
+  private long writtenBytes;
   private boolean cleared;
   private boolean closed;
 
@@ -38,13 +39,27 @@ final class EntryOverlay {
   /** Sets an entry, or deletes it if {@code value} is null. */
   void set(String name, @Nullable ByteString value) {
     checkOpen();
-    mutations.put(name, new Mutation(name, value));
+    Mutation mutation = new Mutation(name, value);
+    writtenBytes += getSizeBytes(mutation) - getSizeBytes(mutations.put(name, mutation));
+  }
+
+  /** Returns the size of the names and values that are set. */
+  long getWrittenBytes() {
+    return writtenBytes;
+  }
+
+  /** Deletions are free, so that any key can be made smaller. */
+  private static long getSizeBytes(@Nullable Mutation mutation) {
+    return mutation == null || mutation.value() == null
+        ? 0
+        : mutation.name().length() + (long) mutation.value().size();
   }
 
   /** Deletes every entry without reading any, so the size of the key does not matter. */
   void clear() {
     checkOpen();
     mutations.clear();
+    writtenBytes = 0;
     cleared = true;
   }
 

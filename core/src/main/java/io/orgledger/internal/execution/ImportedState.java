@@ -105,6 +105,11 @@ public final class ImportedState extends StateTransaction implements ImportTrans
     putOutboxEntry(entry);
   }
 
+  @Override
+  void checkWriteSize() {
+    checkSize("the imported state", overlay.getWrittenBytes(), Limits.MAX_STATE_BYTES);
+  }
+
   /** Validates the content and ends the transaction. */
   public Content finish() {
     if (!pauseChosen
@@ -115,14 +120,13 @@ public final class ImportedState extends StateTransaction implements ImportTrans
     long nextDueMillis = computeNextDueMillis();
     close();
     List<StateEntry> entries = new ArrayList<>();
-    long stateBytes = 0;
+
     for (Mutation mutation : overlay.getMutations()) {
       if (mutation.value() != null) {
         entries.add(new StateEntry(mutation.name(), mutation.value()));
-        stateBytes += mutation.name().length() + (long) mutation.value().size();
       }
     }
-    checkSize("the imported state", stateBytes, Limits.MAX_STATE_BYTES);
+    checkWriteSize();
     for (StoredRequest request : requests.values()) {
       if (request.version() > version) {
         throw new IllegalArgumentException(

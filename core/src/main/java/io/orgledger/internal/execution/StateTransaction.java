@@ -35,6 +35,7 @@ class StateTransaction extends StateReader implements Transaction {
   public void put(String name, byte[] value) {
     // Copied, because a command that reuses its buffer would otherwise alter saved state.
     overlay.set(toStoredName(name), ByteString.copyFrom(checkValueSize("entry value", value)));
+    checkWriteSize();
   }
 
   @Override
@@ -134,11 +135,13 @@ class StateTransaction extends StateReader implements Transaction {
   final void putTimer(Timer timer) {
     checkValueSize("timer input", timer.input());
     setStoredTimer(timer.id(), DueRecords.encodeTimer(timer));
+    checkWriteSize();
   }
 
   final void putOutboxEntry(OutboxEntry entry) {
     checkValueSize("outbox message", entry.message());
     setStoredOutboxEntry(entry.id(), DueRecords.encodeOutboxEntry(entry, getVersion()));
+    checkWriteSize();
   }
 
   final void setStoredTimer(String id, @Nullable StoredTimer timer) {
@@ -165,6 +168,13 @@ class StateTransaction extends StateReader implements Transaction {
       return entry == null ? 0 : entry.dueMillis();
     }
     return entry == null ? timer.dueMillis() : Math.min(timer.dueMillis(), entry.dueMillis());
+  }
+
+  /**
+   * Also runs after each change that adds bytes, so that a command stops before the heap is full.
+   */
+  void checkWriteSize() {
+    checkSize("the write", overlay.getWrittenBytes(), Limits.MAX_WRITE_BYTES);
   }
 
   /** Rejects the request if {@code byteCount} exceeds {@code limit}. */

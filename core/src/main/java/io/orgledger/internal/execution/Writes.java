@@ -2,7 +2,6 @@ package io.orgledger.internal.execution;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.api.ErrorCodes;
-import io.orgledger.api.Limits;
 import io.orgledger.api.RejectedException;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.state.Mutation;
@@ -39,7 +38,7 @@ final class Writes {
       }
       long nextDueMillis = transaction.computeNextDueMillis();
       List<Mutation> mutations = transaction.overlay.getMutations();
-      checkWriteSize(mutations);
+      transaction.checkWriteSize();
       String violation = transaction.state.findLimitViolation(mutations, result, pins);
       if (violation != null) {
         throw new RejectedException(ErrorCodes.LIMIT_EXCEEDED, violation);
@@ -66,16 +65,5 @@ final class Writes {
       return "";
     }
     return message.length() <= MAX_ERROR_LENGTH ? message : message.substring(0, MAX_ERROR_LENGTH);
-  }
-
-  private static void checkWriteSize(List<Mutation> mutations) {
-    long byteCount = 0;
-    for (Mutation mutation : mutations) {
-      // Deletions are free, so that any key can be made smaller.
-      if (mutation.value() != null) {
-        byteCount += mutation.name().length() + (long) mutation.value().size();
-      }
-    }
-    StateTransaction.checkSize("the write", byteCount, Limits.MAX_WRITE_BYTES);
   }
 }

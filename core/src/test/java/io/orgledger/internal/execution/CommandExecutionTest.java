@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import io.orgledger.api.Application;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
+import io.orgledger.api.Empty;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Limits;
 import io.orgledger.api.NameRange;
@@ -36,6 +37,25 @@ class CommandExecutionTest {
           });
 
   private final RunnerFixture fixture = new RunnerFixture(Application.newBuilder().addCommand(ADD));
+
+  @Test
+  void stopsCommandAtTheFirstValueBeyondTheWriteLimit() {
+    RunnerFixture key = new RunnerFixture(Application.newBuilder());
+    byte[] value = new byte[1_000_000];
+    int[] putCount = {0};
+
+    WriteResult<Empty> result =
+        key.tryWrite(
+            transaction -> {
+              for (; putCount[0] < 200; putCount[0]++) {
+                transaction.put("value-" + putCount[0], value);
+              }
+            });
+
+    assertThat(result.errorCode()).isEqualTo(ErrorCodes.LIMIT_EXCEEDED);
+    assertThat(putCount[0]).isEqualTo(16);
+    assertThat(key.state.getVersion()).isZero();
+  }
 
   @Test
   void returnsFirstResultAndVersionToDuplicate() {
