@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
  * The outcome of a write.
  *
  * @param status what happened, and whether to retry
- * @param round the round of the holder that answered; 0 if none did
+ * @param round the round of the holder that answered, or 0 if none did; for a duplicate that of the
+ *     first write, unless 128 later rounds have saved writes
  * @param version the version of the write, for a duplicate that of the first write; for a rejection
  *     the version that the command saw
  * @param value the command's result if the write is saved or a duplicate, unless the result codec

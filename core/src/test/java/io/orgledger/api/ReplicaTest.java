@@ -42,7 +42,7 @@ class ReplicaTest {
         second.submit(Write.of("acme", RequestId.of("order-1"), ADD, 5L), TIMEOUT).join();
 
     assertThat(saved).isEqualTo(new WriteResult<>(Status.SAVED, 1, 1, 5L, "", ""));
-    assertThat(retried).isEqualTo(new WriteResult<>(Status.DUPLICATE, 2, 1, 5L, "", ""));
+    assertThat(retried).isEqualTo(new WriteResult<>(Status.DUPLICATE, 1, 1, 5L, "", ""));
     assertThat(second.query("acme", SUM, Empty.INSTANCE).join())
         .isEqualTo(new QueryResult<>(QueryResult.Status.OK, 2, 1, 5L, "", ""));
   }

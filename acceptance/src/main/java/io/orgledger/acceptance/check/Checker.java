@@ -35,9 +35,10 @@ public final class Checker {
       return;
     }
     orgCount++;
-    roundCount += calls.stream().mapToLong(Call::getRound).max().orElse(0);
+    long lastRound = calls.stream().mapToLong(Call::getRound).max().orElse(0);
+    roundCount += lastRound;
     OrgHistory history =
-        new OrgHistory(orgCalls, new RequestIdCheck(findings).findSavedWrites(orgCalls));
+        new OrgHistory(orgCalls, new RequestIdCheck(findings, lastRound).findSavedWrites(orgCalls));
     new OrderCheck(findings, history).checkOrder();
     new ReplayCheck(findings, history).replayHistory();
     new WebhookCheck(findings, history).checkWebhooks();

@@ -68,7 +68,7 @@ record OrderCheck(Findings findings, OrgHistory history) {
         previous);
   }
 
-  /** A duplicate has the current round with an old version, so it takes no part. */
+  /** A duplicate may have a later round, within the bounds that {@link RequestIdCheck} checks. */
   private void checkRounds() {
     List<Call> calls = new ArrayList<>();
     history.writes().stream()

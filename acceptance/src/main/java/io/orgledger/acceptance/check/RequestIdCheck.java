@@ -18,7 +18,10 @@ import java.util.Map;
 import java.util.Optional;
 
 /** Checks the attempts of each request id against each other, and derives the saved writes. */
-record RequestIdCheck(Findings findings) {
+record RequestIdCheck(Findings findings, long lastRound) {
+  /** After this many further rounds, a duplicate may have a later round than the first answer. */
+  private static final int REMEMBERED_ROUND_COUNT = 128;
+
   static boolean isConflict(Call call) {
     return call.getErrorCode().equals("id_conflict");
   }
@@ -95,6 +98,13 @@ record RequestIdCheck(Findings findings) {
           APPLIED_ONCE,
           retry.getOutcome() == Outcome.DUPLICATE && getResult(retry).equals(getResult(saved)),
           "a retry to be a duplicate with the first result and version",
+          saved,
+          retry);
+      findings.checkThat(
+          APPLIED_ONCE,
+          retry.getRound() == saved.getRound()
+              || lastRound - saved.getRound() >= REMEMBERED_ROUND_COUNT,
+          "a duplicate to have the first round",
           saved,
           retry);
     }

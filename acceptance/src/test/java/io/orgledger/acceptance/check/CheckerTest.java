@@ -62,6 +62,7 @@ final class CheckerTest {
         new Defect(
             AVAILABILITY, "definitive", history -> failStep(history, "first probe", Phase.PROBE)),
         inResponse(AVAILABILITY, "one holder", "second probe", "/replica", "'r3'"),
+        inResponse(APPLIED_ONCE, "first round", "retry", "/round", "2"),
         inResponse(APPLIED_ONCE, "be a duplicate", "retry", "/status", "'saved'"),
         inResponse(APPLIED_ONCE, "be a duplicate", "retry", "/version", "2"),
         inResponse(APPLIED_ONCE, "be recognized", "retry", "/status", "'rejected'"),

@@ -80,7 +80,7 @@ final class SampleHistory {
         READ_USAGE,
         "'meters':{'api':{'total':'5','unbilled':'5'}}," + formatPosition(2, 2));
     addEvent("resolving retry", "b", 3, "'status':'duplicate'," + formatPosition(2, 2));
-    addEvent("retry", "a", 2, "'status':'duplicate'," + formatPosition(2, 1));
+    addEvent("retry", "a", 2, "'status':'duplicate'," + formatPosition(1, 1));
     addEvent(
         "conflict",
         "a",

@@ -40,6 +40,7 @@ final class HeldKey {
   private final ListedKey listing;
   private final HandoffEvent takeoverEvent;
   private final long nonce;
+  private final PastRounds pastRounds;
   private String headEtag;
   private long headPutCount;
   private List<Call> blockedCalls = new ArrayList<>(0);
@@ -73,6 +74,7 @@ final class HeldKey {
     router = owner.context.router();
     Head head = stored.head();
     nonce = head.getNonce();
+    pastRounds = PastRounds.fromHead(head);
     headEtag = stored.etag();
     headPutCount = head.getPutCount();
     lastUseNanos = owner.getNanos();
@@ -105,7 +107,8 @@ final class HeldKey {
 
   /** Returns the stored head with {@code snapshot} in place of its own. */
   Head.Builder createHead(Snapshot snapshot) {
-    return Head.newBuilder()
+    return pastRounds
+        .addToHead(Head.newBuilder())
         .setKey(getKey())
         .setRound(getRound())
         .setLogId(owner.getLogId())
@@ -167,7 +170,7 @@ final class HeldKey {
 
   /** Logs the outcome's write, if any, and holds back its answer and effects (rules 1 and 7). */
   void complete(Completed outcome, @Nullable Call call, long nowNanos) {
-    Response response = outcome.response();
+    Response response = restoreFirstRound(outcome.response());
     Status status = response.getStatus();
     Runnable afterSave = outcome.afterSave();
     Runnable answer =
@@ -197,6 +200,15 @@ final class HeldKey {
       long version = listing.getVersion();
       owner.log.confirmOpen(() -> listing.whenSaved(version, answer));
     }
+  }
+
+  /** A duplicate repeats the first answer, which an earlier round may have given. */
+  private Response restoreFirstRound(Response response) {
+    if (response.getStatus() != Status.STATUS_DUPLICATE) {
+      return response;
+    }
+    long firstRound = pastRounds.findRound(response.getVersion(), getRound());
+    return firstRound == getRound() ? response : response.toBuilder().setRound(firstRound).build();
   }
 
   /** Loads the pages that a run has missed; {@code callback} gets the failure, if there is one. */

@@ -321,8 +321,14 @@ final class Takeover {
 
   private void writeHead(Head previous, @Nullable String etag, KeyState keyState, String cause) {
     transitionTo(State.WRITING_HEAD);
+    PastRounds pastRounds = PastRounds.fromHead(previous);
+    // The versions of an imported key were saved by no round of this bucket.
+    if (previous.getLogId() != 0) {
+      pastRounds = pastRounds.withRound(previous.getRound(), keyState.getVersion());
+    }
     Head head =
-        Head.newBuilder()
+        pastRounds
+            .addToHead(Head.newBuilder())
             .setKey(key)
             .setRound(previous.getRound() + 1)
             .setLogId(owner.getLogId())

@@ -120,7 +120,7 @@ final class OrderCheck {
   }
 
   private void checkRounds() {
-    // A duplicate has the version of the first attempt, but the round of a later holder.
+    // The duplicate of a write that is more than 128 rounds old has a later round.
     List<Attempt> answers =
         observations.stream()
             .filter(attempt -> attempt.getOutcome() != Outcome.DUPLICATE)

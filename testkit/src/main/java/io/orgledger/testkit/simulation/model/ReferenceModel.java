@@ -11,6 +11,8 @@ import java.util.function.Consumer;
 
 /** Checks every answer, store read and external effect against the promises, as it happens. */
 public final class ReferenceModel {
+  private static final int REMEMBERED_ROUND_COUNT = 128;
+
   private final StoreAudit audit;
   private final Map<String, KeyHistory> histories = new HashMap<>();
 
@@ -94,8 +96,11 @@ public final class ReferenceModel {
         response.getStatus(),
         applied);
     long savedRound = audit.getSavedRound(key, observation.version());
+    long laterRoundCount = audit.getSavedRound(key, audit.getSavedVersion(key)) - savedRound;
     check(
-        isDuplicate ? response.getRound() >= savedRound : response.getRound() == savedRound,
+        (isDuplicate && laterRoundCount >= REMEMBERED_ROUND_COUNT)
+            ? response.getRound() >= savedRound
+            : response.getRound() == savedRound,
         "promise 1: key=%s: version %d landed at round %d, but is answered with round %d",
         key,
         observation.version(),

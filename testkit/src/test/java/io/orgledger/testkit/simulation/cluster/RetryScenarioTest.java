@@ -118,6 +118,21 @@ class RetryScenarioTest {
     assertThat(scenario.readStoredVersion(KEY)).isEqualTo(61);
   }
 
+  @Test
+  void answersDuplicateWithFirstRoundAfterHandoffAndCheckpoint() {
+    ClientWrite write = scenario.createWrite(KEY);
+    var firstAnswer = scenario.sendWrite(a, write).getResponse();
+
+    a.drain(TIMEOUT);
+    scenario.waitUntil(() -> !a.getProcess().isAlive());
+    advanceTimeAndCheckpoint(Duration.ZERO);
+
+    assertThat(scenario.sendWrite(b, scenario.createWrite(KEY)).getResponse().getRound())
+        .isGreaterThan(firstAnswer.getRound());
+    assertThat(scenario.sendWrite(b, write).getResponse())
+        .isEqualTo(firstAnswer.toBuilder().setStatus(Status.STATUS_DUPLICATE).build());
+  }
+
   /** A pause advances both of the replica's clocks without the cost of its pings. */
   private void advanceTimeAndCheckpoint(Duration duration) {
     b.getProcess().pause();
