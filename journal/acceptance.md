@@ -1,0 +1,39 @@
+# The acceptance test
+
+**Problem.** The simulator and `orgledger check` were written beside the engine and share its message definitions. A
+misreading of a promise would be in both. The check had to start from the published interface alone.
+
+## Checker
+
+| Option | Why not, or why |
+| --- | --- |
+| Compare final totals | Misses stale reads, forks that merge, and wrong rejections |
+| Search for a linearization | Exponential in the unknown outcomes, of which a 4-minute run has 32,000 |
+| **Replay in version order** | Every answer has a version, and a retry reveals the version of a write whose answer was lost. One sort gives the only candidate order; the checker then verifies it against a model and against real time |
+
+Half of the busy organizations have no jobs or collections, so that each of their versions must belong to a client's
+write. Clients abandon half of the `unavailable` events and transactions, since a retry would hide one that was applied.
+
+## Findings
+
+1. **A retry did not return the first answer.** After a handoff, a duplicate had the first version with the current round.
+   I first wrote the checker to ignore that round, because the HTTP page documented it; the interface specification does
+   not allow it. With the round compared, a recorded 100 s run had 536 violations. Options, sizes calculated: a round in each
+   request id (2 bytes on each of 13 billion ids a day, and a new format), or the last version of each earlier round in the
+   head (about 5 bytes per takeover, at most 128 of them, an added field). I chose the head. Its bound is a documented limit.
+2. **`orgledger get` printed a non-ASCII organization as empty**, with exit code 0, in the C locale. The JVM had replaced
+   the bytes of the argument. The launcher now selects `C.UTF-8`, and an undecodable argument is refused.
+
+## Wrong guesses
+
+- I required an earlier attempt with an unknown outcome for each `duplicate`. The first run had 28 counterexamples in 23,296
+  writes: a replica forwards again after a failover, and the request is a duplicate of itself. The answer is true, and
+  `saved` in its place could be given to two clients. The check now requires that the write took effect within that attempt.
+- The probe for the 10 s bound first waited for the clients' retries, which would have hidden up to 45 s of unavailability.
+- `orgledger get` starts a JVM, so it gave about one store read in two seconds. `GET /v1/orgs` also reads the store, and
+  gave 516 in a 60 s run.
+
+## Control
+
+With `ignore_if_match` switched on in the emulator for 15 s of a run with a pause and a partition, the checker reported 9
+violations of `ROUND_ORDER`, `STORE_READS` and `STORE_INTEGRITY`. All runs shared the machine, at load averages of 20 to 67.
