@@ -29,10 +29,22 @@ differ by tens of milliseconds, while an acknowledgement takes about 60 ms.
 - Binding a proxy's port straight after closing it failed once with "address in use". The proxy now waits for the
   selector's next poll, in which the JDK releases the socket.
 - `Process.onExit()` for a process that exited long ago. It waits for the pid, which on a busy machine belongs to
-  another process or thread by then. One run waited 6 minutes while killing its replicas. This cause is inferred
-  from the timestamps and the JDK's code; no thread dump was taken. The future is now created at the start.
+  another process or thread by then. One run waited 6 minutes while killing its replicas. The 30-minute run
+  hung there too, after its replicas were dead; a thread dump showed that wait, and its final reads were taken with
+  `chaos read-store`. The future is now created at the start.
 
 ## Does it catch a real fault?
 
 With the emulator switched to `ignore_if_match` after start-up, a 25 s run with pauses and partitions gave 580
 violations of 11 of the 15 properties, among them lost writes, forks, stale reads and a double charge.
+
+## Runs
+
+The 30-minute run and the month end in `docs/chaos.md` ran at commit "Test that check detects each kind of
+violation", so each tested availability once, at its end. No run found a violation in the product. Latency findings:
+
+- A request that enters a replica that cannot send to any peer waits for the end of the partition or for its 10 s
+  deadline, even after that replica has sealed itself.
+- Two replicas cut from the store together look like a store outage, and the first was sealed after 7.8 s.
+- In the month end, with 16,000 keys per replica on a loaded machine, logs were sealed as `suspected` without a pause
+  or partition, one of them 2 s after its replica joined. The cause was not found.
