@@ -66,9 +66,6 @@ final class ModelCommand implements Callable<Integer> {
   @Option(names = "--checkpoint-seconds", description = "The mean checkpoint period of a key.")
   long checkpointSeconds = NANOSECONDS.toSeconds(OWNERSHIP.checkpointPeriodNanos());
 
-  @Option(names = "--offers-without-records", description = "Successors read their own records.")
-  boolean offersWithoutRecords;
-
   @Spec CommandSpec spec;
 
   @Override
@@ -105,7 +102,7 @@ final class ModelCommand implements Callable<Integer> {
             OWNERSHIP.maxPendingRequests(),
             OWNERSHIP.settleNanos(),
             OWNERSHIP.recoveryKeysPerSecond(),
-            !offersWithoutRecords),
+            OWNERSHIP.maxOfferBytes()),
         new StateSettings(
             STATE.cacheBytes(),
             headBufferBytes,

@@ -95,7 +95,7 @@ final class Custody {
     }
     Offer.Builder builder = createOffer(listing).setUrgent(true);
     KeyState state = listing.getState();
-    if (state == null || state.getLogBytes() <= HandoffSender.MAX_OFFER_BYTES) {
+    if (state == null || state.getLogBytes() <= owner.context.settings().maxOfferBytes()) {
       Delta records = listing.createRecord(0).getDelta();
       builder.setHasRecords(true).addDeltas(records);
     }

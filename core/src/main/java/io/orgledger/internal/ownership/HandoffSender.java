@@ -18,9 +18,6 @@ final class HandoffSender {
   private static final long PROPOSAL_INTERVAL_NANOS = MILLISECONDS.toNanos(1000);
   private static final int MAX_INTERVAL_DOUBLINGS = 3;
 
-  /** A larger state is not sent; the successor reads it from the store. */
-  static final int MAX_OFFER_BYTES = 4 << 20;
-
   private final Owner owner;
   private final Map<String, Move> moves = new LinkedHashMap<>();
 
@@ -115,11 +112,11 @@ final class HandoffSender {
     KeyState state = held.getListing().getState();
     if (state == null) {
       builder.setHasRecords(true);
-    } else if (state.getLogBytes() <= MAX_OFFER_BYTES) {
+    } else if (state.getLogBytes() <= owner.context.settings().maxOfferBytes()) {
       builder.setHead(held.createHead(state.encodeSnapshot())).setHeadEtag(held.getHeadEtag());
     }
     Offer offer = builder.setPlanned(true).build();
-    if (offer.getSerializedSize() > 2 * MAX_OFFER_BYTES) {
+    if (offer.getSerializedSize() > 2L * owner.context.settings().maxOfferBytes()) {
       offer = builder.clearHead().clearHeadEtag().build();
     }
     owner.outbox.getMessage(held.successorLogId, offer.getSerializedSize()).addOffers(offer);

@@ -149,11 +149,7 @@ final class LogRecovery {
       outstandingOffers.put(
           listing.key(), new Outstanding(listing, getSuccessorLogId(listing), owner.getNanos()));
     }
-    if (owner.context.settings().recovererSendsRecords()) {
-      readLog(batch, records -> sendOffers(batch, records));
-    } else {
-      sendOffers(batch, null);
-    }
+    readLog(batch, records -> sendOffers(batch, records));
   }
 
   private void sendOffers(List<KeyListing> batch, LogReader.@Nullable Records records) {
@@ -173,7 +169,7 @@ final class LogRecovery {
               .setUrgent(isUrgent(listing));
       List<Delta> deltas = records == null ? List.of() : records.getDeltas(listing.key());
       long sizeBytes = deltas.stream().mapToLong(Delta::getSerializedSize).sum();
-      if (records != null && sizeBytes <= HandoffSender.MAX_OFFER_BYTES) {
+      if (records != null && sizeBytes <= owner.context.settings().maxOfferBytes()) {
         builder.setHasRecords(true).addAllDeltas(deltas);
       }
       Offer offer = builder.build();

@@ -13,7 +13,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param maxPendingRequests number of unanswered requests above which new ones are refused
  * @param settleNanos time without a join after which keys move in the background
  * @param recoveryKeysPerSecond rate at which a recoverer offers the keys that are not due soon
- * @param recovererSendsRecords whether offers carry the records (journal/crash-recovery.md)
+ * @param maxOfferBytes size of records above which a successor reads them from the store
  */
 public record OwnershipSettings(
     long checkpointPeriodNanos,
@@ -23,7 +23,7 @@ public record OwnershipSettings(
     int maxPendingRequests,
     long settleNanos,
     int recoveryKeysPerSecond,
-    boolean recovererSendsRecords) {
+    int maxOfferBytes) {
 
   /** Returns the defaults for a replica that may use {@code heapBytes}. */
   public static OwnershipSettings forHeap(long heapBytes) {
@@ -35,7 +35,7 @@ public record OwnershipSettings(
         (int) Math.min(heapBytes >> 14, 200_000),
         SECONDS.toNanos(1),
         500,
-        true);
+        4 << 20);
   }
 
   public OwnershipSettings withCheckpointPeriodNanos(long nanos) {
@@ -47,6 +47,6 @@ public record OwnershipSettings(
         maxPendingRequests,
         settleNanos,
         recoveryKeysPerSecond,
-        recovererSendsRecords);
+        maxOfferBytes);
   }
 }

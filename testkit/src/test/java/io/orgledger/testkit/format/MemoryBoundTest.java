@@ -44,7 +44,7 @@ class MemoryBoundTest {
                       CAPACITY,
                       SECONDS.toNanos(1),
                       500,
-                      true),
+                      4 << 20),
                   StateSettings.DEFAULT),
               ClusterSettings.DEFAULT.listInterval(),
               Duration.ZERO));

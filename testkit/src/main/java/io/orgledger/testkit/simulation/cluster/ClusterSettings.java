@@ -26,7 +26,14 @@ public record ClusterSettings(EngineSettings engine, Duration listInterval, Dura
           new EngineSettings(
               new LogSettings(MILLISECONDS.toNanos(10), 0.1, 400, 800, 1000, 0),
               new OwnershipSettings(
-                  SECONDS.toNanos(2), 1500, 1 << 20, 1 << 20, 1000, SECONDS.toNanos(1), 500, true),
+                  SECONDS.toNanos(2),
+                  1500,
+                  1 << 20,
+                  1 << 20,
+                  1000,
+                  SECONDS.toNanos(1),
+                  500,
+                  4 << 20),
               StateSettings.TINY),
           DEFAULT.listInterval,
           Duration.ZERO);

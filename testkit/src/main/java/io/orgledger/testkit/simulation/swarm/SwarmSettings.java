@@ -67,7 +67,7 @@ final class SwarmSettings {
         /* maxPendingRequests= */ sampler.sampleMagnitude(100, 2000),
         /* settleNanos= */ sampler.sampleMillis(10, 1000).toNanos(),
         /* recoveryKeysPerSecond= */ sampler.sampleMagnitude(5, 500),
-        /* recovererSendsRecords= */ sampler.sampleBoolean(0.6));
+        /* maxOfferBytes= */ sampler.sampleBoolean(0.6) ? 4 << 20 : 200);
   }
 
   private static StateSettings sampleState(Sampler sampler) {

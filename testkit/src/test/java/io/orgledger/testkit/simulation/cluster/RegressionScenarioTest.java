@@ -97,7 +97,7 @@ class RegressionScenarioTest {
             limits.maxPendingRequests(),
             limits.settleNanos(),
             limits.recoveryKeysPerSecond(),
-            limits.recovererSendsRecords());
+            limits.maxOfferBytes());
     return new ClusterSettings(
         new EngineSettings(tiny.log(), ownership, tiny.state()),
         ClusterSettings.TINY.listInterval(),

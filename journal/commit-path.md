@@ -1,0 +1,50 @@
+# Commit interval, hedging, spill size, head buffer and checkpoint period
+
+## Problem
+
+Each of these settings trades latency or heap against store requests, and the cost target ($0.40 per
+million writes) is a steady-state figure. A benchmark of a minute sees no checkpoint at all, and the
+machine was too busy for differences of 5 ms.
+
+## Method
+
+`orgledger model` runs the production engine and the ledger in simulated time on the `s3-standard`
+latencies: one replica, 5,000 keys, 375 writes/s, 45 minutes of warm-up and 30 measured (3 hours and 1
+hour for the 2-hour period). It has no CPU time, and its keys start empty. One setting changes per row;
+one seed each, with 675,000 measured writes.
+
+| Setting | p50 ms | p99 ms | p99.99 ms | $ per million | Log MB |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Defaults: 50 ms, 10% hedged, 32 KB spill, 16 KB buffer, 30 min | 62 | 136 | 195 | 0.329 | 14 |
+| Commit interval 0 | 55 | 135 | 202 | 0.455 | 15 |
+| Commit interval 100 ms | 87 | 170 | 228 | 0.198 | 15 |
+| No hedging | 62 | 148 | 269 | 0.301 | 15 |
+| 25% hedged | 62 | 131 | 181 | 0.370 | 13 |
+| Spill at 8 KB | 60 | 133 | 197 | 0.366 | 13 |
+| Spill at 128 KB | 70 | 152 | 222 | 0.308 | 15 |
+| Head buffer 2 KB | 62 | 136 | 204 | 0.365 | 15 |
+| Checkpoint period 5 min | 62 | 137 | 197 | 0.508 | 3 |
+| Checkpoint period 2 h | 62 | 136 | 192 | 0.306 | 52 |
+
+## Choice
+
+The defaults. They leave about 10% under both the p99 and the cost target, and each neighbor gives up
+most of one margin for a small gain on the other. Hedging is the best buy: 12 ms of p99 and 74 ms of
+p99.99 for 9% more cost. After 2 hours of warm-up, when head buffers have begun to fill, the cost was
+$0.340.
+
+At 150 writes/s and 2,000 keys, a replica's share at 1,000 replicas, the interval stretches by itself:
+p99 167 ms and $0.439.
+
+## Wrong guesses
+
+- The plan hedged at a fixed 60 ms. The delay now follows the observed 90th percentile, so that it fits
+  any store and cannot double the load of a slow one.
+- Takeovers first borrowed the root's hedge delay. A burst of them queues in the replica, every put
+  looked slow, and 10,000 new keys cost 19,705 head puts. Head puts now have their own estimate, and at
+  most 32 are hedged at a time.
+- A token bucket for commits would have met the cost at every load, but would have held a single
+  sequential client to 6 writes a second (calculated). The interval stretches only when puts carry at
+  least 4 writes.
+- The checkpointer summed all keys' log sizes ten times a second. With 5,000 keys that scan was visible
+  in a one-core profile. The sum is now kept incrementally.
