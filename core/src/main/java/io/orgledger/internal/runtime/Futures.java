@@ -21,8 +21,14 @@ final class Futures {
     }
   }
 
+  /** Includes the cause, since Vert.x reports every failed TLS handshake with the same message. */
   static String describeError(Throwable error) {
-    return Objects.requireNonNullElse(error.getMessage(), error.getClass().getSimpleName());
+    String message =
+        Objects.requireNonNullElse(error.getMessage(), error.getClass().getSimpleName());
+    String causeMessage = error.getCause() == null ? null : error.getCause().getMessage();
+    return causeMessage == null || message.contains(causeMessage)
+        ? message
+        : message + ": " + causeMessage;
   }
 
   static UncheckedIOException newFailure(String message) {

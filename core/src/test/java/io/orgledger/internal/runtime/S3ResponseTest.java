@@ -162,7 +162,8 @@ class S3ResponseTest {
 
     assertThat(getObject(createStore(newLocation(endpoint))))
         .as("untrusted")
-        .isInstanceOf(Failed.class);
+        .isInstanceOfSatisfying(
+            Failed.class, failure -> assertThat(failure.reason()).contains("certification path"));
     do {
       assertThat(getObject(store)).isEqualTo(new Absent());
       Thread.sleep(20);
