@@ -16,6 +16,7 @@ tried: one input takes a whole simulated takeover, and the schema already gives 
 | Found by | Fault |
 | --- | --- |
 | Peer fuzzing | The duplicate filter looped forever on the highest sequence number |
+| Storage fuzzing, 2 of 9,600 seeds | A page with names outside the range of its reference broke an invariant in the next checkpoint |
 | Ledger fuzzing | A `usage.before` beyond the range of quarter hours failed as a bug, not as invalid input |
 | Reading, then a test | A decimal of 10 MB from a Java client blocked the protocol thread for more than the test's 60 s |
 | Reading | An unknown member state threw on the protocol thread of a replica or client |

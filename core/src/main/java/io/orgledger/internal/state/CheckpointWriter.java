@@ -2,6 +2,7 @@ package io.orgledger.internal.state;
 
 import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.state.KeyState.PageFailure;
+import io.orgledger.internal.store.CorruptObjectException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -127,6 +128,9 @@ final class CheckpointWriter {
     try {
       count = rewrite.selectBatch(root, items);
       root = rewrite.apply(root, items.subList(0, count));
+    } catch (CorruptObjectException e) {
+      failFlush(new PageFailure(String.valueOf(e.getMessage()), /* absent= */ false));
+      return;
     } catch (PageMissException e) {
       context.pages.loadMisses(
           pins,

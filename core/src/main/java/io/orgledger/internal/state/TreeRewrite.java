@@ -3,6 +3,7 @@ package io.orgledger.internal.state;
 import io.orgledger.internal.proto.PageFrame;
 import io.orgledger.internal.proto.PageReference;
 import io.orgledger.internal.state.KeyState.Direction;
+import io.orgledger.internal.store.CorruptObjectException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -70,15 +71,15 @@ final class TreeRewrite {
   }
 
   /** Returns the new root. */
-  Node apply(Node oldRoot, List<Item> changes) {
+  Node apply(Node oldRoot, List<Item> changes) throws CorruptObjectException {
     Node root = oldRoot;
     while (root.height() > 1 && root.items().getCount() == 1) {
-      root = takeChild(root, root.items().get(0));
+      root = takeChild(root, root.items().get(0), null);
     }
     List<Item> items =
         root.items().getCount() == 0
             ? writeNodes(0, rewriteLeaf(new Node(0, SortedItems.EMPTY), changes))
-            : rewriteNode(root, changes);
+            : rewriteNode(root, null, changes);
     int height = root.height();
     while (items.size() > 2 && Item.sumPackedBytes(items) > pageBytes) {
       items = writeNodes(height++, items);
@@ -86,14 +87,23 @@ final class TreeRewrite {
     return items.isEmpty() ? Node.EMPTY_ROOT : new Node(height, SortedItems.of(items));
   }
 
-  private Node takeChild(Node parent, Item child) {
+  /** Returns the child, whose names must start at that of {@code child} and precede {@code end}. */
+  private Node takeChild(Node parent, Item child, @Nullable String end)
+      throws CorruptObjectException {
     PageAddress address = parent.getAddress(key, child);
     droppedPages.add(address);
-    return (Node) pages.get(address, pins, false);
+    Node node = (Node) pages.get(address, pins, false);
+    if (!node.items().getName(0).equals(child.name())
+        || node.items().countBefore(end) < node.items().getCount()) {
+      throw new CorruptObjectException(
+          address.getObjectName(), "has names outside the range of its reference");
+    }
+    return node;
   }
 
   /** Returns the items that replace those of {@code node}. */
-  private List<Item> rewriteNode(Node node, List<Item> changes) {
+  private List<Item> rewriteNode(Node node, @Nullable String endName, List<Item> changes)
+      throws CorruptObjectException {
     if (node.isLeaf()) {
       return rewriteLeaf(node, changes);
     }
@@ -110,8 +120,10 @@ final class TreeRewrite {
         end++;
       }
       if (end > start || isUnderfull(pending)) {
-        pending.addAll(
-            rewriteNode(takeChild(node, children.get(index)), changes.subList(start, end)));
+        String childEndName =
+            index + 1 == children.size() ? endName : children.get(index + 1).name();
+        Node child = takeChild(node, children.get(index), childEndName);
+        pending.addAll(rewriteNode(child, childEndName, changes.subList(start, end)));
       } else {
         result.addAll(writeNodes(node.height() - 1, pending));
         pending.clear();

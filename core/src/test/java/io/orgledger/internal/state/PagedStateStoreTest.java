@@ -179,6 +179,29 @@ class PagedStateStoreTest {
   }
 
   @Test
+  void failsCheckpointOfLeafOutsideTheRangeOfItsReference() throws Exception {
+    Snapshot snapshot = buildState(3000, 1000, 0);
+    Node root = Node.decode("head", snapshot.getRoot());
+    List<Item> children = root.items().toList();
+    children.set(0, children.get(0).withReference(children.get(2).getReference()));
+    KeyState state =
+        fixture.openCold(
+            snapshot.toBuilder()
+                .setRoot(new Node(root.height(), SortedItems.of(children)).encode())
+                .build());
+    Mutation large = new Mutation(formatName(0), ByteString.copyFrom(new byte[20_000]));
+    state.applyWrite(List.of(large), List.of(), fixture.wallMillis, 0);
+
+    KeyState.CheckpointResult result =
+        fixture.await(callback -> state.prepareCheckpoint(2, callback));
+
+    assertThat(result)
+        .isInstanceOfSatisfying(
+            KeyState.PageFailure.class,
+            failure -> assertThat(failure.reason()).contains("pages/", "outside the range"));
+  }
+
+  @Test
   void needsNoLoadAfterWarmingCacheWithHint() throws Exception {
     Snapshot snapshot = buildState(500, 1000, 1000);
     KeyState holder = fixture.open(snapshot);
