@@ -17,6 +17,7 @@ tried: one input takes a whole simulated takeover, and the schema already gives 
 | --- | --- |
 | Peer fuzzing | The duplicate filter looped forever on the highest sequence number |
 | Storage fuzzing, 2 of 9,600 seeds | A page with names outside the range of its reference broke an invariant in the next checkpoint |
+| Storage fuzzing, 1 of 19,200 seeds | A stored version at the top of its range overflowed with the next write. An import could set one too |
 | Ledger fuzzing | A `usage.before` beyond the range of quarter hours failed as a bug, not as invalid input |
 | Reading, then a test | A decimal of 10 MB from a Java client blocked the protocol thread for more than the test's 60 s |
 | Reading | An unknown member state threw on the protocol thread of a replica or client |

@@ -16,6 +16,7 @@ import io.orgledger.internal.state.Mutation;
 import io.orgledger.internal.state.PagePins;
 import io.orgledger.internal.state.StateEntry;
 import io.orgledger.internal.state.StateImage;
+import io.orgledger.internal.state.StateSettings;
 import io.orgledger.internal.state.StoredRequest;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the content of an imported key on top of an empty state. */
 public final class ImportedState extends StateTransaction implements ImportTransaction {
+  /** Leaves half of the versions for later writes. */
+  private static final long MAX_IMPORTED_VERSION = StateSettings.MAX_VERSION / 2;
+
   /** Keyed by fingerprint, so that an id listed twice is stored once. */
   private final Map<RequestId, StoredRequest> requests = new LinkedHashMap<>();
 
@@ -47,8 +51,9 @@ public final class ImportedState extends StateTransaction implements ImportTrans
 
   @Override
   public void setVersion(long version) {
-    if (version < 1) {
-      throw new IllegalArgumentException("version must be positive, got " + version);
+    if (version < 1 || version > MAX_IMPORTED_VERSION) {
+      throw new IllegalArgumentException(
+          "version must be from 1 to " + MAX_IMPORTED_VERSION + ", got " + version);
     }
     this.version = version;
   }

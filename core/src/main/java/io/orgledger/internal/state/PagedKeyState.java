@@ -63,11 +63,18 @@ final class PagedKeyState implements KeyState {
     this.limits = new SizeLimits(entries, entryReader, context.settings.maxStateBytes());
     this.compactor = new IdCompactor(key, context);
     this.baseVersion = buffer.getLastVersion();
-    if (baseVersion < 0 || ids.findFirstAfter(baseVersion) != ids.getRecords().getCount()) {
+    checkVersion(headName, baseVersion);
+    if (ids.findFirstAfter(baseVersion) != ids.getRecords().getCount()) {
       throw new CorruptObjectException(headName, "an id is newer than version " + baseVersion);
     }
     advanceTo(buffer);
     idReader.setRuns(layout.idRuns(), ageSeconds);
+  }
+
+  private static void checkVersion(String source, long version) throws CorruptObjectException {
+    if (version < 0 || version > StateSettings.MAX_VERSION) {
+      throw new CorruptObjectException(source, "version " + version + " is out of range");
+    }
   }
 
   private void advanceTo(Delta delta) {
@@ -146,6 +153,7 @@ final class PagedKeyState implements KeyState {
               + "] do not follow "
               + version);
     }
+    checkVersion(source, lastVersion);
     List<Item> items = Item.unpackChanges(source, delta.getItems());
     IdRecords records = IdRecords.decode(source, delta.getIds());
     long nextVersion = lastVersion;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.state.KeyState.CheckpointResult;
@@ -199,6 +200,19 @@ class PagedStateStoreTest {
         .isInstanceOfSatisfying(
             KeyState.PageFailure.class,
             failure -> assertThat(failure.reason()).contains("pages/", "outside the range"));
+  }
+
+  @Test
+  void refusesVersionThatAnIdRecordCannotHold() {
+    Delta delta = Delta.newBuilder().setLastVersion(1L << 48).build();
+
+    assertThatThrownBy(() -> fixture.open(Snapshot.getDefaultInstance()).applyDelta(delta))
+        .hasMessageContaining("out of range");
+    assertThatThrownBy(
+            () ->
+                fixture.store.openState(
+                    StateFixture.KEY, Snapshot.newBuilder().setBuffer(delta).build()))
+        .hasMessageContaining("out of range");
   }
 
   @Test
