@@ -34,8 +34,9 @@ import org.jspecify.annotations.Nullable;
  * whether a write was applied.
  */
 final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
-  private static final int PING_TICK_COUNT = 2;
-  private static final int SILENCE_TICK_COUNT = 8;
+  private static final int PING_TICK_COUNT = 4;
+  private static final int SILENCE_TICK_COUNT = 10;
+  private static final int LONG_SILENCE_TICK_COUNT = 100;
   private static final int RECONNECT_TICK_COUNT = 5;
 
   /** A ping waits behind earlier requests, so each 500 KB of them allows one more tick. */
@@ -152,7 +153,8 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
         sendPing();
       }
       if (state != State.SUSPECT
-          && silentTickCount >= SILENCE_TICK_COUNT + unansweredBytes / BYTES_PER_TICK) {
+          && silentTickCount >= SILENCE_TICK_COUNT + unansweredBytes / BYTES_PER_TICK
+          && (silentTickCount >= LONG_SILENCE_TICK_COUNT || router.mayDivertCalls())) {
         router.recordProblem(address + " does not answer");
         transitionTo(State.SUSPECT);
       }

@@ -28,6 +28,9 @@ final class Router {
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(4);
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(250);
 
+  private static final int MIN_DIVERTED_REPLICAS = 2;
+  private static final int REPLICAS_PER_DIVERTED = 100;
+
   private final EventLoop loop;
   private final Transport transport;
   private final CallTable calls;
@@ -107,6 +110,16 @@ final class Router {
         .filter(Member::isLive)
         .forEach(member -> sealedAddresses.remove(member.address()));
     invalidateRoutes();
+  }
+
+  /**
+   * Returns whether one more silent replica may be bypassed. Many silent replicas indicate
+   * overload, where sending their calls through others would triple the messages.
+   */
+  boolean mayDivertCalls() {
+    int memberCount = view.getCandidates().size();
+    return memberCount - getRoutingView().getCandidates().size()
+        < Math.max(MIN_DIVERTED_REPLICAS, memberCount / REPLICAS_PER_DIVERTED);
   }
 
   void invalidateRoutes() {

@@ -35,6 +35,14 @@ final class PeerLinks {
 
   static final int RECENT_ACK_TICKS = 5;
 
+  /**
+   * More probed links than this indicate overload, which pinging them all through relays would
+   * sustain across the fleet (journal/scale.md). They are then probed a few at a time.
+   */
+  private static final int MAX_FULL_RATE_PROBES = 16;
+
+  private static final int THROTTLED_PROBES_PER_TICK = 2;
+
   private static final int MAX_IMMEDIATE_PING_COUNT = 3;
   private static final int IDLE_LINK_TICKS = 300;
 
@@ -159,7 +167,7 @@ final class PeerLinks {
       // Under overload every member is reported many times a second.
       return;
     }
-    if (probedLinks.add(link) && link.routeSilenceStartTick == NEVER) {
+    if (probedLinks.add(link) && link.routeSilenceStartTick == NEVER && !isProbingThrottled()) {
       pingRoutes(link, /* isNeighbor= */ false);
     }
   }
@@ -177,9 +185,17 @@ final class PeerLinks {
       links.values().removeIf(link -> context.getTicksSince(link.lastUseTick) > IDLE_LINK_TICKS);
       probedLinks.removeIf(link -> !links.containsKey(link.logId));
     }
-    for (Link link : List.copyOf(probedLinks)) {
+    int probeCount = isProbingThrottled() ? THROTTLED_PROBES_PER_TICK : probedLinks.size();
+    for (Link link : probedLinks.stream().limit(probeCount).toList()) {
+      // Moving the link to the end makes the links take turns.
+      probedLinks.remove(link);
+      probedLinks.add(link);
       monitor(link, SLOW_INTERVAL_TICKS, /* isNeighbor= */ false);
     }
+  }
+
+  private boolean isProbingThrottled() {
+    return probedLinks.size() > MAX_FULL_RATE_PROBES;
   }
 
   void onAck(Ack ack, boolean relayed) {

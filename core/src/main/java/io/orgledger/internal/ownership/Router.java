@@ -17,6 +17,7 @@ import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,10 @@ public final class Router {
   private final Metrics.Counter timeoutCount;
   private List<Call> arrivedCalls = new ArrayList<>();
   private boolean routingScheduled;
+
+  /** The peers that have answered since the last sweep, and so are slow at worst. */
+  private final Set<Long> answeringLogIds = new HashSet<>();
+
   private List<Call> delayedCalls = new ArrayList<>();
   private @Nullable Owner owner;
   private long lastForwardId;
@@ -82,6 +87,9 @@ public final class Router {
       owner.onMessage(senderLogId, message);
     }
     long nowNanos = scheduler.getNanos();
+    if (message.getAnswersCount() > 0) {
+      answeringLogIds.add(senderLogId);
+    }
     for (Answer answer : message.getAnswersList()) {
       handleAnswer(answer, nowNanos);
     }
@@ -394,6 +402,8 @@ public final class Router {
         }
       }
     }
+    unresponsiveLogIds.removeAll(answeringLogIds);
+    answeringLogIds.clear();
     unresponsiveLogIds.forEach(membership::reportUnresponsive);
     sweepScheduled = false;
     scheduleSweep();
