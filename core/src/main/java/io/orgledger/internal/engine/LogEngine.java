@@ -20,6 +20,7 @@ import io.orgledger.internal.proto.Reachability;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.state.PagedStateStore;
+import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreScheduler;
@@ -30,6 +31,8 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The life cycle of a replica: it opens a log when membership asks for one, discards it when it is
@@ -43,6 +46,7 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 public final class LogEngine implements Engine {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogEngine.class);
   private static final long POLL_NANOS = MILLISECONDS.toNanos(10);
 
   /** Bounds each step that follows the handoffs of a drain. */
@@ -200,6 +204,10 @@ public final class LogEngine implements Engine {
 
   private void handleFence() {
     if (current != null) {
+      LOGGER.warn(
+          "log {} is sealed: this replica is fenced, and discards its keys and unsaved writes",
+          ObjectNames.formatLogId(current.owner().getLogId()));
+      context.metrics().getCounter("fences_total").increment();
       closeLog();
       membership.reportFenced();
       router.setOwner(null);
