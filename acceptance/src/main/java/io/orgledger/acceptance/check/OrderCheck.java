@@ -68,12 +68,15 @@ record OrderCheck(Findings findings, OrgHistory history) {
         previous);
   }
 
-  /** A duplicate may have a later round, within the bounds that {@link RequestIdCheck} checks. */
+  /** A duplicate has the round that saved it, unless the head may have dropped that round. */
   private void checkRounds() {
+    boolean areRoundsRemembered =
+        history.calls().stream()
+            .allMatch(call -> call.getRound() <= RequestIdCheck.REMEMBERED_ROUND_COUNT);
     List<Call> calls = new ArrayList<>();
     history.writes().stream()
         .map(SavedWrite::call)
-        .filter(call -> call.getOutcome() == Outcome.OK)
+        .filter(call -> areRoundsRemembered || call.getOutcome() == Outcome.OK)
         .forEach(calls::add);
     history.listObservations().stream()
         .filter(call -> call.getKind() != Kind.EXPORT)
@@ -93,7 +96,7 @@ record OrderCheck(Findings findings, OrgHistory history) {
   }
 
   private static boolean isAppliedWrite(Call call) {
-    return call.getKind().isWrite() && call.getOutcome() == Outcome.OK;
+    return call.getKind().isWrite() && call.getOutcome().isSuccess();
   }
 
   private void checkRealTime() {

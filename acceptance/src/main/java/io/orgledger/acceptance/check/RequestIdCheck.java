@@ -9,6 +9,7 @@ import io.orgledger.acceptance.history.Call;
 import io.orgledger.acceptance.history.Json;
 import io.orgledger.acceptance.history.Kind;
 import io.orgledger.acceptance.history.Outcome;
+import io.orgledger.acceptance.history.Phase;
 import io.orgledger.acceptance.history.Request;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,7 +21,7 @@ import java.util.Optional;
 /** Checks the attempts of each request id against each other, and derives the saved writes. */
 record RequestIdCheck(Findings findings, long lastRound) {
   /** After this many further rounds, a duplicate may have a later round than the first answer. */
-  private static final int REMEMBERED_ROUND_COUNT = 128;
+  static final int REMEMBERED_ROUND_COUNT = 128;
 
   static boolean isConflict(Call call) {
     return call.getErrorCode().equals("id_conflict");
@@ -75,6 +76,11 @@ record RequestIdCheck(Findings findings, long lastRound) {
             .filter(call -> getContent(call.request()).equals(content))
             .findFirst()
             .orElseThrow();
+    findings.checkThat(
+        APPLIED_ONCE,
+        firstCandidate.getOutcome() == Outcome.UNKNOWN || firstCandidate.phase() == Phase.LOAD,
+        "no first attempt to be a duplicate once membership is stable",
+        firstCandidate);
     return Optional.of(new SavedWrite(saved, firstCandidate.startMicros()));
   }
 

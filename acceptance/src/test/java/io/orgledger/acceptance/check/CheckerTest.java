@@ -62,6 +62,14 @@ final class CheckerTest {
         new Defect(
             AVAILABILITY, "definitive", history -> failStep(history, "first probe", Phase.PROBE)),
         inResponse(AVAILABILITY, "one holder", "second probe", "/replica", "'r3'"),
+        inResponse(ROUND_ORDER, "not to decrease", "resolving retry", "/round", "3"),
+        new Defect(
+            APPLIED_ONCE,
+            "no first attempt",
+            history ->
+                history
+                    .setMember("first event", "/status", "'duplicate'")
+                    .editStep("first event", step -> step.phase = Phase.PROBE)),
         inResponse(APPLIED_ONCE, "first round", "retry", "/round", "2"),
         inResponse(APPLIED_ONCE, "be a duplicate", "retry", "/status", "'saved'"),
         inResponse(APPLIED_ONCE, "be a duplicate", "retry", "/version", "2"),

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.proto.Head;
+import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.state.PageAuditor;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 public final class GarbageCheck {
   /** The outputs of spills and merges wait for the next commit, which an idle log does not make. */
   private static final int MAX_PENDING_RUN_COUNT = 8;
+
+  private static final int MIN_MERGE_INPUT_COUNT = 4;
 
   private final SimulatedCluster cluster;
   private final StoreAudit audit;
@@ -74,7 +77,7 @@ public final class GarbageCheck {
           listObjects(ObjectNames.getPagePrefix(key) + head.getRound() + "-").stream()
               .filter(name -> !reachable.contains(name) && !audit.hasLandedLate(name))
               .toList();
-      if (sumSizes(garbage) > 2 * sumSizes(reachable)) {
+      if (sumSizes(garbage) > computeMergeAllowanceBytes(head)) {
         return "rule 12: key=%s has %d reachable pages, and %d unreachable ones of its round"
             .formatted(key, reachable.size(), garbage.size());
       }
@@ -82,10 +85,12 @@ public final class GarbageCheck {
     return null;
   }
 
-  /** Returns the number of pages of {@code key}, of any round, that its head does not reach. */
-  public int countUnreachablePages(String key) {
-    return listObjects(ObjectNames.getPagePrefix(key)).size()
-        - findReachablePages(audit.getHead(key)).size();
+  /** Returns the pages of {@code key}, of any round, that its head does not reach. */
+  public List<String> listUnreachablePages(String key) {
+    Set<String> reachable = findReachablePages(audit.getHead(key));
+    return listObjects(ObjectNames.getPagePrefix(key)).stream()
+        .filter(name -> !reachable.contains(name))
+        .toList();
   }
 
   /** Walks the pages within one instant, and throws if one is absent or damaged. */
@@ -114,6 +119,19 @@ public final class GarbageCheck {
         head.getKey(),
         result.failures().values());
     return result.reachableNames();
+  }
+
+  /** Returns how large the outputs of merges that no checkpoint has published can be. */
+  private long computeMergeAllowanceBytes(Head head) {
+    List<IdRun> runs = head.getSnapshot().getIdRunsList();
+    List<String> idPages = new ArrayList<>();
+    for (IdRun run : runs) {
+      for (IdRun.Page page : run.getPagesList()) {
+        idPages.add(ObjectNames.getPageName(head.getKey(), run.getRound(), page.getPageId()));
+      }
+    }
+    // An output can have more pages than its inputs, and each page has a filter and frames.
+    return runs.size() < MIN_MERGE_INPUT_COUNT ? 0 : 2 * sumSizes(idPages);
   }
 
   private long sumSizes(Collection<String> names) {

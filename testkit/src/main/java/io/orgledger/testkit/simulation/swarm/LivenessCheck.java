@@ -15,7 +15,9 @@ import io.orgledger.testkit.simulation.model.StoreAudit;
 import io.orgledger.testkit.simulation.model.Violation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +28,15 @@ final class LivenessCheck {
   private static final Duration STABLE_PERIOD = Duration.ofSeconds(10);
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration JOB_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration TIME_PER_JOB = Duration.ofMillis(250);
   private static final Duration CLEANUP_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
   /** Stays below the smallest limit on pending requests that a run can draw. */
   private static final int BATCH_SIZE = 48;
+
+  /** Ends the wait for a key that saves writes forever without finishing its jobs. */
+  private static final int MAX_JOB_COUNT = 1_000;
 
   private final SimulatedCluster cluster;
   private final SimulatedWorld world;
@@ -114,32 +120,33 @@ final class LivenessCheck {
   }
 
   /**
-   * A backlog on tiny pages can take minutes, so the timeout starts again with each finished job.
+   * A key fires one job at a time, and on tiny pages each misses several. So each key's deadline
+   * grows with its own saved writes; those of other keys and unsaved executions do not extend it.
    */
   private void waitForJobs() {
-    while (findKeyWithJobs() != null) {
-      long finishedCount = countFinishedJobs();
-      waitUntilResolved(
-          () -> countFinishedJobs() > finishedCount ? null : findKeyWithJobs(), JOB_TIMEOUT);
+    long startNanos = world.getNanos();
+    Map<String, Long> startVersions = new LinkedHashMap<>();
+    keys.forEach(key -> startVersions.put(key, audit.getSavedVersion(key)));
+    while (keys.stream().anyMatch(this::hasJobs)) {
+      Duration elapsed = Duration.ofNanos(world.getNanos() - startNanos);
+      startVersions.forEach(
+          (key, startVersion) -> {
+            long writeCount = audit.getSavedVersion(key) - startVersion;
+            Duration timeout =
+                JOB_TIMEOUT.plus(TIME_PER_JOB.multipliedBy(Math.min(writeCount, MAX_JOB_COUNT)));
+            check(
+                !hasJobs(key) || elapsed.compareTo(timeout) < 0,
+                "promise 7: key=%s still has a job after %s and %s saved writes",
+                key,
+                elapsed,
+                writeCount);
+          });
+      world.runFor(POLL_INTERVAL);
     }
-  }
-
-  private long countFinishedJobs() {
-    return cluster.getLiveReplicas().stream()
-        .mapToLong(r -> r.getMetric("timers_fired_total") + r.getMetric("outbox_completions_total"))
-        .sum();
   }
 
   private boolean hasJobs(String key) {
     return audit.getSavedDueMillis(key) != 0;
-  }
-
-  private @Nullable String findKeyWithJobs() {
-    return keys.stream()
-        .filter(this::hasJobs)
-        .map(key -> "promise 7: key=" + key + " still has a job")
-        .findFirst()
-        .orElse(null);
   }
 
   private void checkWrites(List<String> targetKeys) {

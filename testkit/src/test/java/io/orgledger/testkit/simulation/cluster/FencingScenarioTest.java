@@ -136,6 +136,21 @@ class FencingScenarioTest {
   }
 
   @Test
+  void endsSealWaitExtensionAfterTwoBusySeconds() {
+    scenario.saveWrites(b, 1);
+    // The holder's next ack reports the end of the extension.
+    long endNanos = scenario.world.getNanos() + Duration.ofMillis(2_300).toNanos();
+    while (scenario.world.getNanos() < endNanos) {
+      scenario.saveWrites(b, 1);
+    }
+    a.getProcess().pause();
+
+    Call write = scenario.saveWrite(b, scenario.createWrite(KEY));
+
+    assertThat(write.getLatency()).isLessThan(Duration.ofSeconds(2));
+  }
+
+  @Test
   void servesNoStaleReadFromIsolatedHolder() {
     scenario.saveWrites(a, 1);
     scenario.isolateReplica(a);

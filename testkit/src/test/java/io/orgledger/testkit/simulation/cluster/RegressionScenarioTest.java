@@ -52,7 +52,7 @@ class RegressionScenarioTest {
       scenario.world.runFor(Duration.ofSeconds(1));
     }
 
-    assertThat(new GarbageCheck(scenario.cluster).countUnreachablePages(KEY)).isZero();
+    assertThat(new GarbageCheck(scenario.cluster).listUnreachablePages(KEY)).isEmpty();
   }
 
   @Test

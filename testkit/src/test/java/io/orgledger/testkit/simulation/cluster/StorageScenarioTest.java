@@ -14,7 +14,6 @@ import io.orgledger.testkit.simulation.HeldRequest;
 import io.orgledger.testkit.simulation.StoreFault;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -83,7 +82,7 @@ class StorageScenarioTest {
   void keepsGarbageBoundedThroughRepeatedCrashes() {
     GarbageCheck garbage = new GarbageCheck(scenario.cluster);
     SimulatedReplica holder = a;
-    List<Integer> unreachableCounts = new ArrayList<>();
+    List<List<String>> unreachableByRound = new ArrayList<>();
     for (int round = 0; round < 40; round++) {
       scenario.saveWrites(holder, 20);
       scenario.waitForCheckpoint();
@@ -92,14 +91,17 @@ class StorageScenarioTest {
       holder.getProcess().crash();
       scenario.healAll();
       holder = scenario.startReplica("a");
-      unreachableCounts.add(garbage.countUnreachablePages(KEY));
+      unreachableByRound.add(garbage.listUnreachablePages(KEY));
     }
     scenario.world.runFor(TIMEOUT);
 
     // Each crash orphans pages, and about one round in two collects those of all earlier rounds.
-    assertThat(unreachableCounts).doesNotContain(0);
-    assertThat(Collections.min(unreachableCounts.subList(30, 40)))
-        .isLessThan(3 * unreachableCounts.get(0));
+    assertThat(unreachableByRound).noneMatch(List::isEmpty);
+    for (int round = 0; round < 25; round++) {
+      assertThat(unreachableByRound.get(round + 15))
+          .as("pages orphaned by round %d, 15 rounds later", round)
+          .doesNotContainAnyElementsOf(unreachableByRound.get(round));
+    }
     assertThat(garbage.findLogGarbage()).isNull();
   }
 
