@@ -37,6 +37,12 @@ public interface StateView {
     return value == null ? 0 : value;
   }
 
+  /**
+   * Loads the pages of {@code names} in parallel. Call it before reading many scattered entries:
+   * otherwise each page that is not in memory costs a store round trip and another run.
+   */
+  void prefetch(List<String> names);
+
   /** Returns the first {@code limit} entries of {@code range}, in ascending order. */
   List<Entry> scan(NameRange range, int limit);
 

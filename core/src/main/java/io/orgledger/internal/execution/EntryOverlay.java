@@ -36,6 +36,13 @@ final class EntryOverlay {
     return cleared ? null : state.get(name, pins);
   }
 
+  void prefetch(List<String> names) {
+    checkOpen();
+    if (!cleared) {
+      state.prefetch(names, pins);
+    }
+  }
+
   /** Sets an entry, or deletes it if {@code value} is null. */
   void set(String name, @Nullable ByteString value) {
     checkOpen();

@@ -55,6 +55,15 @@ public class StateReader implements StateView {
   }
 
   @Override
+  public void prefetch(List<String> names) {
+    List<String> storedNames = new ArrayList<>(names.size());
+    for (String name : names) {
+      storedNames.add(toStoredName(name));
+    }
+    overlay.prefetch(storedNames);
+  }
+
+  @Override
   public List<Entry> scan(NameRange range, int limit) {
     return scanEntries(range, Direction.ASCENDING, limit);
   }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads one key's entries from its buffer and its tree. */
 final class EntryReader {
   private static final int MAX_READAHEAD_COUNT = 32;
+  private static final int READAHEAD_GROWTH = 4;
 
   private final String key;
   private final PageStore pages;
@@ -32,6 +33,21 @@ final class EntryReader {
       return findInTree(root, name, pins);
     }
     return item.kind() == Item.Kind.TOMBSTONE ? null : item;
+  }
+
+  /** Records the misses of all {@code names} before it throws, so that they load in parallel. */
+  void prefetchLeaves(Node root, List<String> names, PagePins pins) {
+    PageMissException miss = null;
+    for (String name : names) {
+      try {
+        find(root, name, pins);
+      } catch (PageMissException e) {
+        miss = e;
+      }
+    }
+    if (miss != null) {
+      throw miss;
+    }
   }
 
   @Nullable Item findInTree(Node root, String name, PagePins pins) {
@@ -121,13 +137,22 @@ final class EntryReader {
       };
     }
 
-    /** On a miss, also requests the siblings that the scan probably needs, to load in parallel. */
+    /**
+     * On a miss, also requests the siblings that the scan probably needs, to load in parallel. The
+     * limit says little about a request that iterates with short scans, so each of its misses also
+     * widens the next one's readahead.
+     */
     private Node getChild(Node parent, Item child, ItemCursor siblings) {
       if (pages.find(parent.getAddress(key, child), pins, false) instanceof Node node) {
         return node;
       }
       long entryCount = child.getReference().getEntryCount();
-      for (int count = 0; count < MAX_READAHEAD_COUNT && entryCount < limit; count++) {
+      int minimumCount = pins.readaheadCount;
+      pins.readaheadCount =
+          Math.min(MAX_READAHEAD_COUNT, READAHEAD_GROWTH * (minimumCount + 1) - 1);
+      for (int count = 0;
+          count < MAX_READAHEAD_COUNT && (count < minimumCount || entryCount < limit);
+          count++) {
         Item sibling = siblings.readNext();
         if (sibling == null) {
           break;

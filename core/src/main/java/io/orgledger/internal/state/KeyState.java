@@ -69,6 +69,9 @@ public interface KeyState {
    */
   @Nullable ByteString get(String name, PagePins pins);
 
+  /** Requires the leaves of all {@code names} at once, but not the pages of large values. */
+  void prefetch(List<String> names, PagePins pins);
+
   /**
    * Returns the first {@code limit} entries, in {@code direction}, with names from {@code from}
    * (inclusive) to {@code to} (exclusive; null for no bound) in {@link EntryNames#ORDER}.

@@ -19,6 +19,9 @@ public final class PagePins {
   private @Nullable Map<PageAddress, Page> pages;
   private @Nullable Set<PageAddress> misses;
 
+  /** How many pages the next scan miss reads ahead, beyond those that the scan's limit needs. */
+  int readaheadCount;
+
   /** The layout that references the missed pages. */
   @Nullable Layout layout;
 

@@ -252,6 +252,11 @@ final class PagedKeyState implements KeyState {
   }
 
   @Override
+  public void prefetch(List<String> names, PagePins pins) {
+    entryReader.prefetchLeaves(getVisibleRoot(beginRead(pins)), names, pins);
+  }
+
+  @Override
   public List<StateEntry> scan(
       String from, @Nullable String to, Direction direction, int limit, PagePins pins) {
     List<Item> items =

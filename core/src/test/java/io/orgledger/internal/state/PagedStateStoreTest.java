@@ -19,10 +19,12 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Store requests, limits and failures, with the default settings unless a test says otherwise. */
@@ -77,6 +79,41 @@ class PagedStateStoreTest {
         .isEqualTo(new RequestLookup.New());
     assertThat(state.get(formatName(25), pins)).isEqualTo(createValue(1000));
     assertThat(fixture.getCounter(READS) - readCount).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 2, 1", "1000, 4, 21", "5000, 6, 87"})
+  void widensReadaheadOfRequestThatIteratesWithShortScans(
+      int entryCount, int expectedRunCount, long maxReadCount) {
+    KeyState state = fixture.openCold(buildState(10_000, 1000, 0));
+    long readCount = fixture.getCounter(READS);
+    AtomicInteger runCount = new AtomicInteger();
+
+    fixture.read(
+        state,
+        pins -> {
+          runCount.incrementAndGet();
+          for (int index = 0; index < entryCount; index += 4) {
+            assertThat(state.scan(formatName(index), null, Direction.ASCENDING, 4, pins))
+                .hasSize(4);
+          }
+          return entryCount;
+        });
+
+    assertThat(runCount).hasValue(expectedRunCount);
+    assertThat(fixture.getCounter(READS) - readCount).isLessThanOrEqualTo(maxReadCount);
+  }
+
+  @Test
+  void loadsLeavesOfPrefetchedNamesInParallel() {
+    KeyState state = fixture.openCold(buildState(5000, 1000, 0));
+    List<String> names = IntStream.range(0, 50).mapToObj(index -> formatName(index * 100)).toList();
+    PagePins pins = new PagePins();
+
+    assertThatThrownBy(() -> state.prefetch(names, pins)).isInstanceOf(PageMissException.class);
+    fixture.<LoadResult>await(callback -> state.loadPages(pins, callback));
+
+    assertThat(names).allMatch(name -> createValue(1000).equals(state.get(name, pins)));
   }
 
   @Test

@@ -17,6 +17,8 @@ import io.orgledger.ledger.value.Identifiers;
 import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.ledger.value.Rejections;
 import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Conditional, atomic changes to the application's entries. */
@@ -62,6 +64,7 @@ public final class Transactions {
   private static TransactionResult applyTransaction(
       Transaction transaction, TransactionRequest request) {
     checkRequest(request);
+    transaction.prefetch(listReadNames(request));
     for (int index = 0; index < request.getConditionsCount(); index++) {
       checkCondition(transaction, index, request.getConditions(index));
     }
@@ -78,6 +81,20 @@ public final class Transactions {
       result.addSums(sum);
     }
     return result.build();
+  }
+
+  /** A put or delete does not read its entry. */
+  private static List<String> listReadNames(TransactionRequest request) {
+    List<String> names = new ArrayList<>();
+    for (Condition condition : request.getConditionsList()) {
+      names.add(EntryNames.ofApplicationEntry(condition.getName()));
+    }
+    for (EntryOperation operation : request.getOperationsList()) {
+      if (operation.hasAdd()) {
+        names.add(EntryNames.ofApplicationEntry(operation.getName()));
+      }
+    }
+    return names;
   }
 
   private static void checkCondition(StateView view, int index, Condition condition) {
