@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.testkit.bench.Deployment;
+import io.orgledger.testkit.bench.JobLoad;
 import io.orgledger.testkit.bench.KeyGroups;
 import io.orgledger.testkit.bench.LoadRun;
 import io.orgledger.testkit.bench.Preloader;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -37,7 +39,7 @@ import picocli.CommandLine.Spec;
     description = "Measure throughput, latency and cost, and verify every total from the store.",
     sortOptions = false,
     abbreviateSynopsis = true,
-    subcommands = {BenchPreloadCommand.class, BenchReportCommand.class},
+    subcommands = {BenchFeaturesCommand.class, BenchPreloadCommand.class, BenchReportCommand.class},
     footer = {
       "",
       "Example:",
@@ -63,6 +65,14 @@ final class BenchCommand implements Callable<Integer> {
       paramLabel = "URL",
       description = "Send the load to these replicas of --store, and start none.")
   List<URI> replicaUrls = new ArrayList<>();
+
+  @Option(
+      names = "--job-window",
+      converter = Flags.SecondsConverter.class,
+      paramLabel = "TIME",
+      description =
+          "Give every key an invoice job, due evenly over TIME from --fault-after; 0 for all at once.")
+  @Nullable Duration jobWindow;
 
   @Option(names = "--no-preload", description = "Use the keys as they are, existing or not.")
   boolean skipsPreload;
@@ -91,11 +101,20 @@ final class BenchCommand implements Callable<Integer> {
       if (setsLatency) {
         deployment.setLatencyModel(latencyModel);
       }
-      RunResult run = runLoad(loadRun, deployment);
+      JobLoad jobs =
+          jobWindow == null
+              ? null
+              : new JobLoad(
+                  deployment,
+                  keys.getKeySpace(),
+                  workload.faultDelay,
+                  jobWindow,
+                  this::printProgress);
+      RunResult run = runLoad(loadRun, deployment, jobs == null ? LoadRun.WarmUpTask.NONE : jobs);
       deployment.killReplicas();
       if (resultFile != null) {
         run.writeFile(resultFile);
-        return report.printReport(run, null);
+        return report.printReport(run, null, null);
       }
       if (deployment.getLocalStore() != null) {
         deployment.setLatencyModel(LatencyModel.NONE);
@@ -103,7 +122,7 @@ final class BenchCommand implements Callable<Integer> {
       Verification verification =
           TotalsVerifier.verifyTotals(
               deployment.getStore().location(), run.expectedTotals(), this::printProgress);
-      return report.printReport(run, verification);
+      return report.printReport(run, verification, jobs == null ? null : jobs.readLateness());
     }
   }
 
@@ -112,6 +131,8 @@ final class BenchCommand implements Callable<Integer> {
     keys.getSizes();
     boolean isStoreGiven = cluster.storeOptions.isGiven();
     Flags.checkUsage(spec, replicaUrls.isEmpty() || isStoreGiven, "--replica-url needs --store");
+    Flags.checkUsage(
+        spec, jobWindow == null || resultFile == null, "--job-window excludes --result-file");
     Flags.checkReplicaUrls(spec, replicaUrls);
     Scenario scenario = workload.scenario;
     int minimumCount = scenario.getMinimumReplicaCount();
@@ -152,7 +173,7 @@ final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private RunResult runLoad(LoadRun loadRun, Deployment deployment)
+  private RunResult runLoad(LoadRun loadRun, Deployment deployment, LoadRun.WarmUpTask warmUpTask)
       throws IOException, InterruptedException {
     if (replicaUrls.isEmpty()) {
       printProgress("Starting " + cluster.replicaCount + " replicas");
@@ -173,7 +194,7 @@ final class BenchCommand implements Callable<Integer> {
                 deployment, loadRun.workload(), keySpace.keyCount(), keys.getSizes()));
     Transport.Factory transports = generator.createTransports(deployment);
     try (var load = new LoadGenerator(settings, transports, AttemptListener.NONE)) {
-      return loadRun.execute(deployment, load, this::printProgress);
+      return loadRun.execute(deployment, load, warmUpTask, this::printProgress);
     }
   }
 

@@ -48,11 +48,12 @@ final class BenchReportCommand implements Callable<Integer> {
     RunResult run =
         partial ? RunResult.mergePartialFiles(resultFiles) : RunResult.mergeFiles(resultFiles);
     if (skipsVerification) {
-      return report.printReport(run, null);
+      return report.printReport(run, null, null);
     }
     return report.printReport(
         run,
         TotalsVerifier.verifyTotals(
-            store.getLocation(), run.expectedTotals(), spec.commandLine().getErr()::println));
+            store.getLocation(), run.expectedTotals(), spec.commandLine().getErr()::println),
+        null);
   }
 }

@@ -63,7 +63,7 @@ final class DemoCommand implements Callable<Integer> {
       var verification =
           TotalsVerifier.verifyTotals(
               deployment.getStore().location(), run.expectedTotals(), out::println);
-      return printSummary(Report.createReport(run, verification), out);
+      return printSummary(Report.createReport(run, verification, null), out);
     }
   }
 
@@ -89,7 +89,7 @@ final class DemoCommand implements Callable<Integer> {
     var transports = new HttpSettings(deployment::getReplicaUrls, CONNECTION_COUNT, null);
     try (var generator = new LoadGenerator(settings, transports, AttemptListener.NONE)) {
       return new LoadRun(workload, FAULTS, 0, DURATION_SECONDS, null, /* writesEveryKey= */ true)
-          .execute(deployment, generator, out::println);
+          .execute(deployment, generator, LoadRun.WarmUpTask.NONE, out::println);
     }
   }
 

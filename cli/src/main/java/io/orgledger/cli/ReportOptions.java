@@ -1,6 +1,7 @@
 package io.orgledger.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.orgledger.testkit.bench.JobLoad;
 import io.orgledger.testkit.bench.Report;
 import io.orgledger.testkit.bench.ReportText;
 import io.orgledger.testkit.bench.RunResult;
@@ -39,7 +40,9 @@ final class ReportOptions {
   CommandSpec spec;
 
   /** Prints the report, and returns the exit code. */
-  int printReport(RunResult run, @Nullable Verification verification) throws IOException {
+  int printReport(
+      RunResult run, @Nullable Verification verification, JobLoad.@Nullable Lateness jobs)
+      throws IOException {
     for (OffsetDateTime time : faultTimes) {
       long nanos = EpochClock.toNanos(time.toInstant());
       Flags.checkUsage(
@@ -48,7 +51,7 @@ final class ReportOptions {
           "--fault-at " + time + " is outside the measured period");
       run.timeline().faults().add(new Fault("external", nanos, nanos));
     }
-    JsonNode report = Report.createReport(run, verification);
+    JsonNode report = Report.createReport(run, verification, jobs);
     PrintWriter out = spec.commandLine().getOut();
     if (printsJson) {
       out.println(report.toPrettyString());

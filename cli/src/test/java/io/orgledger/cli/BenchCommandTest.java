@@ -22,6 +22,20 @@ final class BenchCommandTest {
   @TempDir Path directory;
 
   @Test
+  void reportsJobLatenessAndFailsForJobsThatHaveNotRun() throws IOException {
+    // Only the job of the first key is due before the end.
+    CommandResult result =
+        runCommand(
+            "bench --replicas 1 --keys 5 --key-size-scale 0.1 --rate 10 --latency none --warm-up 4"
+                + " --fault-after 0 --duration 2 --job-window 5h --json");
+
+    assertThat(result.exitCode()).as(result.toString()).isEqualTo(1);
+    JsonNode report = JSON.readTree(result.out());
+    assertThat(report.at("/latency_ms/job_lateness/count").asInt()).isEqualTo(1);
+    assertThat(report.at("/problems/0").asText()).startsWith("4 jobs had not run");
+  }
+
+  @Test
   void verifiesTotalsAfterKillAndFailsWhenOneTotalDiffers() throws IOException {
     try (var emulator = Emulator.start(new EmulatorOptions(directory.resolve("store"), "ledger"))) {
       String store = " --store s3://ledger/bench --endpoint " + emulator.getEndpoint();

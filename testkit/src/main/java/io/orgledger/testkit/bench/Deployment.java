@@ -1,5 +1,6 @@
 package io.orgledger.testkit.bench;
 
+import io.orgledger.client.OrgledgerClient;
 import io.orgledger.emulator.admin.AdminClient;
 import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.testkit.cluster.LocalCluster;
@@ -81,6 +82,14 @@ public final class Deployment implements AutoCloseable {
   /** Returns the first replica's view: peer addresses by replica name. */
   public Map<String, String> fetchMembers() throws IOException {
     return operationsClient.getJoinedMembers(replicaUrls.get(0));
+  }
+
+  /** Returns a new Java client, which the caller closes. */
+  public OrgledgerClient createClient() throws IOException {
+    var builder = OrgledgerClient.newBuilder();
+    fetchMembers().values().forEach(builder::addSeed);
+    String token = operationsClient.bearerToken();
+    return (token == null ? builder : builder.setToken(token)).build();
   }
 
   public OperationsClient getOperationsClient() {

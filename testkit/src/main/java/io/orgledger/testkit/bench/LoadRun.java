@@ -32,8 +32,18 @@ public record LoadRun(
   private static final int SWEEP_CONCURRENCY = 1_024;
   private static final int PROGRESS_INTERVAL_SECONDS = 5;
 
+  /** Work that needs the times of the measured period, and runs beside the warm-up load. */
+  public interface WarmUpTask {
+    WarmUpTask NONE = period -> {};
+
+    void run(MeasuredPeriod period) throws IOException, InterruptedException;
+  }
+
   public RunResult execute(
-      Deployment deployment, LoadGenerator generator, Consumer<String> progress)
+      Deployment deployment,
+      LoadGenerator generator,
+      WarmUpTask warmUpTask,
+      Consumer<String> progress)
       throws IOException, InterruptedException {
     if (writesEveryKey) {
       progress.accept("Writing to every key, so that each is held");
@@ -53,6 +63,7 @@ public record LoadRun(
     ScheduledExecutorService printer = startProgressPrinter(generator, period, progress);
     try (var monitor = new ResourceMonitor(deployment, period, isFirstPartition)) {
       CompletableFuture<Void> load = generator.runWorkload(workload, period);
+      warmUpTask.run(period);
       timeline = new FaultDriver(faults, deployment, monitor, progress).runPlan(period);
       load.join();
       usage = monitor.finish();

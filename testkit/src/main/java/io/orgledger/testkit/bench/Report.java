@@ -39,17 +39,24 @@ public final class Report {
     writeCount = getHistogram(Series.ACKNOWLEDGED, startSecond, endSecond).getTotalCount();
   }
 
-  /** Returns the report. {@code verification} is null if the totals were not verified. */
-  public static ObjectNode createReport(RunResult run, @Nullable Verification verification) {
+  /**
+   * Returns the report. {@code verification} is null if the totals were not verified, and {@code
+   * jobs} if the run had none.
+   */
+  public static ObjectNode createReport(
+      RunResult run, @Nullable Verification verification, JobLoad.@Nullable Lateness jobs) {
     Report report = new Report(run);
     report.addThroughput();
     report.addLatencies();
+    if (jobs != null) {
+      report.addJobLatencies(jobs);
+    }
     report.addCpu();
     report.addReplicas();
     report.addStore();
     report.addFaults();
     report.addSeconds();
-    report.addVerdict(verification);
+    report.addVerdict(verification, jobs == null ? 0 : jobs.missingCount());
     return report.root;
   }
 
@@ -74,6 +81,17 @@ public final class Report {
       if (histogram.getTotalCount() > 0 && series != Series.ACKNOWLEDGED) {
         putPercentiles(latencies.putObject(getFieldName(series)), histogram);
       }
+    }
+  }
+
+  private void addJobLatencies(JobLoad.Lateness jobs) {
+    ObjectNode latencies = root.withObjectProperty("latency_ms");
+    putPercentiles(
+        latencies.putObject("write_during_jobs"),
+        run.measurements().getHistogram(Series.WRITE, jobs.firstDueNanos(), jobs.lastRunNanos()));
+    putPercentiles(latencies.putObject("job_lateness"), jobs.allKeys());
+    if (jobs.movedKeys().getTotalCount() > 0) {
+      putPercentiles(latencies.putObject("moved_job_lateness"), jobs.movedKeys());
     }
   }
 
@@ -232,12 +250,15 @@ public final class Report {
     }
   }
 
-  private void addVerdict(@Nullable Verification verification) {
+  private void addVerdict(@Nullable Verification verification, long missingJobCount) {
     ArrayNode problems = root.putArray("problems");
     run.crashes().forEach(problems::add);
     long wrongAnswerCount = run.measurements().getCount(Counter.WRONG_ANSWERS);
     if (wrongAnswerCount > 0) {
       problems.add(wrongAnswerCount + " answers were wrong");
+    }
+    if (missingJobCount > 0) {
+      problems.add(missingJobCount + " jobs had not run by the end of --duration");
     }
     if (writeCount == 0) {
       problems.add("no write was acknowledged in the measured period");

@@ -33,7 +33,7 @@ final class ReportTest {
   void computesFiguresFromMergedResultFiles() throws IOException {
     RunResult run = RunResult.mergeFiles(List.of(writePartition(0), writePartition(1)));
 
-    JsonNode report = Report.createReport(run, null);
+    JsonNode report = Report.createReport(run, null, null);
 
     assertThat(report.at("/writes/per_second").asLong()).isEqualTo(200);
     assertThat(report.at("/latency_ms/write/p50").asDouble()).isCloseTo(50, withinPercentage(1));

@@ -1,0 +1,161 @@
+package io.orgledger.testkit.bench;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.orgledger.api.QueryResult;
+import io.orgledger.api.RequestId;
+import io.orgledger.api.StoreReader;
+import io.orgledger.client.OrgledgerClient;
+import io.orgledger.ledger.invoice.Invoices;
+import io.orgledger.ledger.job.Jobs;
+import io.orgledger.ledger.proto.Invoice;
+import io.orgledger.ledger.proto.InvoiceLine;
+import io.orgledger.ledger.proto.InvoiceRequest;
+import io.orgledger.ledger.proto.JobDefinition;
+import io.orgledger.testkit.load.EpochClock;
+import io.orgledger.testkit.load.KeySpace;
+import io.orgledger.testkit.load.LoadSettings;
+import io.orgledger.testkit.load.MeasuredPeriod;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.HdrHistogram.Histogram;
+
+/**
+ * A one-time invoice job on every key. Its lateness is the creation time of the stored invoice
+ * minus the due time, so an execution that a crash has lost does not count.
+ */
+public final class JobLoad implements LoadRun.WarmUpTask {
+  private static final int WRITE_CONCURRENCY = 1_024;
+  private static final int READ_CONCURRENCY = 256;
+  private static final int SIGNIFICANT_DIGITS = 3;
+  private static final InvoiceRequest INVOICE =
+      InvoiceRequest.newBuilder()
+          .setCurrency("USD")
+          .addLines(InvoiceLine.newBuilder().setDescription("Plan").setAmount(4_900))
+          .build();
+
+  private final Deployment deployment;
+  private final KeySpace keys;
+  private final Duration delay;
+  private final Duration window;
+  private final Consumer<String> progress;
+  private final String jobId = LoadSettings.createMeterName();
+  private final long[] schedulingRounds;
+  private long firstDueMillis;
+
+  /**
+   * The lateness in microseconds.
+   *
+   * @param movedKeys the jobs of keys whose round changed after the job was scheduled
+   * @param missingCount the jobs that have created no invoice
+   */
+  public record Lateness(
+      Histogram allKeys,
+      Histogram movedKeys,
+      long missingCount,
+      long firstDueNanos,
+      long lastRunNanos) {}
+
+  /** The jobs are due evenly over {@code window}, from {@code delay} into the measured period. */
+  public JobLoad(
+      Deployment deployment,
+      KeySpace keys,
+      Duration delay,
+      Duration window,
+      Consumer<String> progress) {
+    this.deployment = deployment;
+    this.keys = keys;
+    this.delay = delay;
+    this.window = window;
+    this.progress = progress;
+    schedulingRounds = new long[keys.getPartitionSize()];
+  }
+
+  /** Schedules the jobs. */
+  @Override
+  public void run(MeasuredPeriod period) throws IOException, InterruptedException {
+    firstDueMillis = NANOSECONDS.toMillis(period.getStartNanos()) + delay.toMillis();
+    try (OrgledgerClient client = deployment.createClient()) {
+      KeyTasks.runForEachKey(
+          keys, WRITE_CONCURRENCY, progress, offset -> scheduleJob(client, offset));
+    }
+    if (EpochClock.getNanos() > period.getStartNanos()) {
+      throw new IllegalStateException("scheduling the jobs took longer than --warm-up");
+    }
+  }
+
+  /** Reads every job's invoice from the store. */
+  public Lateness readLateness() throws InterruptedException {
+    progress.accept("Reading every job's invoice from the store");
+    var allKeys = new Histogram(SIGNIFICANT_DIGITS);
+    var movedKeys = new Histogram(SIGNIFICANT_DIGITS);
+    // 0 for a job without an invoice.
+    long[] runMillis = new long[keys.getPartitionSize()];
+    boolean[] hasMoved = new boolean[runMillis.length];
+    var settings = KeyTasks.createAccessSettings(READ_CONCURRENCY);
+    try (StoreReader reader = StoreReader.open(deployment.getStore().location(), settings)) {
+      KeyTasks.runForEachKey(
+          keys,
+          READ_CONCURRENCY,
+          progress,
+          offset ->
+              readInvoice(reader, offset)
+                  .thenAccept(
+                      result -> {
+                        if (result.status() != QueryResult.Status.REJECTED) {
+                          runMillis[offset] = result.requireValue().getCreatedAtMillis();
+                          hasMoved[offset] = result.round() != schedulingRounds[offset];
+                        }
+                      }));
+    }
+    long lastRunMillis = firstDueMillis;
+    for (int offset = 0; offset < runMillis.length; offset++) {
+      if (runMillis[offset] != 0) {
+        long latenessMicros = (runMillis[offset] - getDueMillis(offset)) * 1_000;
+        allKeys.recordValue(latenessMicros);
+        if (hasMoved[offset]) {
+          movedKeys.recordValue(latenessMicros);
+        }
+        lastRunMillis = Math.max(lastRunMillis, runMillis[offset]);
+      }
+    }
+    return new Lateness(
+        allKeys,
+        movedKeys,
+        runMillis.length - allKeys.getTotalCount(),
+        firstDueMillis * 1_000_000,
+        lastRunMillis * 1_000_000);
+  }
+
+  private CompletableFuture<?> scheduleJob(OrgledgerClient client, int offset) {
+    JobDefinition job =
+        JobDefinition.newBuilder()
+            .setId(jobId)
+            .setRunAtMillis(getDueMillis(offset))
+            .setInvoice(INVOICE)
+            .build();
+    return client
+        .submit(getKey(offset), RequestId.of(jobId), Jobs.PUT, job)
+        .thenAccept(
+            result -> {
+              result.requireValue();
+              schedulingRounds[offset] = result.round();
+            });
+  }
+
+  private CompletableFuture<QueryResult<Invoice>> readInvoice(StoreReader reader, int offset) {
+    String invoiceId = jobId + "-" + Instant.ofEpochMilli(getDueMillis(offset));
+    return reader.query(getKey(offset), Invoices.GET, invoiceId);
+  }
+
+  private long getDueMillis(int offset) {
+    return firstDueMillis + window.toMillis() * offset / keys.getPartitionSize();
+  }
+
+  private String getKey(int offset) {
+    return KeySpace.getKey(keys.getKeyIndex(offset));
+  }
+}
