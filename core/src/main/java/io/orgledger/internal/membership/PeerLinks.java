@@ -43,6 +43,9 @@ final class PeerLinks {
 
   private static final int THROTTLED_PROBES_PER_TICK = 2;
 
+  /** Every member may probe the same slow one, so probes are spaced by one tick per this many. */
+  private static final int MEMBERS_PER_PROBE_TICK = 32;
+
   private static final int MAX_IMMEDIATE_PING_COUNT = 3;
   private static final int IDLE_LINK_TICKS = 300;
 
@@ -185,12 +188,16 @@ final class PeerLinks {
       links.values().removeIf(link -> context.getTicksSince(link.lastUseTick) > IDLE_LINK_TICKS);
       probedLinks.removeIf(link -> !links.containsKey(link.logId));
     }
+    int spacingTicks =
+        Math.min(2 * SLOW_INTERVAL_TICKS, context.table.getRing().size() / MEMBERS_PER_PROBE_TICK);
     int probeCount = isProbingThrottled() ? THROTTLED_PROBES_PER_TICK : probedLinks.size();
     for (Link link : probedLinks.stream().limit(probeCount).toList()) {
       // Moving the link to the end makes the links take turns.
       probedLinks.remove(link);
       probedLinks.add(link);
-      monitor(link, SLOW_INTERVAL_TICKS, /* isNeighbor= */ false);
+      if (context.getTicksSince(link.lastPingTick) >= spacingTicks) {
+        monitor(link, SLOW_INTERVAL_TICKS, /* isNeighbor= */ false);
+      }
     }
   }
 
