@@ -35,6 +35,7 @@ public final class GossipMembership implements Membership {
 
   private static final int MIN_BACKOFF_TICKS = 2;
   private static final int MAX_BACKOFF_TICKS = 32;
+  private static final int MAX_RECOVERY_WAIT_TICKS = 200;
   private static final int BACKOFF_RESET_TICKS = 300;
 
   private sealed interface Phase {}
@@ -330,6 +331,10 @@ public final class GossipMembership implements Membership {
     lastFenceTick = context.tick;
     long winnerLogId = phase instanceof SelfSealing sealing ? sealing.winnerLogId() : 0;
     long delayTicks = context.scheduler.getRandom().nextLong(backoffTicks / 2, backoffTicks) + 1;
+    // A large fleet recovers the keys in parallel and hands them back at a pace. A replica that was
+    // sealed for being slow and rejoined at once would have to take them all on demand.
+    delayTicks =
+        Math.max(delayTicks, Math.min(MAX_RECOVERY_WAIT_TICKS, table.getRing().size() / 2));
     setPhase(
         draining ? new Inactive() : new Fenced(new RejoinGate(parts, winnerLogId, delayTicks)));
   }
