@@ -12,9 +12,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Stack;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.IParameterConsumer;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
@@ -51,6 +55,7 @@ final class ClusterOptions {
 
   @Option(
       names = "--replica-flag",
+      parameterConsumer = VerbatimConsumer.class,
       paramLabel = "FLAG",
       description = "A further argument of each replica: --replica-flag=--NAME=VALUE. Repeatable.")
   List<String> replicaFlags = new ArrayList<>();
@@ -69,6 +74,7 @@ final class ClusterOptions {
 
   @Option(
       names = "--store-flag",
+      parameterConsumer = VerbatimConsumer.class,
       paramLabel = "FLAG",
       description = "A further argument of each emulator: --store-flag=--NAME=VALUE. Repeatable.")
   List<String> storeFlags = new ArrayList<>();
@@ -93,6 +99,16 @@ final class ClusterOptions {
   CommandSpec spec;
 
   private @Nullable Path directory;
+
+  /** Accepts a value that is also a flag of this command, such as {@code --warm-up}. */
+  static final class VerbatimConsumer implements IParameterConsumer {
+    @Override
+    public void consumeParameters(Stack<String> arguments, ArgSpec option, CommandSpec command) {
+      Flags.checkUsage(
+          command, !arguments.isEmpty(), ((OptionSpec) option).longestName() + " needs a value");
+      option.<List<String>>getValue().add(arguments.pop());
+    }
+  }
 
   Path getDirectory() throws IOException {
     if (directory == null) {

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 /** Runs {@code bench} with real replica processes. */
 @Timeout(180)
@@ -33,6 +34,18 @@ final class BenchCommandTest {
     JsonNode report = JSON.readTree(result.out());
     assertThat(report.at("/latency_ms/job_lateness/count").asInt()).isEqualTo(1);
     assertThat(report.at("/problems/0").asText()).startsWith("4 jobs had not run");
+  }
+
+  @Test
+  void passesOnFlagsThatBenchAlsoHas() {
+    var bench = new BenchCommand();
+
+    new CommandLine(bench)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .parseArgs("--replica-flag=--warm-up", "--replica-flag", "--api-token=a", "--keys=7");
+
+    assertThat(bench.cluster.replicaFlags).containsExactly("--warm-up", "--api-token=a");
+    assertThat(bench.keys.keyCount).isEqualTo(7);
   }
 
   @Test
