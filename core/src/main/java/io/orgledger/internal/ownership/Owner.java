@@ -47,6 +47,7 @@ public final class Owner {
   final HandoffCredits credits;
   final OfferQueue offers;
   final Custody custody;
+  final TakeoverSlots takeoverSlots;
   final MovePacer pacer;
   private final Recoverer recoverer;
   private final Member self;
@@ -73,6 +74,7 @@ public final class Owner {
     credits = new HandoffCredits(this);
     offers = new OfferQueue(this);
     custody = new Custody(this);
+    takeoverSlots = new TakeoverSlots(this);
     recoverer = new Recoverer(this);
     pacer =
         new MovePacer(

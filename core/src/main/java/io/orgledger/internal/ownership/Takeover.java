@@ -104,11 +104,27 @@ final class Takeover {
     }
     calls.add(call);
     if (!isRunning()) {
-      Offer queued = owner.offers.removeOffer(key);
-      if (queued != null) {
-        offers.add(queued);
-      }
       activityNanos = owner.getNanos();
+      transitionTo(State.READING);
+      int queuedStepNumber = stepNumber;
+      owner.takeoverSlots.acquireSlot(() -> startInSlot(queuedStepNumber));
+    }
+  }
+
+  private void startInSlot(int queuedStepNumber) {
+    if (stepNumber != queuedStepNumber) {
+      // A planned handoff has overtaken the wait.
+      owner.takeoverSlots.releaseSlot();
+      return;
+    }
+    settleCallbacks.add(owner.takeoverSlots::releaseSlot);
+    Offer queued = owner.offers.removeOffer(key);
+    if (queued != null) {
+      offers.add(queued);
+    }
+    if (offers.isEmpty() && calls.stream().allMatch(Call::isAnswered)) {
+      finish(router::route);
+    } else {
       readHead();
     }
   }
