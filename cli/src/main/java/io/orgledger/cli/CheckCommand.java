@@ -49,6 +49,11 @@ final class CheckCommand implements Callable<Integer> {
       description = "The HTML report. Default: report.html beside the first history.")
   @Nullable Path reportFile;
 
+  @Option(
+      names = "--partial",
+      description = "Accept a subset of the partitions, and skip the audit trail.")
+  boolean partial;
+
   @Spec CommandSpec spec;
 
   @Override
@@ -63,7 +68,10 @@ final class CheckCommand implements Callable<Integer> {
       auditDirectory = directory.resolve("store-0");
     }
     List<FaultSpan> faults = faultFile == null ? List.of() : FaultSpan.readFile(faultFile);
-    CheckResult result = HistoryChecker.checkRun(files, auditDirectory);
+    CheckResult result =
+        partial
+            ? HistoryChecker.checkPartitions(files)
+            : HistoryChecker.checkRun(files, auditDirectory);
     Path report = requireNonNullElse(reportFile, files.get(0).resolveSibling("report.html"));
     Files.writeString(report, HtmlReport.renderPage(result, faults));
     PrintWriter out = spec.commandLine().getOut();

@@ -46,14 +46,21 @@ public final class HistoryChecker {
         files, auditDirectory, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_ATTEMPT);
   }
 
+  /** Checks the histories of some partitions, without an audit trail, which covers all of them. */
+  public static CheckResult checkPartitions(List<Path> files) throws IOException {
+    var checker = new HistoryChecker();
+    checker.summarizeFiles(files, /* partial= */ true);
+    return checker.checkRecorders(null, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_ATTEMPT);
+  }
+
   static CheckResult checkRun(List<Path> files, @Nullable Path auditDirectory, long attemptsPerPass)
       throws IOException {
     var checker = new HistoryChecker();
-    checker.summarizeFiles(files);
+    checker.summarizeFiles(files, /* partial= */ false);
     return checker.checkRecorders(auditDirectory, attemptsPerPass);
   }
 
-  private void summarizeFiles(List<Path> files) throws IOException {
+  private void summarizeFiles(List<Path> files, boolean partial) throws IOException {
     for (Path file : files) {
       var summary = new HistorySummary(file);
       summary.processFailures.forEach(text -> findings.addViolation(Property.RUN_HEALTH, text));
@@ -73,7 +80,9 @@ public final class HistoryChecker {
             .toList();
     int count = partitions.size();
     if (count == 0
-        || !partitions.equals(IntStream.range(0, count).mapToObj(i -> i + "/" + count).toList())) {
+        || (!partial
+            && !partitions.equals(
+                IntStream.range(0, count).mapToObj(i -> i + "/" + count).toList()))) {
       throw new IOException("expected one history of each partition of a run, got " + partitions);
     }
     findings.addChecked(Property.RUN_HEALTH, count);
