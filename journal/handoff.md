@@ -1,0 +1,43 @@
+# Handoff on one core: the CPU is the limit, not the protocol
+
+## Problem
+
+In the simulator a 400-replica deploy had a p99 of 108 ms. The first rolling restart on 16 one-core
+machines had a handoff p99 of 11.7 s, and healthy replicas were sealed. Those machines are slow: at 375
+writes/s over HTTP a core was 60% busy, about half of it in the virtual network. A store request cost
+about 1 ms in a fresh JVM, and the optimizing compiler used 43 s of CPU in the first minutes.
+
+## Steps
+
+16 one-core machines, 80,000 keys of full size, 6,000 writes/s over HTTP, one restart every 9 s, one run
+each. The first two runs also loaded a page for each key's first write, so they overstate the gains.
+
+| Build | Handoff p99, s | Bracketed, s | Seals without a fault |
+| --- | ---: | ---: | --- |
+| Fixed credits: 48 for a join, 256 for a drain | 11.7 | 18.7 | Several |
+| Only the first-tier compiler | 4.7 | 12.0 | Several |
+| Also: moves paced by timer lag, and proposals that back off | 3.9 | 3.8 | 2 |
+| Also: requests go to the previous owner first, and `--warm-up` | 0.54 | 0.88 | 0 |
+
+The last two changes were measured only together, for lack of time.
+
+## What each is for
+
+- **Pacing.** Credits bound the keys in flight, not the rate, so a joiner took keys as fast as its puts
+  returned and stopped answering pings. `MovePacer` lowers the rate when a 10 ms timer runs late. The
+  cost is a slower drain when a successor is busy: 3 to 10 s, against 2 to 4 s at best.
+- **Previous owner first.** A joiner received its whole share of requests at once, and read a head for
+  each key only to forward the request. For 20 s after a join, requests now go to the key's previous
+  owner, which forwards those that it has handed over.
+- **Warm-up.** The spikes began when a replica became ready, before it had taken a key: about 2.3 s of
+  compilation has to be paid under load, or before it. `--warm-up` pays it before, and raises the time
+  to readiness from 2 to 2.6 s to 6 to 9 s. That conflicts with the start-up target, so it is a flag.
+- **First-tier compiler on one core.** The launcher selects it when one CPU is available. It also cut
+  the start from about 3.3 s to 2.4 s.
+
+## Wrong guesses
+
+- That the store's round trips would decide the headline figure. They add up to about 220 ms.
+- That a drain could refuse local requests once its keys had left. HTTP was still open for two more
+  store round trips, and 133 requests were refused in one drain. `Replica.handOffKeys` now precedes
+  closing the server, and the log is sealed last.
