@@ -1,7 +1,12 @@
 package io.orgledger.internal.ownership;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +24,14 @@ final class PendingCalls {
   /** A result is decoded and encoded again on its way to the caller. */
   private static final int RESULT_COPY_COUNT = 4;
 
+  /** Above what an ordinary key has pending at one replica during a failover. */
+  private static final int MIN_THROTTLED_UNITS = 1024;
+
+  private static final long THROTTLE_NANOS = SECONDS.toNanos(2);
+
   private final int capacity;
+  private final Map<Integer, Long> throttleDeadlinesByCounter = new HashMap<>();
+  private int throttledUnitLimit = MIN_THROTTLED_UNITS;
   private final int[] unitsByKeyHash = new int[COUNTER_COUNT];
   private int usedUnits;
   private int callCount;
@@ -31,8 +43,9 @@ final class PendingCalls {
   }
 
   /** Adds {@code call} unless the replica or the key is at its limit. */
-  boolean tryAdd(Call call) {
-    if (!tryReserve(call, 1 + call.request.getInput().size() / BYTES_PER_UNIT)) {
+  boolean tryAdd(Call call, LongSupplier clock) {
+    if (isThrottled(call, clock)
+        || !tryReserve(call, 1 + call.request.getInput().size() / BYTES_PER_UNIT)) {
       return false;
     }
     callCount++;
@@ -44,6 +57,24 @@ final class PendingCalls {
     }
     last = call;
     return true;
+  }
+
+  /**
+   * Limits the key of {@code call} for a while to this replica's share of what its owner admits.
+   * Otherwise the retries from all replicas would keep that owner busy with refusals.
+   */
+  void throttleKey(Call call, int replicaCount, long nowNanos) {
+    throttledUnitLimit = Math.max(MIN_THROTTLED_UNITS, capacity / 2 / Math.max(1, replicaCount));
+    throttleDeadlinesByCounter.put(getCounterIndex(call), nowNanos + THROTTLE_NANOS);
+  }
+
+  private boolean isThrottled(Call call, LongSupplier clock) {
+    int counter = getCounterIndex(call);
+    if (unitsByKeyHash[counter] < throttledUnitLimit) {
+      return false;
+    }
+    Long deadlineNanos = throttleDeadlinesByCounter.get(counter);
+    return deadlineNanos != null && deadlineNanos - clock.getAsLong() > 0;
   }
 
   /** Counts a result that {@code call} retains, unless the replica or the key is at its limit. */

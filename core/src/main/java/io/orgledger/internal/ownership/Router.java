@@ -156,7 +156,7 @@ public final class Router {
   private void admitCall(Call call) {
     if (!accepting) {
       sendAnswer(call, Refusals.STOPPED, true);
-    } else if (!pending.tryAdd(call)) {
+    } else if (!pending.tryAdd(call, scheduler::getNanos)) {
       overloadCount.increment();
       sendAnswer(call, Refusals.OVERLOADED, false);
     } else {
@@ -285,6 +285,11 @@ public final class Router {
       }
     } else if (latest || !(isRefusal(status) || status == Status.STATUS_UNKNOWN)) {
       forwardNanos.add(nowNanos - call.sentNanos);
+      if (nowNanos - call.sentNanos > UNRESPONSIVE_NANOS
+          || (status == Status.STATUS_UNAVAILABLE
+              && answer.getResponse().getErrorCode().equals(Refusals.OVERLOADED.getErrorCode()))) {
+        pending.throttleKey(call, membership.getView().getCandidates().size(), nowNanos);
+      }
       completeCall(call, answer.getResponse());
     }
   }

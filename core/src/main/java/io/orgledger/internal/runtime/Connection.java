@@ -28,7 +28,8 @@ public final class Connection<T> {
   /** Usable whatever the other connections hold, so that a stalled peer cannot block pings. */
   private static final long RESERVED_QUEUE_BYTES = 64 << 10;
 
-  private static final long MAX_UNDELIVERED_BYTES = 4 << 20;
+  /** Decoded messages take about five times this much heap, for each connection. */
+  private static final long MAX_UNDELIVERED_BYTES = 512 << 10;
 
   /**
    * Received bytes after which the protocol thread turns to its other events. Otherwise a commit
