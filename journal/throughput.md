@@ -82,6 +82,15 @@ because the reference load has about 25 writes in flight per replica and needs s
 - The first 16-replica runs measured the JIT compilers: throughput doubled between the 12th and the 22nd
   second. Even after 30 s it still rises.
 
+## A retry storm on one key
+
+With 50,000 writes/s to one key, cold JVMs fell behind. Each of 15 replicas then forwarded up to 16,000
+retries to an owner that admits 16,000 in all. Its 512 MB heap filled, presumably with the 4 MB of
+undelivered messages per connection, full collections took 0.5 s, and throughput fell to 5,400 writes/s.
+Now a replica whose forward was refused or took 500 ms limits that key to its share for 2 s, and a
+connection holds 512 KB. With both, one run on the shared machine cleared the backlog in 35 s, with
+a peak heap of 226 MB and pauses of at most 37 ms. The two were not measured separately.
+
 ## Not tried
 
 - Spilling a root's records as they are, and pacing merges by bytes. Runs and the bytes to the store are
