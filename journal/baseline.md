@@ -54,3 +54,26 @@ Faults, Zipf, `s3-standard`, `--rate 1125`:
 - The rolling restart is far from the target. It ran while the machine was most loaded, on three replicas that each
   started as a cold JVM, and was not profiled. Measure it again, alternately with the current version, before
   quoting a ratio: `--replica-launcher` runs the tag's replicas under today's generator.
+
+## Beside the shared log
+
+Commit `d7070df` and the tag ran alternately on an idle 32-core machine, each under its own `bench`: 16 replicas,
+80,000 keys at 5% of the default sizes, 6,000 writes/s on uniform keys, `s3-standard`. All totals were exact.
+[The failover page](../docs/performance-failover.md) has the commands and limits. The baseline ran one rolling restart
+and one kill, so its fault figures have no range. The shared log ran three of each.
+
+| Figure | Baseline | Shared log, median (range) | Target |
+| --- | --- | --- | --- |
+| $ per million writes, without checkpoints | 4.95 | 0.29 (0.288 to 0.293) | 0.40 with them |
+| Cores of replicas and emulator | 8.1, 9.0 | 5.3 (4.5 to 5.9) | |
+| Steady p50 | 34, 35 ms | 66 ms (65 to 67) | |
+| Steady p99 | 104, 105 ms | 138 ms (136 to 142) | 150 ms |
+| Handoff p99, the larger of both definitions | 647 ms | 481 ms (397 to 623) | 300 ms, missed by both |
+| Fleet p99.99 in a rolling restart | 672 ms | 983 ms (877 to 1,004) | 500 ms, missed by both |
+| Longest drain | 1.0 s | 3.3 s (2.9 to 4.0) | 5 s |
+| p99 in the first second after a kill | 259 ms | 668 ms (578 to 676) | 750 ms |
+
+- The shared log is 17 times cheaper and uses about 60% of the CPU. It adds 34 ms to the steady p99, and its
+  failover takes 2.6 times as long: it has a log to seal and read, and the baseline has none.
+- The baseline's handoff p99 of 7 s above did not recur with 16 replicas on an idle machine, and must not be quoted
+  as a gain. One run at 647 ms against a range that reaches 623 ms does not establish a gain either.
