@@ -19,7 +19,9 @@ each. The first two runs also loaded a page for each key's first write, so they 
 | Also: moves paced by timer lag, and proposals that back off | 3.9 | 3.8 | 2 |
 | Also: requests go to the previous owner first, and `--warm-up` | 0.54 | 0.88 | 0 |
 
-The last two changes were measured only together, for lack of time.
+The last two changes were measured only together on those machines. `--warm-up` by itself, with 16 replicas on
+one 32-core machine and three alternating runs, took the handoff p99 from 778 to 1,253 ms down to 183 to 238 ms.
+The guess that only one-core replicas need it was wrong. It stays off by default only because of the start-up target.
 
 ## What each is for
 
