@@ -13,6 +13,8 @@ import io.orgledger.testkit.bench.Scenario;
 import io.orgledger.testkit.bench.TotalsVerifier;
 import io.orgledger.testkit.bench.TotalsVerifier.Verification;
 import io.orgledger.testkit.cluster.CpuAffinity;
+import io.orgledger.testkit.cluster.LocalCluster.Routing;
+import io.orgledger.testkit.cluster.ProxyNetwork;
 import io.orgledger.testkit.load.AttemptListener;
 import io.orgledger.testkit.load.KeySpace;
 import io.orgledger.testkit.load.LoadGenerator;
@@ -88,12 +90,13 @@ final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    LoadRun loadRun = workload.createLoadRun();
+    LoadRun loadRun = workload.createLoadRun(cluster.replicaCount);
     checkFlags();
     String modelName = requireNonNullElse(latencyModelName, "s3-standard");
     LatencyModel latencyModel = Flags.parseValue(spec, () -> LatencyModel.forName(modelName));
     boolean setsLatency = latencyModelName != null || !cluster.storeOptions.isGiven();
-    try (Deployment deployment = cluster.startStore(modelName)) {
+    try (ProxyNetwork proxies = workload.scenario.isPartition() ? new ProxyNetwork() : null;
+        Deployment deployment = cluster.startStore(modelName)) {
       if (setsLatency && !skipsPreload) {
         deployment.setLatencyModel(LatencyModel.NONE);
       }
@@ -110,6 +113,7 @@ final class BenchCommand implements Callable<Integer> {
                   workload.faultDelay,
                   jobWindow,
                   this::printProgress);
+      attachReplicas(deployment, requireNonNullElse(proxies, Routing.DIRECT));
       RunResult run = runLoad(loadRun, deployment, jobs == null ? LoadRun.WarmUpTask.NONE : jobs);
       deployment.killReplicas();
       if (resultFile != null) {
@@ -142,7 +146,7 @@ final class BenchCommand implements Callable<Integer> {
         "--scenario " + scenario + " needs at least " + minimumCount + " local replicas");
     Flags.checkUsage(
         spec,
-        scenario != Scenario.KILL_STORE || !isStoreGiven,
+        !isStoreGiven || !(scenario == Scenario.KILL_STORE || scenario.isPartition()),
         "--scenario " + scenario + " excludes --store");
     Flags.checkUsage(
         spec,
@@ -173,16 +177,20 @@ final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private RunResult runLoad(LoadRun loadRun, Deployment deployment, LoadRun.WarmUpTask warmUpTask)
+  private void attachReplicas(Deployment deployment, Routing routing)
       throws IOException, InterruptedException {
     if (replicaUrls.isEmpty()) {
       printProgress("Starting " + cluster.replicaCount + " replicas");
-      cluster.startReplicas(deployment);
+      cluster.startReplicas(deployment, routing);
     } else {
       deployment.setGivenReplicas(replicaUrls, generator.apiToken);
       // Fails now, and with the cause, if the URL or the token is wrong.
       deployment.fetchMembers();
     }
+  }
+
+  private RunResult runLoad(LoadRun loadRun, Deployment deployment, LoadRun.WarmUpTask warmUpTask)
+      throws IOException, InterruptedException {
     if (generator.cpuList != null) {
       CpuAffinity.pinCurrentProcess(generator.cpuList);
     }

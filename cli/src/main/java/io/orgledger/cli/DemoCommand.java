@@ -42,7 +42,11 @@ final class DemoCommand implements Callable<Integer> {
   private static final int DURATION_SECONDS = 15;
   private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(1);
   private static final FaultPlan FAULTS =
-      new FaultPlan(Scenario.KILL_AND_PAUSE, Duration.ofSeconds(2), Duration.ofSeconds(5));
+      new FaultPlan(
+          Scenario.KILL_AND_PAUSE,
+          Duration.ofSeconds(2),
+          Duration.ofSeconds(5),
+          /* faultyCount= */ 1);
 
   @Mixin ClusterOptions cluster;
   @Spec CommandSpec spec;

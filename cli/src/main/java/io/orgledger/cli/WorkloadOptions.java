@@ -125,19 +125,27 @@ final class WorkloadOptions {
       converter = SecondsConverter.class,
       paramLabel = "TIME",
       description =
-          "Of a pause (30s), an overload (10s) or a store outage (1s); in a deploy, the least time"
-              + " per replica (0s).")
+          "Of a pause (30s), a partition or overload (10s) or a store outage (1s); in a deploy, the"
+              + " least time per replica (0s).")
   @Nullable Duration faultDuration;
+
+  @Option(
+      names = "--faulty-replicas",
+      paramLabel = "N",
+      description = "Replicas that are killed or cut off. Default: 1, or as the scenario says.")
+  @Nullable Integer faultyCount;
 
   @Spec(Spec.Target.MIXEE)
   CommandSpec spec;
 
-  LoadRun createLoadRun() {
+  LoadRun createLoadRun(int replicaCount) {
+    Flags.checkRange(spec, "--faulty-replicas", 1, replicaCount - 1);
     var faults =
         new FaultPlan(
             scenario,
             faultDelay,
-            requireNonNullElse(faultDuration, scenario.getDefaultFaultDuration()));
+            requireNonNullElse(faultDuration, scenario.getDefaultFaultDuration()),
+            requireNonNullElse(faultyCount, scenario.getDefaultFaultyCount(replicaCount)));
     long faultEndSeconds = faults.getEndOffset().toSeconds();
     long durationSeconds =
         duration == null

@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
@@ -34,6 +36,21 @@ final class BenchCommandTest {
     JsonNode report = JSON.readTree(result.out());
     assertThat(report.at("/latency_ms/job_lateness/count").asInt()).isEqualTo(1);
     assertThat(report.at("/problems/0").asText()).startsWith("4 jobs had not run");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void movesKeysOfReplicaThatIsCutOffFromPeers() throws IOException {
+    CommandResult result =
+        runCommand(
+            "bench --keys 60 --key-size-scale 0.1 --rate 100 --distribution uniform --warm-up 2"
+                + " --scenario partition-peers --fault-after 0 --fault-duration 5 --duration 6 --json");
+
+    assertThat(result.exitCode()).as(result.toString()).isZero();
+    JsonNode report = JSON.readTree(result.out());
+    assertThat(report.at("/faults/0/name").asText()).isEqualTo("partition");
+    assertThat(report.at("/counters/round_changes").asInt()).isPositive();
+    assertThat(report.at("/membership_per_replica_second/bytes").asDouble()).isPositive();
   }
 
   @Test

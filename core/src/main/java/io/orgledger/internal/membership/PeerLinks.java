@@ -54,6 +54,8 @@ final class PeerLinks {
   private final LongConsumer onMessagesLost;
   private final LongConsumer onRefused;
   private final Metrics.Counter relayedCounter;
+  private final Metrics.Counter messageCounter;
+  private final Metrics.Counter byteCounter;
   private final Map<Long, Link> links = new LinkedHashMap<>();
 
   /** Links that are pinged until they answer on the direct path. */
@@ -76,6 +78,8 @@ final class PeerLinks {
     this.onMessagesLost = onMessagesLost;
     this.onRefused = onRefused;
     relayedCounter = context.metrics.getCounter("peer_messages_relayed_total");
+    messageCounter = context.metrics.getCounter("membership_messages_sent_total");
+    byteCounter = context.metrics.getCounter("membership_bytes_sent_total");
   }
 
   Link getLink(Member member) {
@@ -116,7 +120,7 @@ final class PeerLinks {
   /** Passes on a message for which this replica is the relay. */
   void relay(PeerMessage message) {
     relayedCounter.increment();
-    network.send(
+    sendToAddress(
         message.getDestinationAddress(),
         message.toBuilder().clearDestinationAddress().setRelayed(true).build());
   }
@@ -351,9 +355,17 @@ final class PeerLinks {
     }
     message.setSender(context.getSelfRecord());
     if (relayAddress.isEmpty()) {
-      network.send(address, message.build());
+      sendToAddress(address, message.build());
     } else {
-      network.send(relayAddress, message.setDestinationAddress(address).build());
+      sendToAddress(relayAddress, message.setDestinationAddress(address).build());
     }
+  }
+
+  private void sendToAddress(String address, PeerMessage message) {
+    if (!message.hasOwnership()) {
+      messageCounter.increment();
+      byteCounter.add(message.getSerializedSize());
+    }
+    network.send(address, message);
   }
 }

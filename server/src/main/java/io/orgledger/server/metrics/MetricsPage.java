@@ -68,6 +68,8 @@ public record MetricsPage(Replica replica, Router router, RequestBudget budget) 
         .totalCpuDuration()
         .ifPresent(
             cpuTime -> page.addSample("process_cpu_seconds_total", cpuTime.toMillis() / 1000.0));
+    page.addSample(
+        "process_uptime_seconds_total", ManagementFactory.getRuntimeMXBean().getUptime() / 1000.0);
     Runtime runtime = Runtime.getRuntime();
     page.addSample("jvm_heap_used_bytes", runtime.totalMemory() - runtime.freeMemory());
     page.addSample("jvm_heap_max_bytes", runtime.maxMemory());

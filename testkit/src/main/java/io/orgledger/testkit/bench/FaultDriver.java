@@ -5,11 +5,15 @@ import static java.util.Objects.requireNonNull;
 import io.orgledger.testkit.bench.Timeline.Fault;
 import io.orgledger.testkit.cluster.LocalCluster;
 import io.orgledger.testkit.cluster.LocalStore;
+import io.orgledger.testkit.cluster.Partition;
+import io.orgledger.testkit.cluster.ProxyNetwork;
 import io.orgledger.testkit.cluster.ServerProcess;
 import io.orgledger.testkit.load.EpochClock;
 import io.orgledger.testkit.load.MeasuredPeriod;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** Carries out a {@link FaultPlan} on the calling thread. */
@@ -36,11 +40,13 @@ final class FaultDriver {
     switch (plan.scenario()) {
       case STEADY -> {}
       case ROLLING_RESTART, ROLLING_REPLACE -> deployUntil(period.getEndNanos());
-      case KILL -> killReplicas(1);
-      case KILL_THIRD -> killReplicas(Math.max(1, getCluster().getReplicas().size() / 3));
+      case KILL, KILL_THIRD -> killReplicas(plan.faultyCount());
       case PAUSE -> pauseReplica();
+      case PARTITION -> partitionNetwork(Partition.FULL);
+      case PARTITION_PEERS, PARTITION_SPLIT -> partitionNetwork(Partition.PEERS);
+      case PARTITION_STORE -> partitionNetwork(Partition.STORE);
       case KILL_AND_PAUSE -> {
-        killReplicas(1);
+        killReplicas(plan.faultyCount());
         Thread.sleep(plan.duration().toMillis());
         pauseReplica();
       }
@@ -75,6 +81,19 @@ final class FaultDriver {
     victim.resume();
     progress.accept("Sent SIGCONT to " + victim.getName());
     timeline.faults().add(new Fault("pause", pauseNanos, EpochClock.getNanos()));
+  }
+
+  private void partitionNetwork(Partition partition) throws InterruptedException {
+    ProxyNetwork network = (ProxyNetwork) getCluster().getRouting();
+    Set<String> side = new TreeSet<>();
+    getCluster().getReplicas().subList(0, plan.faultyCount()).forEach(r -> side.add(r.getName()));
+    network.cutLinks(partition.selectLinks(side, /* bridge= */ ""));
+    long cutNanos = EpochClock.getNanos();
+    progress.accept("Cut off " + String.join(" ", side));
+    Thread.sleep(plan.duration().toMillis());
+    network.restoreLinks();
+    progress.accept("Restored the links");
+    timeline.faults().add(new Fault("partition", cutNanos, EpochClock.getNanos()));
   }
 
   private void killStore() throws IOException, InterruptedException {

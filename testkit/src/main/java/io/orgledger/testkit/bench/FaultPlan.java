@@ -7,14 +7,22 @@ import java.time.Duration;
  *
  * @param delay from the start of the measured period to the first fault
  * @param duration see {@link Scenario}; in a deploy, the least time between two replacements
+ * @param faultyCount the number of replicas that are killed or cut off
  */
-public record FaultPlan(Scenario scenario, Duration delay, Duration duration) {
+public record FaultPlan(Scenario scenario, Duration delay, Duration duration, int faultyCount) {
   /** Returns the time from the start of the measured period to the end of the last planned step. */
   public Duration getEndOffset() {
     return switch (scenario) {
       case STEADY -> Duration.ZERO;
       case ROLLING_RESTART, ROLLING_REPLACE, KILL, KILL_THIRD -> delay;
-      case PAUSE, KILL_STORE, OVERLOAD -> delay.plus(duration);
+      case PAUSE,
+          PARTITION,
+          PARTITION_PEERS,
+          PARTITION_STORE,
+          PARTITION_SPLIT,
+          KILL_STORE,
+          OVERLOAD ->
+          delay.plus(duration);
       case KILL_AND_PAUSE -> delay.plus(duration.multipliedBy(2));
     };
   }

@@ -53,6 +53,7 @@ public final class Report {
     }
     report.addCpu();
     report.addReplicas();
+    report.addMembership();
     report.addStore();
     report.addFaults();
     report.addSeconds();
@@ -136,6 +137,16 @@ public final class Report {
     run.usage()
         .getSums(Group.REPLICA, startSecond, endSecond)
         .forEach(root.putObject("replica_counters")::put);
+  }
+
+  private void addMembership() {
+    Map<String, Long> counts = run.usage().getSums(Group.REPLICA, startSecond, endSecond);
+    long replicaSeconds = counts.getOrDefault("orgledger_process_uptime_seconds_total", 0L);
+    ObjectNode rates = root.putObject("membership_per_replica_second");
+    for (String unit : List.of("messages", "bytes")) {
+      long count = counts.getOrDefault("orgledger_membership_" + unit + "_sent_total", 0L);
+      putRatio(rates, unit, count, replicaSeconds);
+    }
   }
 
   private void addStore() {

@@ -14,13 +14,14 @@ public final class ReportText {
           "counters",
           "cpu",
           "replicas",
+          "membership_per_replica_second",
           "store",
           "store_by_directory",
           "store_after_fault",
           "store_per_moved_key");
   private static final List<String> COLUMNS =
       List.of("count", "p50", "p90", "p99", "p99_9", "p99_99", "max");
-  private static final String LABEL_FORMAT = "%-26s";
+  private static final String LABEL_FORMAT = "%-30s";
 
   private ReportText() {}
 

@@ -13,6 +13,12 @@ public enum Scenario {
   KILL(0),
   KILL_THIRD(0),
   PAUSE(30),
+  /** Cuts one replica off from its peers and the store. Clients still reach it. */
+  PARTITION(10),
+  PARTITION_PEERS(10),
+  PARTITION_STORE(10),
+  /** Cuts the peer links between the largest possible minority and the other replicas. */
+  PARTITION_SPLIT(10),
   /** Kills one replica, and after the fault duration pauses another for as long. */
   KILL_AND_PAUSE(5),
   /** Kills the emulators, and restarts them after the fault duration. */
@@ -30,13 +36,27 @@ public enum Scenario {
     return Duration.ofSeconds(defaultFaultSeconds);
   }
 
+  /** Returns whether the replicas' connections must pass through proxies. */
+  public boolean isPartition() {
+    return name().startsWith(PARTITION.name());
+  }
+
+  /** Returns the number of replicas that fail, unless a plan gives another. */
+  public int getDefaultFaultyCount(int replicaCount) {
+    return switch (this) {
+      case KILL_THIRD -> Math.max(1, replicaCount / 3);
+      case PARTITION_SPLIT -> (replicaCount - 1) / 2;
+      default -> 1;
+    };
+  }
+
   /** Returns the number of local replicas that the scenario needs. */
   public int getMinimumReplicaCount() {
     return switch (this) {
       case STEADY, OVERLOAD, KILL_STORE -> 0;
       case ROLLING_REPLACE -> 1;
       case ROLLING_RESTART, KILL, KILL_THIRD, PAUSE -> 2;
-      case KILL_AND_PAUSE -> 3;
+      case KILL_AND_PAUSE, PARTITION, PARTITION_PEERS, PARTITION_STORE, PARTITION_SPLIT -> 3;
     };
   }
 

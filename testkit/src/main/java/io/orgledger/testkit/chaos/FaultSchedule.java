@@ -1,6 +1,7 @@
 package io.orgledger.testkit.chaos;
 
 import io.orgledger.testkit.bench.Deployment;
+import io.orgledger.testkit.cluster.ProxyNetwork;
 import io.orgledger.testkit.history.FaultSpan;
 import io.orgledger.testkit.history.HistoryWriter;
 import io.orgledger.testkit.history.proto.HistoryRecord;

@@ -8,6 +8,8 @@ import io.orgledger.emulator.admin.FaultRule.Action;
 import io.orgledger.emulator.admin.RequestType;
 import io.orgledger.testkit.bench.Deployment;
 import io.orgledger.testkit.cluster.LocalStore;
+import io.orgledger.testkit.cluster.Partition;
+import io.orgledger.testkit.cluster.ProxyNetwork;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,7 +18,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -56,25 +57,16 @@ final class InfrastructureFaults implements FaultInjector {
           applyRules(
               duration, FaultRule.of(random.nextBoolean() ? Action.TIMEOUT : Action.DISCONNECT));
       case KILL_STORE -> killStore(duration);
-      default -> partitionNetwork(kind, duration, random);
+      case PARTITION -> partitionNetwork(Partition.FULL, duration, random);
+      case PARTITION_ONE_WAY -> partitionNetwork(Partition.ONE_WAY, duration, random);
+      case PARTITION_BRIDGE -> partitionNetwork(Partition.BRIDGE, duration, random);
+      case PARTITION_PEERS -> partitionNetwork(Partition.PEERS, duration, random);
+      case PARTITION_STORE -> partitionNetwork(Partition.STORE, duration, random);
+      default -> throw new IllegalArgumentException(kind + " is a replica fault");
     };
   }
 
-  /** Returns the links that {@code kind} cuts around {@code side}. */
-  static BiPredicate<String, String> selectLinks(FaultKind kind, Set<String> side, String bridge) {
-    BiPredicate<String, String> crossing = (from, to) -> side.contains(from) != side.contains(to);
-    BiPredicate<String, String> peers = crossing.and((from, to) -> !to.equals(ProxyNetwork.STORE));
-    return switch (kind) {
-      case PARTITION -> crossing;
-      case PARTITION_ONE_WAY -> peers.and((from, to) -> side.contains(from));
-      case PARTITION_BRIDGE -> peers.and((from, to) -> !from.equals(bridge) && !to.equals(bridge));
-      case PARTITION_PEERS -> peers;
-      case PARTITION_STORE -> crossing.and(peers.negate());
-      default -> throw new IllegalArgumentException(kind + " is not a partition");
-    };
-  }
-
-  private String partitionNetwork(FaultKind kind, Duration duration, Random random)
+  private String partitionNetwork(Partition kind, Duration duration, Random random)
       throws InterruptedException {
     List<String> names = new ArrayList<>();
     requireNonNull(deployment.getLocalCluster()).getReplicas().forEach(r -> names.add(r.getName()));
@@ -83,12 +75,12 @@ final class InfrastructureFaults implements FaultInjector {
     }
     Collections.shuffle(names, random);
     String bridge = names.remove(0);
-    int sizeBound = kind == FaultKind.PARTITION_BRIDGE ? names.size() - 1 : names.size();
+    int sizeBound = kind == Partition.BRIDGE ? names.size() - 1 : names.size();
     Set<String> side = new TreeSet<>(names.subList(0, 1 + random.nextInt(Math.max(1, sizeBound))));
-    network.cutLinks(selectLinks(kind, side, bridge));
+    network.cutLinks(kind.selectLinks(side, bridge));
     Thread.sleep(duration.toMillis());
     network.restoreLinks();
-    return String.join(" ", side) + (kind == FaultKind.PARTITION_BRIDGE ? " via " + bridge : "");
+    return String.join(" ", side) + (kind == Partition.BRIDGE ? " via " + bridge : "");
   }
 
   private String killStore(Duration downtime) throws IOException, InterruptedException {

@@ -99,6 +99,10 @@ public final class LocalCluster implements AutoCloseable {
     return processes.stream().filter(ServerProcess::isAlive).toList();
   }
 
+  public Routing getRouting() {
+    return routing;
+  }
+
   public List<URI> getUrls() {
     return getReplicas().stream().map(ServerProcess::getUrl).toList();
   }

@@ -1,4 +1,4 @@
-package io.orgledger.testkit.chaos;
+package io.orgledger.testkit.cluster;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;

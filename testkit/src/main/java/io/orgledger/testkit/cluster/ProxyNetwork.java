@@ -1,4 +1,4 @@
-package io.orgledger.testkit.chaos;
+package io.orgledger.testkit.cluster;
 
 import static java.util.Objects.requireNonNull;
 
@@ -6,10 +6,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.orgledger.testkit.cluster.FreePorts;
-import io.orgledger.testkit.cluster.LocalCluster;
-import io.orgledger.testkit.cluster.ServerProcess;
-import io.orgledger.testkit.cluster.StoreAddress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -36,7 +32,7 @@ public final class ProxyNetwork implements LocalCluster.Routing, AutoCloseable {
   /** The destination of a link from a replica to the store. */
   static final String STORE = "store";
 
-  private static final int THREAD_COUNT = 2;
+  private static final int THREAD_COUNT = 4;
 
   private final EventLoopGroup eventLoops =
       new MultiThreadIoEventLoopGroup(
@@ -93,14 +89,16 @@ public final class ProxyNetwork implements LocalCluster.Routing, AutoCloseable {
 
   /**
    * Cuts the links for which {@code predicate} holds, and restores all others. A replica sends only
-   * over connections that it opened, so a link is the connections from source to destination.
+   * over connections that it opened, so a link is the connections from source to destination. All
+   * links are cut just before this method returns.
    */
-  void cutLinks(BiPredicate<String, String> predicate) {
-    isCut = predicate;
-    CompletableFuture.runAsync(this::scanConnections, scanner).join();
+  public void cutLinks(BiPredicate<String, String> predicate) {
+    CompletableFuture.runAsync(() -> scanConnections(() -> isCut = predicate), scanner).join();
+    // Connections that were opened during the scan are not blocked yet.
+    requestScan();
   }
 
-  synchronized void restoreLinks() {
+  public synchronized void restoreLinks() {
     isCut = null;
     for (Route route : routes) {
       route.proxy().getConnections().forEach(connection -> connection.setBlocked(false));
@@ -130,14 +128,23 @@ public final class ProxyNetwork implements LocalCluster.Routing, AutoCloseable {
     BiPredicate<String, String> predicate = isCut;
     if (predicate == null || isToStore) {
       connection.setBlocked(predicate != null && predicate.test(name, STORE));
-    } else if (!isScanQueued.getAndSet(true)) {
-      scanner.execute(this::scanConnections);
+    } else {
+      requestScan();
     }
   }
 
-  /** Blocks or unblocks each connection that exists now, by the replica that opened it. */
-  private void scanConnections() {
-    isScanQueued.set(false);
+  private void requestScan() {
+    if (!isScanQueued.getAndSet(true)) {
+      scanner.execute(
+          () -> {
+            isScanQueued.set(false);
+            scanConnections(() -> {});
+          });
+    }
+  }
+
+  /** Finds the replica that opened each connection, runs {@code onScanned}, and applies the cut. */
+  private void scanConnections(Runnable onScanned) {
     Map<TcpProxy.Connection, Route> routesByConnection = new HashMap<>();
     for (Route route : routes) {
       route.proxy().getConnections().forEach(item -> routesByConnection.put(item, route));
@@ -149,6 +156,7 @@ public final class ProxyNetwork implements LocalCluster.Routing, AutoCloseable {
       throw new UncheckedIOException(e);
     }
     synchronized (this) {
+      onScanned.run();
       BiPredicate<String, String> predicate = isCut;
       routesByConnection.forEach(
           (connection, route) -> {

@@ -1,11 +1,10 @@
-package io.orgledger.testkit.chaos;
+package io.orgledger.testkit.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
-import io.orgledger.testkit.cluster.FreePorts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -74,15 +73,15 @@ class PartitionTest {
 
   @Test
   void cutsExpectedLinks() {
-    assertThat(listCutLinks(FaultKind.PARTITION)).isEqualTo("a>b a>c a>store b>a c>a");
-    assertThat(listCutLinks(FaultKind.PARTITION_ONE_WAY)).isEqualTo("a>b a>c");
-    assertThat(listCutLinks(FaultKind.PARTITION_BRIDGE)).isEqualTo("a>b b>a");
-    assertThat(listCutLinks(FaultKind.PARTITION_PEERS)).isEqualTo("a>b a>c b>a c>a");
-    assertThat(listCutLinks(FaultKind.PARTITION_STORE)).isEqualTo("a>store");
+    assertThat(listCutLinks(Partition.FULL)).isEqualTo("a>b a>c a>store b>a c>a");
+    assertThat(listCutLinks(Partition.ONE_WAY)).isEqualTo("a>b a>c");
+    assertThat(listCutLinks(Partition.BRIDGE)).isEqualTo("a>b b>a");
+    assertThat(listCutLinks(Partition.PEERS)).isEqualTo("a>b a>c b>a c>a");
+    assertThat(listCutLinks(Partition.STORE)).isEqualTo("a>store");
   }
 
-  private static String listCutLinks(FaultKind kind) {
-    BiPredicate<String, String> isCut = InfrastructureFaults.selectLinks(kind, Set.of("a"), "c");
+  private static String listCutLinks(Partition partition) {
+    BiPredicate<String, String> isCut = partition.selectLinks(Set.of("a"), "c");
     StringJoiner links = new StringJoiner(" ");
     for (String source : List.of("a", "b", "c")) {
       for (String destination : List.of("a", "b", "c", ProxyNetwork.STORE)) {

@@ -1,4 +1,4 @@
-package io.orgledger.testkit.chaos;
+package io.orgledger.testkit.cluster;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
