@@ -102,7 +102,8 @@ final class ModelCommand implements Callable<Integer> {
             OWNERSHIP.maxPendingRequests(),
             OWNERSHIP.settleNanos(),
             OWNERSHIP.recoveryKeysPerSecond(),
-            OWNERSHIP.maxOfferBytes()),
+            OWNERSHIP.maxOfferBytes(),
+            OWNERSHIP.maxDirectlyReadLogs()),
         new StateSettings(
             STATE.cacheBytes(),
             headBufferBytes,

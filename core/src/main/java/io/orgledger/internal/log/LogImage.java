@@ -8,6 +8,8 @@ import io.orgledger.internal.proto.Listing;
 import io.orgledger.internal.proto.LogRecord;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.RecordBatch;
+import io.orgledger.internal.proto.RecordLocations;
+import io.orgledger.internal.proto.RecordRange;
 import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.proto.RunReference;
 import io.orgledger.internal.store.CorruptObjectException;
@@ -139,7 +141,32 @@ public final class LogImage {
             && listing.listing() == Listing.LISTING_RELEASED);
   }
 
-  List<Fragment> getFragments(String key) {
+  /** Returns the root's deltas and the ranges of runs that hold the writes of {@code query}. */
+  public RecordLocations.Builder locateRecords(LogReader.RecordQuery query) {
+    RecordLocations.Builder locations = RecordLocations.newBuilder();
+    for (Fragment fragment : getFragments(query.key())) {
+      long version = fragment.lastVersion();
+      if (fragment.round() != query.round() || version <= query.afterVersion()) {
+        continue;
+      }
+      if (fragment.delta() != null) {
+        locations.addDeltas(fragment.delta());
+      } else if (fragment.length() > 0) {
+        locations.addRanges(
+            RecordRange.newBuilder()
+                .setRunId(fragment.runId())
+                .setOffset(fragment.offset())
+                .setLength(fragment.length())
+                .setLastVersion(version));
+      } else {
+        // An empty delta lets the replay detect writes that the log no longer has.
+        locations.addDeltas(Delta.newBuilder().setAfterVersion(version).setLastVersion(version));
+      }
+    }
+    return locations;
+  }
+
+  private List<Fragment> getFragments(String key) {
     List<Fragment> fragments = new ArrayList<>(rootFragments.getOrDefault(key, List.of()));
     long keyHash = View.hashText(key);
     runs.forEach(run -> run.collectFragments(key, keyHash, fragments));

@@ -1,9 +1,7 @@
 package io.orgledger.internal.log;
 
 import com.google.protobuf.ByteString;
-import io.orgledger.internal.log.LogImage.Fragment;
 import io.orgledger.internal.proto.Delta;
-import io.orgledger.internal.proto.LogRecord;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.proto.RunReference;
@@ -15,7 +13,6 @@ import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.NotModified;
 import io.orgledger.internal.store.StoreClient;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * once. A run that has disappeared starts the read over, unless the root still references it.
  */
 public final class LogReader {
-  /** Two records this close together are read with one request. */
-  private static final int MAX_RANGE_GAP_BYTES = 64 << 10;
-
   private static final int READER_BYTES = 1024;
 
   private final long logId;
@@ -64,6 +58,10 @@ public final class LogReader {
 
   long getMemoryBytes() {
     return READER_BYTES + (image == null ? 0 : image.getMemoryBytes());
+  }
+
+  boolean hasSealedImage() {
+    return image != null && !image.isOpen();
   }
 
   /** Reads the log as of a time after this call; {@code queries} has each key at most once. */
@@ -148,7 +146,7 @@ public final class LogReader {
       return;
     }
     Map<Long, RunDirectory> indexes = new HashMap<>();
-    RangeReads reads = new RangeReads(rootObject.etag());
+    RangeReads reads = new RangeReads(logId, store);
     for (RunReference run : root.getRunsList()) {
       long runId = run.getRunId();
       RunDirectory cached = runIndexes.get(runId);
@@ -165,166 +163,35 @@ public final class LogReader {
     runIndexes = indexes;
     reads.start(
         () -> {
-          image =
-              new LogImage(
-                  root,
-                  rootObject.etag(),
-                  root.getRunsList().stream().map(run -> indexes.get(run.getRunId())).toList());
-          return new Records(image, Map.of());
+          List<RunDirectory> runs =
+              root.getRunsList().stream().map(run -> indexes.get(run.getRunId())).toList();
+          callback.accept(replaceImage(root, rootObject.etag(), runs));
         },
-        missing -> readRoot(missing, callback),
-        callback);
+        runName -> readRoot(new MissingRun(runName, rootObject.etag()), callback),
+        reason -> callback.accept(new Unreadable(reason)));
+  }
+
+  private Result replaceImage(Root root, String etag, List<RunDirectory> runs) {
+    try {
+      image = new LogImage(root, etag, runs);
+      return new Records(image, Map.of());
+    } catch (CorruptObjectException e) {
+      return new Unreadable(String.valueOf(e.getMessage()));
+    }
   }
 
   private void readRanges(LogImage source, List<RecordQuery> queries, Consumer<Result> callback) {
-    Map<String, List<Delta>> deltasByKey = new HashMap<>();
-    List<Fragment> stored = new ArrayList<>();
-    for (RecordQuery query : queries) {
-      List<Delta> deltas = new ArrayList<>();
-      deltasByKey.put(query.key(), deltas);
-      for (Fragment fragment : source.getFragments(query.key())) {
-        if (fragment.round() == query.round() && fragment.lastVersion() > query.afterVersion()) {
-          if (fragment.delta() != null) {
-            deltas.add(fragment.delta());
-          } else if (fragment.length() > 0) {
-            stored.add(fragment);
-          } else {
-            // An empty delta lets the replay detect writes that the log no longer has.
-            long version = fragment.lastVersion();
-            deltas.add(Delta.newBuilder().setAfterVersion(version).setLastVersion(version).build());
-          }
-        }
-      }
-    }
-    stored.sort(Comparator.comparingLong(Fragment::runId).thenComparingLong(Fragment::offset));
-    RangeReads reads = new RangeReads(source.getEtag());
-    for (int start = 0, end; start < stored.size(); start = end) {
-      end = start + 1;
-      while (end < stored.size() && isAdjacent(stored.get(end - 1), stored.get(end))) {
-        end++;
-      }
-      List<Fragment> group = stored.subList(start, end);
-      Fragment first = stored.get(start);
-      Fragment last = stored.get(end - 1);
-      reads.addRange(
-          first.runId(),
-          first.offset(),
-          last.offset() + last.length() - first.offset(),
-          (name, bytes) -> parseRecords(name, bytes, group, deltasByKey));
-    }
-    reads.start(
-        () -> new Records(source, deltasByKey),
-        missing -> readRecords(queries, missing, callback),
-        callback);
-  }
-
-  private static boolean isAdjacent(Fragment previous, Fragment next) {
-    return previous.runId() == next.runId()
-        && next.offset() - previous.offset() - previous.length() <= MAX_RANGE_GAP_BYTES;
-  }
-
-  private static void parseRecords(
-      String runName, ByteString bytes, List<Fragment> group, Map<String, List<Delta>> deltasByKey)
-      throws CorruptObjectException {
-    for (Fragment fragment : group) {
-      int start = (int) (fragment.offset() - group.get(0).offset());
-      LogRecord record =
-          ObjectFormat.RUN_RECORD.decode(
-              runName, bytes.substring(start, start + fragment.length()), LogRecord.parser());
-      if (!record.getKey().equals(fragment.key())
-          || record.getRound() != fragment.round()
-          || record.getDelta().getLastVersion() != fragment.lastVersion()) {
-        throw new CorruptObjectException(
-            runName, "the record at offset " + fragment.offset() + " differs from its index entry");
-      }
-      deltasByKey
-          .computeIfAbsent(fragment.key(), unused -> new ArrayList<>())
-          .add(record.getDelta());
-    }
+    RecordReads records = new RecordReads(logId, store);
+    queries.forEach(query -> records.addQuery(query, source.locateRecords(query)));
+    records.start(
+        deltasByKey -> callback.accept(new Records(source, deltasByKey)),
+        runName -> readRecords(queries, new MissingRun(runName, source.getEtag()), callback),
+        reason -> callback.accept(new Unreadable(reason)));
   }
 
   private record MissingRun(String runName, String rootEtag) {
     Unreadable toResult() {
       return new Unreadable("object " + runName + ": absent, but its root references it");
-    }
-  }
-
-  private interface RangeParser {
-    void parseRange(String runName, ByteString bytes) throws CorruptObjectException;
-  }
-
-  private interface ResultBuilder {
-    Result buildResult() throws CorruptObjectException;
-  }
-
-  private record Range(String runName, long offset, long length, RangeParser parser) {}
-
-  /** Parallel ranged reads of the runs of one root. */
-  private final class RangeReads {
-    private final String rootEtag;
-    private final List<Range> ranges = new ArrayList<>();
-    private @Nullable MissingRun missing;
-    private @Nullable Unreadable failure;
-    private int pendingCount;
-
-    RangeReads(String rootEtag) {
-      this.rootEtag = rootEtag;
-    }
-
-    void addRange(long runId, long offset, long length, RangeParser parser) {
-      ranges.add(new Range(ObjectNames.getRunName(logId, runId), offset, length, parser));
-    }
-
-    void start(ResultBuilder builder, Consumer<MissingRun> onMissing, Consumer<Result> callback) {
-      pendingCount = ranges.size() + 1;
-      Runnable onRangeDone =
-          () -> {
-            if (--pendingCount > 0) {
-              return;
-            }
-            if (failure == null && missing != null) {
-              onMissing.accept(missing);
-            } else {
-              callback.accept(failure != null ? failure : buildResult(builder));
-            }
-          };
-      for (Range range : ranges) {
-        if (range.length() <= 0 || range.length() > Integer.MAX_VALUE) {
-          failure = new Unreadable("object " + range.runName() + ": range of " + range.length());
-          onRangeDone.run();
-          continue;
-        }
-        store.get(
-            GetRequest.ofRange(range.runName(), range.offset(), (int) range.length()),
-            result -> {
-              if (result instanceof Found found) {
-                parseRange(range, found.body());
-              } else {
-                missing = new MissingRun(range.runName(), rootEtag);
-              }
-              onRangeDone.run();
-            });
-      }
-      onRangeDone.run();
-    }
-
-    private void parseRange(Range range, ByteString bytes) {
-      try {
-        if (bytes.size() != range.length()) {
-          throw new CorruptObjectException(range.runName(), "truncated at " + range.offset());
-        }
-        range.parser().parseRange(range.runName(), bytes);
-      } catch (CorruptObjectException e) {
-        failure = new Unreadable(String.valueOf(e.getMessage()));
-      }
-    }
-
-    private static Result buildResult(ResultBuilder builder) {
-      try {
-        return builder.buildResult();
-      } catch (CorruptObjectException e) {
-        return new Unreadable(String.valueOf(e.getMessage()));
-      }
     }
   }
 }

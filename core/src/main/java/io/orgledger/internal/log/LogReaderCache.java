@@ -30,6 +30,11 @@ public final class LogReaderCache {
     return reader;
   }
 
+  public boolean hasSealedImage(long logId) {
+    LogReader reader = readers.get(logId);
+    return reader != null && reader.hasSealedImage();
+  }
+
   public void clear() {
     readers.clear();
   }

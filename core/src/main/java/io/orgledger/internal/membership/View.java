@@ -51,6 +51,12 @@ public final class View {
     return membersByLogId.get(logId);
   }
 
+  /** Returns whether {@code logId} is a member whose log is not known to be sealed. */
+  public boolean isLive(long logId) {
+    Member member = findMember(logId);
+    return member != null && member.isLive();
+  }
+
   /** Returns the joined member with the highest score; a tie goes to the first in member order. */
   public @Nullable Member findPreferredOwner(long keyHash) {
     int bestIndex = -1;

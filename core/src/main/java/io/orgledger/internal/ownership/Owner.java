@@ -49,7 +49,8 @@ public final class Owner {
   final Custody custody;
   final TakeoverSlots takeoverSlots;
   final MovePacer pacer;
-  private final Recoverer recoverer;
+  final RecordLookups lookups;
+  final Recoverer recoverer;
   private final Member self;
   private final Map<String, HeldKey> heldKeys = new LinkedHashMap<>();
   private final Map<String, Takeover> takeovers = new LinkedHashMap<>();
@@ -76,6 +77,7 @@ public final class Owner {
     custody = new Custody(this);
     takeoverSlots = new TakeoverSlots(this);
     recoverer = new Recoverer(this);
+    lookups = new RecordLookups(this);
     pacer =
         new MovePacer(
             this,
@@ -149,6 +151,7 @@ public final class Owner {
     credits.expireCredits();
     custody.runTick();
     recoverer.runTick();
+    lookups.runTick();
     schedule(TICK_NANOS, this::runTick);
   }
 
@@ -169,6 +172,8 @@ public final class Owner {
     message.getOffersList().forEach(offers::receiveOffer);
     message.getProposalsList().forEach(proposal -> credits.receiveProposal(senderLogId, proposal));
     message.getReadyKeysList().forEach(key -> handoffs.receiveCredit(senderLogId, key));
+    message.getLookupsList().forEach(lookup -> lookups.answerLookup(senderLogId, lookup));
+    message.getLocationsList().forEach(lookups::receiveLocations);
     for (Acquired acquired : message.getAcquiredList()) {
       custody.onAcquired(acquired.getKey(), acquired.getRound());
       recoverer.onAcquired(acquired);

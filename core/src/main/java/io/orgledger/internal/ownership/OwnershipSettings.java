@@ -14,6 +14,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param settleNanos time without a join after which keys move in the background
  * @param recoveryKeysPerSecond rate at which a recoverer offers the keys that are not due soon
  * @param maxOfferBytes size of records above which a successor reads them from the store
+ * @param maxDirectlyReadLogs number of sealed logs above which a successor asks their recoverers
+ *     for byte ranges, and reads no indexes
  */
 public record OwnershipSettings(
     long checkpointPeriodNanos,
@@ -23,7 +25,8 @@ public record OwnershipSettings(
     int maxPendingRequests,
     long settleNanos,
     int recoveryKeysPerSecond,
-    int maxOfferBytes) {
+    int maxOfferBytes,
+    int maxDirectlyReadLogs) {
 
   /** Returns the defaults for a replica that may use {@code heapBytes}. */
   public static OwnershipSettings forHeap(long heapBytes) {
@@ -35,7 +38,8 @@ public record OwnershipSettings(
         (int) Math.min(heapBytes >> 14, 200_000),
         SECONDS.toNanos(1),
         500,
-        4 << 20);
+        4 << 20,
+        6);
   }
 
   public OwnershipSettings withCheckpointPeriodNanos(long nanos) {
@@ -47,6 +51,7 @@ public record OwnershipSettings(
         maxPendingRequests,
         settleNanos,
         recoveryKeysPerSecond,
-        maxOfferBytes);
+        maxOfferBytes,
+        maxDirectlyReadLogs);
   }
 }

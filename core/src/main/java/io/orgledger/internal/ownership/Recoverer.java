@@ -42,6 +42,10 @@ final class Recoverer {
     startRecoveries();
   }
 
+  int getSealedLogCount() {
+    return sealedNanosByLogId.size();
+  }
+
   void runTick() {
     startRecoveries();
     recoveries.values().forEach(LogRecovery::runTick);

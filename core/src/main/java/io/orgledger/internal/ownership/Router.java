@@ -116,7 +116,10 @@ public final class Router {
   /** Routes again the calls that were sent to a log that has since been sealed. */
   public void onViewChanged() {
     pending
-        .selectCalls(call -> call.location == Location.FORWARDED && !isLive(call.targetLogId))
+        .selectCalls(
+            call ->
+                call.location == Location.FORWARDED
+                    && !membership.getView().isLive(call.targetLogId))
         .forEach(this::route);
     retryDelayedCalls();
   }
@@ -374,11 +377,6 @@ public final class Router {
     } else {
       membership.send(logId, message);
     }
-  }
-
-  private boolean isLive(long logId) {
-    Member member = membership.getView().findMember(logId);
-    return member != null && member.isLive();
   }
 
   private void scheduleSweep() {

@@ -49,6 +49,9 @@ final class Takeover {
   /** After forwarding for this long, a call that is sent again has the holder's log read first. */
   private static final long RECHECK_NANOS = SECONDS.toNanos(2);
 
+  /** After a crash only a put that seems lost is hedged, since the store is at its busiest. */
+  private static final int CRASH_HEDGE_FACTOR = 5;
+
   private enum State {
     IDLE,
     READING,
@@ -93,7 +96,7 @@ final class Takeover {
   }
 
   void addCall(Call call) {
-    if (state == State.FORWARDING && isLive(holderLogId)) {
+    if (state == State.FORWARDING && owner.getView().isLive(holderLogId)) {
       activityNanos = owner.getNanos();
       if (call.attempt == 0 || activityNanos - forwardingStartNanos < RECHECK_NANOS) {
         router.forwardCall(call, holderLogId, true);
@@ -263,19 +266,30 @@ final class Takeover {
     } else if (head.getLogId() == 0) {
       carryForward(stored, List.of(), "imported");
     } else if (offer != null && offer.getHasRecords()) {
-      carryForward(stored, offer.getDeltasList(), isLive(head.getLogId()) ? "released" : "sealed");
+      carryForward(
+          stored,
+          offer.getDeltasList(),
+          owner.getView().isLive(head.getLogId()) ? "released" : "sealed");
     } else if (offer == null
         && holderRefusalCount == 0
         && head.getLogId() != owner.getLogId()
-        && isLive(head.getLogId())) {
+        && owner.getView().isLive(head.getLogId())) {
       forwardCalls(head.getLogId());
+    } else if (owner.lookups.shouldAskRecoverer(head.getLogId())) {
+      owner.lookups.readRecords(
+          stored,
+          inThisStep(deltas -> carryForward(stored, deltas, "sealed")),
+          inThisStep(this::readLog));
     } else {
-      owner
-          .logReaders
-          .getReader(head.getLogId())
-          .readRecords(
-              List.of(stored.getRecordQuery()), inThisStep(log -> inspectLog(stored, log)));
+      readLog(stored);
     }
+  }
+
+  private void readLog(StoredHead stored) {
+    owner
+        .logReaders
+        .getReader(stored.head().getLogId())
+        .readRecords(List.of(stored.getRecordQuery()), inThisStep(log -> inspectLog(stored, log)));
   }
 
   private void inspectLog(StoredHead stored, LogReader.Result result) {
@@ -353,7 +367,8 @@ final class Takeover {
             .setSnapshot(keyState.encodeSnapshot())
             .build();
     long startNanos = owner.getNanos();
-    long hedgeDelayNanos = owner.headHedging.startPut();
+    long hedgeDelayNanos =
+        owner.headHedging.startPut() * (cause.equals("sealed") ? CRASH_HEDGE_FACTOR : 1);
     getStore()
         .compareAndSwap(
             headName,
@@ -426,10 +441,5 @@ final class Takeover {
     settleCallbacks = new ArrayList<>(1);
     settledCalls.forEach(callHandler);
     callbacks.forEach(Runnable::run);
-  }
-
-  private boolean isLive(long logId) {
-    Member member = owner.getView().findMember(logId);
-    return member != null && member.isLive();
   }
 }

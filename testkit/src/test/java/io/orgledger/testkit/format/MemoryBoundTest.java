@@ -44,7 +44,8 @@ class MemoryBoundTest {
                       CAPACITY,
                       SECONDS.toNanos(1),
                       500,
-                      4 << 20),
+                      4 << 20,
+                      /* maxDirectlyReadLogs= */ 6),
                   StateSettings.DEFAULT),
               ClusterSettings.DEFAULT.listInterval(),
               Duration.ZERO));

@@ -33,7 +33,8 @@ public record ClusterSettings(EngineSettings engine, Duration listInterval, Dura
                   1000,
                   SECONDS.toNanos(1),
                   500,
-                  4 << 20),
+                  4 << 20,
+                  /* maxDirectlyReadLogs= */ 6),
               StateSettings.TINY),
           DEFAULT.listInterval,
           Duration.ZERO);

@@ -67,7 +67,8 @@ final class SwarmSettings {
         /* maxPendingRequests= */ sampler.sampleMagnitude(100, 2000),
         /* settleNanos= */ sampler.sampleMillis(10, 1000).toNanos(),
         /* recoveryKeysPerSecond= */ sampler.sampleMagnitude(5, 500),
-        /* maxOfferBytes= */ sampler.sampleBoolean(0.6) ? 4 << 20 : 200);
+        /* maxOfferBytes= */ sampler.sampleBoolean(0.6) ? 4 << 20 : 200,
+        /* maxDirectlyReadLogs= */ sampler.sampleElement(List.of(0, 1, 6)));
   }
 
   private static StateSettings sampleState(Sampler sampler) {

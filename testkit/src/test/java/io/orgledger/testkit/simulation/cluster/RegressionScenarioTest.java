@@ -97,7 +97,8 @@ class RegressionScenarioTest {
             limits.maxPendingRequests(),
             limits.settleNanos(),
             limits.recoveryKeysPerSecond(),
-            limits.maxOfferBytes());
+            limits.maxOfferBytes(),
+            limits.maxDirectlyReadLogs());
     return new ClusterSettings(
         new EngineSettings(tiny.log(), ownership, tiny.state()),
         ClusterSettings.TINY.listInterval(),

@@ -1,0 +1,153 @@
+package io.orgledger.internal.ownership;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.log.LogReader;
+import io.orgledger.internal.log.LogReader.RecordQuery;
+import io.orgledger.internal.log.RecordReads;
+import io.orgledger.internal.log.StoredHead;
+import io.orgledger.internal.membership.Member;
+import io.orgledger.internal.proto.Delta;
+import io.orgledger.internal.proto.RecordLocations;
+import io.orgledger.internal.proto.RecordLookup;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Locates records of a sealed log through its recoverer, which has the indexes. After a mass
+ * failure this spares every survivor reading the indexes of every sealed log. A lookup that gets no
+ * usable answer fails, and its takeover then reads the log itself.
+ */
+final class RecordLookups {
+  private static final long RESEND_NANOS = MILLISECONDS.toNanos(1000);
+  private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(3000);
+
+  private final Owner owner;
+  private final Map<Long, Lookup> lookupsById = new LinkedHashMap<>();
+  private final Metrics.Counter lookupCount;
+  private final Metrics.Counter failureCount;
+
+  private static final class Lookup {
+    final long id;
+    final StoredHead stored;
+    final Consumer<List<Delta>> onRecords;
+    final Consumer<StoredHead> onFailure;
+    final long startNanos;
+    long recovererLogId;
+    long sentNanos;
+
+    Lookup(
+        Owner owner,
+        StoredHead stored,
+        Consumer<List<Delta>> onRecords,
+        Consumer<StoredHead> onFailure) {
+      // Not a counter, since a late answer may be for an earlier log of this replica.
+      id = owner.context.scheduler().getRandom().nextLong();
+      this.stored = stored;
+      this.onRecords = onRecords;
+      this.onFailure = onFailure;
+      startNanos = owner.getNanos();
+    }
+
+    long getLogId() {
+      return stored.head().getLogId();
+    }
+  }
+
+  RecordLookups(Owner owner) {
+    this.owner = owner;
+    lookupCount = owner.context.metrics().getCounter("record_lookups_total");
+    failureCount = owner.context.metrics().getCounter("record_lookup_failures_total");
+  }
+
+  /** With few sealed logs, reading their indexes is faster, and depends on no other replica. */
+  boolean shouldAskRecoverer(long logId) {
+    Member member = owner.getView().findMember(logId);
+    return member != null
+        && member.state() == Member.State.SEALED
+        && owner.recoverer.getSealedLogCount() > owner.context.settings().maxDirectlyReadLogs()
+        && !owner.logReaders.hasSealedImage(logId)
+        && owner.getPreferredLogId(logId) != owner.getLogId();
+  }
+
+  /** Reads the records that follow the snapshot of {@code stored}, whose log is sealed. */
+  void readRecords(
+      StoredHead stored, Consumer<List<Delta>> onRecords, Consumer<StoredHead> onFailure) {
+    Lookup lookup = new Lookup(owner, stored, onRecords, onFailure);
+    lookupsById.put(lookup.id, lookup);
+    lookupCount.increment();
+    sendLookup(lookup);
+  }
+
+  void runTick() {
+    long nowNanos = owner.getNanos();
+    for (Lookup lookup : List.copyOf(lookupsById.values())) {
+      if (nowNanos - lookup.startNanos >= TIMEOUT_NANOS) {
+        lookupsById.remove(lookup.id);
+        failLookup(lookup);
+      } else if (owner.getPreferredLogId(lookup.getLogId()) != lookup.recovererLogId
+          || nowNanos - lookup.sentNanos >= RESEND_NANOS) {
+        sendLookup(lookup);
+      }
+    }
+  }
+
+  private void sendLookup(Lookup lookup) {
+    lookup.recovererLogId = owner.getPreferredLogId(lookup.getLogId());
+    lookup.sentNanos = owner.getNanos();
+    if (lookup.recovererLogId != 0) {
+      RecordQuery query = lookup.stored.getRecordQuery();
+      owner
+          .outbox
+          .getMessage(lookup.recovererLogId, query.key().length())
+          .addLookups(
+              RecordLookup.newBuilder()
+                  .setLookupId(lookup.id)
+                  .setLogId(lookup.getLogId())
+                  .setKey(query.key())
+                  .setRound(query.round())
+                  .setAfterVersion(query.afterVersion()));
+    }
+  }
+
+  void answerLookup(long senderLogId, RecordLookup lookup) {
+    RecordQuery query =
+        new RecordQuery(lookup.getKey(), lookup.getRound(), lookup.getAfterVersion());
+    owner
+        .logReaders
+        .getReader(lookup.getLogId())
+        .readRecords(
+            List.of(),
+            result -> {
+              if (result instanceof LogReader.Records records && !records.image().isOpen()) {
+                RecordLocations locations =
+                    records.image().locateRecords(query).setLookupId(lookup.getLookupId()).build();
+                owner
+                    .outbox
+                    .getMessage(senderLogId, locations.getSerializedSize())
+                    .addLocations(locations);
+              }
+            });
+  }
+
+  void receiveLocations(RecordLocations locations) {
+    Lookup lookup = lookupsById.remove(locations.getLookupId());
+    if (lookup != null) {
+      RecordQuery query = lookup.stored.getRecordQuery();
+      RecordReads reads = new RecordReads(lookup.getLogId(), owner.takeoverStore);
+      reads.addQuery(query, locations);
+      reads.start(
+          deltasByKey -> lookup.onRecords.accept(deltasByKey.getOrDefault(query.key(), List.of())),
+          runName -> failLookup(lookup),
+          reason -> failLookup(lookup));
+    }
+  }
+
+  private void failLookup(Lookup lookup) {
+    failureCount.increment();
+    lookup.onFailure.accept(lookup.stored);
+  }
+}
