@@ -121,11 +121,7 @@ final class FrameSocket {
   /** Closes at once, without waiting for unsent bytes. */
   void close(String reason) {
     if (closeReason.tryComplete(reason)) {
-      // The first context skips the handlers that would wait for a flush or a TLS close_notify.
-      var firstContext = socket.channelHandlerContext().pipeline().firstContext();
-      if (firstContext != null) {
-        firstContext.close();
-      }
+      Channels.abortChannel(socket.channelHandlerContext());
     }
   }
 

@@ -15,8 +15,11 @@ import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.RequestOptions;
+import io.vertx.core.http.impl.HttpClientConnection;
 import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.internal.buffer.BufferInternal;
+import io.vertx.core.net.SocketAddress;
+import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,8 @@ final class S3Exchange {
   private static final int MAX_INITIAL_BUFFER_BYTES = 64 << 20;
 
   private final ContextInternal context;
+  private final HttpClient client;
+  private final HostAddresses addresses;
   private final Promise<Reply> promise = Promise.promise();
   private @Nullable HttpClientRequest request;
   private @Nullable ScheduledFuture<?> timer;
@@ -37,12 +42,13 @@ final class S3Exchange {
   /** A complete HTTP response. */
   record Reply(int status, @Nullable String etag, ByteString body) {}
 
-  S3Exchange(ContextInternal context) {
+  S3Exchange(ContextInternal context, HttpClient client, HostAddresses addresses) {
     this.context = context;
+    this.client = client;
+    this.addresses = addresses;
   }
 
-  Future<Reply> sendRequest(
-      HttpClient client, SdkHttpRequest signed, ByteString body, long baseTimeoutMillis) {
+  Future<Reply> sendRequest(SdkHttpRequest signed, ByteString body, long baseTimeoutMillis) {
     String query = signed.encodedQueryParameters().map(text -> "?" + text).orElse("");
     RequestOptions options =
         new RequestOptions()
@@ -54,11 +60,20 @@ final class S3Exchange {
             .setConnectTimeout(baseTimeoutMillis);
     signed.forEachHeader((name, values) -> options.putHeader(name, values.get(0)));
     setDeadline(baseTimeoutMillis, body.size());
-    client
-        .request(options)
+    addresses
+        .selectAddress()
+        .compose(address -> openRequest(options, address))
         .onSuccess(opened -> writeRequest(opened, body, baseTimeoutMillis))
         .onFailure(promise::tryFail);
     return promise.future().andThen(result -> cancelDeadline());
+  }
+
+  private Future<HttpClientRequest> openRequest(RequestOptions options, InetAddress address) {
+    promise.future().onFailure(error -> addresses.reportFailure(address));
+    // The host of the options remains the name for TLS.
+    return client.request(
+        options.setServer(
+            SocketAddress.inetSocketAddress(options.getPort(), address.getHostAddress())));
   }
 
   private void writeRequest(HttpClientRequest opened, ByteString body, long baseTimeoutMillis) {
@@ -123,8 +138,8 @@ final class S3Exchange {
   private void expireRequest(long timeoutMillis) {
     promise.tryFail(new TimeoutException("no response within " + timeoutMillis + " ms"));
     if (request != null) {
-      // A reset closes the connection, so no later request waits behind this one.
-      request.reset();
+      // Every retry would otherwise add a connection that holds its unsent body.
+      Channels.abortChannel(((HttpClientConnection) request.connection()).channelHandlerContext());
     }
   }
 }

@@ -12,6 +12,8 @@ import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.net.PemTrustOptions;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -43,6 +45,7 @@ final class S3ObjectStore implements ObjectStore {
   private final Shard shard;
   private final S3Signer signer;
   private final HttpClient client;
+  private final HostAddresses addresses;
   private final SdkHttpRequest bucketRequest;
   private final String objectPathPrefix;
   private final WarningLog warningLog = new WarningLog(S3ObjectStore.class);
@@ -77,6 +80,7 @@ final class S3ObjectStore implements ObjectStore {
         loop.getStoreContext()
             .owner()
             .createHttpClient(options, new PoolOptions().setHttp1MaxSize(MAX_CONNECTION_COUNT));
+    addresses = new HostAddresses(this::resolveHost, loop::getNanos);
     getCounter = metrics.getCounter("store_requests_total{method=\"GET\"}");
     putCounter = metrics.getCounter("store_requests_total{method=\"PUT\"}");
     listCounter = metrics.getCounter("store_requests_total{method=\"LIST\"}");
@@ -271,6 +275,14 @@ final class S3ObjectStore implements ObjectStore {
     return new Failed(reason.strip(), reply.status() == 503 || reply.status() == 429);
   }
 
+  private Future<List<InetAddress>> resolveHost() {
+    return loop.getStoreContext()
+        .owner()
+        .nameResolver()
+        .resolveAll(bucketRequest.host())
+        .map(resolved -> resolved.stream().map(InetSocketAddress::getAddress).toList());
+  }
+
   private SdkHttpRequest.Builder newObjectRequest(String name) {
     return bucketRequest.toBuilder()
         .encodedPath(objectPathPrefix + SdkHttpUtils.urlEncodeIgnoreSlashes(name));
@@ -294,7 +306,8 @@ final class S3ObjectStore implements ObjectStore {
                 .map(factory -> signer.signRequest(factory.get().build(), body::newInput))
                 .compose(
                     signed ->
-                        new S3Exchange(context).sendRequest(client, signed, body, timeoutMillis))
+                        new S3Exchange(context, client, addresses)
+                            .sendRequest(signed, body, timeoutMillis))
                 .map(reply -> parseOutcome(reply, replyParser, failureMapper))
                 .otherwise(
                     e -> reportFailure(new Failed(Futures.describeError(e), false), failureMapper))

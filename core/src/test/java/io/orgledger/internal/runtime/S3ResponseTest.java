@@ -17,10 +17,16 @@ import io.orgledger.internal.store.ObjectStore.PutResult;
 import io.vertx.core.Handler;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.NetSocket;
 import io.vertx.core.net.PemKeyCertOptions;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
@@ -140,6 +146,47 @@ class S3ResponseTest {
   }
 
   @Test
+  void discardsTheUnsentBodyOfAPutThatTimesOut() throws Exception {
+    ByteString body = ByteString.copyFrom(new byte[6 << 20]);
+    try (ServerSocket stalled = new ServerSocket()) {
+      stalled.setReceiveBufferSize(4096);
+      stalled.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      ObjectStore store = createStore(newLocation("http://127.0.0.1:" + stalled.getLocalPort()));
+
+      assertThat(
+              S3ResponseTest.<PutResult>awaitCallback(
+                  done -> store.put("a", body, PutCondition.NONE, done)))
+          .isInstanceOf(Failed.class);
+
+      try (Socket socket = stalled.accept()) {
+        socket.setReceiveBufferSize(1 << 20);
+        assertThat(socket.getInputStream().readAllBytes().length).isLessThan(body.size());
+      }
+    }
+  }
+
+  @Test
+  void usesTheNextAddressOfAHostWhenTheFirstDoesNotAnswer(@TempDir Path directory)
+      throws Exception {
+    int port = startServer(new HttpServerOptions());
+    setResponse(404, NO_SUCH_KEY);
+    loop.getStoreContext()
+        .owner()
+        .createNetServer()
+        .connectHandler(NetSocket::close)
+        .listen(port, "127.0.0.2")
+        .await();
+    Files.writeString(directory.resolve("hosts"), "127.0.0.2 ledger.s3.test\n");
+
+    Process process =
+        startChildProcess(
+            directory, port, Map.of("AWS_ACCESS_KEY_ID", "id", "AWS_SECRET_ACCESS_KEY", "secret"));
+
+    assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
+        .contains("no cluster exists");
+  }
+
+  @Test
   void usesTlsAndRenewedCredentials(@TempDir Path directory) throws Exception {
     TestCertificate files = TestCertificate.createCertificate(directory, "localhost");
     PemKeyCertOptions keys =
@@ -164,6 +211,15 @@ class S3ResponseTest {
         .as("untrusted")
         .isInstanceOfSatisfying(
             Failed.class, failure -> assertThat(failure.reason()).contains("certification path"));
+    assertThat(
+            getObject(
+                createStore(
+                    newLocation(endpoint.replace("localhost", "127.0.0.1"))
+                        .setTrustedCertificates(files.certificate()))))
+        .as("another name")
+        .isInstanceOfSatisfying(
+            Failed.class,
+            failure -> assertThat(failure.reason()).contains("subject alternative names"));
     do {
       assertThat(getObject(store)).isEqualTo(new Absent());
       Thread.sleep(20);
@@ -228,7 +284,10 @@ class S3ResponseTest {
             "-Dvertx.disableDnsResolver=true",
             "-Djdk.net.hosts.file="
                 + Files.writeString(
-                    directory.resolve("hosts"), "127.0.0.1 localhost ledger.s3.test\n"),
+                    directory.resolve("hosts"),
+                    "127.0.0.1 localhost ledger.s3.test\n",
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.APPEND),
             "-cp",
             System.getProperty("java.class.path"),
             ChildProcess.class.getName(),
