@@ -77,7 +77,10 @@ public final class OrgledgerClient implements AutoCloseable {
   public <R> CompletableFuture<WriteResult<R>> submit(Write<R> write, Duration timeout) {
     CompletableFuture<WriteResult<R>> future = new CompletableFuture<>();
     submitAll(
-        List.of(write), timeout, callbackExecutor, (index, result) -> future.complete(result));
+        List.of(write),
+        timeout,
+        callbackExecutor,
+        (index, result) -> completeFuture(future, result));
     return future;
   }
 
@@ -124,7 +127,8 @@ public final class OrgledgerClient implements AutoCloseable {
             computeDeadline(timeout),
             callbackExecutor,
             (index, response) ->
-                future.complete(Messages.decodeQueryResult(response, query.getResultCodec())),
+                completeFuture(
+                    future, Messages.decodeQueryResult(response, query.getResultCodec())),
             0);
     calls.submitCalls(List.of(call), router);
     return future;
@@ -143,6 +147,11 @@ public final class OrgledgerClient implements AutoCloseable {
     }
     calls.stopAdmission().join();
     loop.close();
+  }
+
+  /** Uses a task for each future, since a dependent action may wait for another of its batch. */
+  private <T> void completeFuture(CompletableFuture<T> future, T result) {
+    Callbacks.execute(callbackExecutor, () -> future.complete(result));
   }
 
   private long computeDeadline(Duration timeout) {

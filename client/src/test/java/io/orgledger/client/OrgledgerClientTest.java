@@ -83,6 +83,27 @@ class OrgledgerClientTest {
   }
 
   @Test
+  void completesAFutureWhileADependentActionOfItsBatchWaitsForIt() throws Exception {
+    OrgledgerClient client = startCluster(1);
+    ScriptedReplica replica = replicas.get(0);
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    CountDownLatch received = new CountDownLatch(2);
+    replica.handler =
+        (request, callback) -> {
+          release.thenRun(() -> callback.accept(replica.createSuccess(request)));
+          received.countDown();
+        };
+    var first = client.submit(createWrite("first"), LONG_TIMEOUT);
+    var second = client.submit(createWrite("second"), LONG_TIMEOUT);
+    var both = CompletableFuture.allOf(first.thenRun(second::join), second.thenRun(first::join));
+    received.await();
+
+    replica.loop.execute(() -> release.complete(null));
+
+    assertThat(both).succeedsWithin(LONG_TIMEOUT);
+  }
+
+  @Test
   void completesAWriteWhileAnEarlierOneOfItsBatchIsPending() throws Exception {
     OrgledgerClient client = startCluster(1);
     ScriptedReplica replica = replicas.get(0);

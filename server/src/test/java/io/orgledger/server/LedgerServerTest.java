@@ -108,6 +108,36 @@ class LedgerServerTest {
   }
 
   @Test
+  void defersPipelinedRequestsUntilTheClientReadsItsAnswers() throws Exception {
+    int requestCount = 500;
+    try (LedgerServer server =
+            startServer(new ServerSettings(FREE_PORT, null, null, null, null, 1, 1 << 20));
+        Socket socket = new Socket(FREE_PORT.getAddress(), URI.create(server.getUrl()).getPort())) {
+      ApiClient api = new ApiClient(server);
+      String last =
+          "POST /v1/events HTTP/1.1\r\nHost: a\r\nConnection: close\r\nContent-Length: "
+              + events.length()
+              + "\r\n\r\n"
+              + events.replace('\'', '"');
+      socket
+          .getOutputStream()
+          .write(
+              ("GET /openapi.json HTTP/1.1\r\nHost: a\r\n\r\n".repeat(requestCount) + last)
+                  .getBytes(US_ASCII));
+
+      String series = "_count{route=\"GET /openapi.json\"} ";
+      waitUntil(() -> api.sendRequest("GET", "/metrics", "").response().body().contains(series));
+      assertThat(api.sendRequest("GET", "/metrics", "").response().body())
+          .doesNotContain(series + requestCount);
+
+      String[] answers =
+          new String(socket.getInputStream().readAllBytes(), US_ASCII).split("HTTP/1.1 200 OK", -1);
+      assertThat(answers.length - 1).isEqualTo(requestCount + 1);
+      assertThat(answers[requestCount + 1]).contains("\"saved\"");
+    }
+  }
+
+  @Test
   void reportsThatNothingWasAppliedOnceTheReplicaHasStopped() {
     try (LedgerServer server =
         startServer(new ServerSettings(FREE_PORT, null, null, null, null, 1, 1 << 20))) {

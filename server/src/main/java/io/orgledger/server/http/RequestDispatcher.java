@@ -6,6 +6,7 @@ import io.orgledger.server.http.Router.Route;
 import io.vertx.core.Context;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
 import java.util.concurrent.Executor;
 
 /** Routes and authorizes the requests of one event loop, before any body is buffered. */
@@ -33,6 +34,22 @@ public final class RequestDispatcher {
   }
 
   public void dispatchRequest(HttpServerRequest request) {
+    HttpServerResponse response = request.response();
+    if (!response.writeQueueFull()) {
+      startExchange(request);
+      return;
+    }
+    // Vert.x passes on a pipelined request once the previous answer is queued, not once it is sent.
+    request.pause();
+    response.drainHandler(
+        unused -> {
+          response.drainHandler(null);
+          startExchange(request);
+          request.resume();
+        });
+  }
+
+  private void startExchange(HttpServerRequest request) {
     Exchange exchange = new Exchange(eventLoop, request, budget, eventBudget);
     try {
       Route route = router.findRoute(exchange, request.method().name(), request.path());

@@ -16,7 +16,9 @@ import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.ClientResolverConfig;
 import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientConfig;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
@@ -24,6 +26,7 @@ import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
@@ -41,6 +44,9 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
 
   private static final int MAX_CONNECTION_COUNT = 256;
   private static final int MAX_ANSWER_BYTES = 64 << 10;
+
+  /** Vert.x would use a resolved address for 5 minutes, whatever its TTL. */
+  private static final Duration ADDRESS_LIFETIME = Duration.ofSeconds(5);
 
   private final URI url;
   private final WebhookSigner signer;
@@ -65,7 +71,9 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
     context = vertx.getOrCreateContext();
     client =
         vertx.createHttpClient(
-            new HttpClientOptions(), new PoolOptions().setHttp1MaxSize(MAX_CONNECTION_COUNT));
+            new HttpClientConfig(new HttpClientOptions())
+                .setResolverConfig(new ClientResolverConfig().setMaxKeepAlive(ADDRESS_LIFETIME)),
+            new PoolOptions().setHttp1MaxSize(MAX_CONNECTION_COUNT));
   }
 
   @Override
@@ -126,6 +134,7 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
             .setAbsoluteURI(url.toASCIIString())
             .setConnectTimeout(CONNECT_TIMEOUT_MILLIS)
             .putHeader("content-type", "application/json")
+            .putHeader("user-agent", "orgledger")
             .putHeader("webhook-id", delivery.id())
             .putHeader("webhook-timestamp", Long.toString(timestampSeconds))
             .putHeader(
