@@ -41,8 +41,7 @@ class ArchitectureTest {
           "log",
           "fsck",
           "ownership",
-          "engine",
-          "baseline");
+          "engine");
 
   /** The packages with threads and sockets, which continue that order. */
   private static final List<String> ADAPTER_PACKAGES = List.of("runtime", "direct", "embedded");

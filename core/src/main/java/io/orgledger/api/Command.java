@@ -68,8 +68,8 @@ public final class Command<I, R> extends Operation<I, R> {
   }
 
   /**
-   * Returns a copy that remote clients cannot submit. Only code that holds a {@link Replica} can,
-   * after whatever authorization it requires. Timers can run it too.
+   * Returns a copy that a remote client can submit only with the admin token. Code that holds a
+   * {@link Replica} can submit it, and timers can run it.
    */
   public Command<I, R> asAdminOnly() {
     return copyWith(requestHasher, true);
@@ -80,7 +80,7 @@ public final class Command<I, R> extends Operation<I, R> {
         getName(), getVersion(), getInputCodec(), getResultCodec(), function, hasher, newAdminOnly);
   }
 
-  /** Returns whether remote clients are refused. */
+  /** Returns whether remote clients need the admin token. */
   public boolean isAdminOnly() {
     return adminOnly;
   }

@@ -7,16 +7,20 @@ import io.orgledger.api.Empty;
 import io.orgledger.api.InMemoryCluster;
 import io.orgledger.api.NameRange;
 import io.orgledger.api.Query;
+import io.orgledger.api.Replica;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Transaction;
 import io.orgledger.api.WriteResult;
+import io.orgledger.ledger.entry.Transactions;
 import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.job.Jobs;
+import io.orgledger.ledger.proto.EntryOperation;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceLine;
 import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.JobDefinition;
 import io.orgledger.ledger.proto.PageRequest;
+import io.orgledger.ledger.proto.TransactionRequest;
 import io.orgledger.ledger.proto.UnitPrice;
 import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.usage.Usage;
@@ -35,6 +39,8 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class LedgerTest {
@@ -77,6 +83,25 @@ class LedgerTest {
                       assertThat(usage.unbilled())
                           .isEqualByComparingTo(expected.getOrDefault(meter, BigDecimal.ZERO)));
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"gold", " ", "{", "\"open", "1 2", "1,\"total\":0", "[\"\\q\"]", "\"\n\""})
+  void rejectsMalformedJsonInEveryInput(String text) {
+    var put =
+        TransactionRequest.newBuilder()
+            .addOperations(EntryOperation.newBuilder().setName("plan").setPutJson(text));
+    var invoice = InvoiceRequest.newBuilder().setId("i").setCurrency("USD").setMetadataJson(text);
+    var job = JobDefinition.newBuilder().setId("j").setRunAtMillis(1).setWebhookPayloadJson(text);
+    Replica replica = cluster.getReplica(0);
+
+    assertThat(
+            List.of(
+                replica.submit(ORG, RequestId.random(), Transactions.APPLY, put.build()).join(),
+                replica.submit(ORG, RequestId.random(), Invoices.CREATE, invoice.build()).join(),
+                replica.submit(ORG, RequestId.random(), Jobs.PUT, job.build()).join()))
+        .allSatisfy(result -> assertThat(result.errorMessage()).contains("must be one JSON value"));
   }
 
   @Test

@@ -12,11 +12,27 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OperationsApiTest {
   @RegisterExtension static final TestFleet FLEET = new TestFleet();
 
   private final ApiClient api = FLEET.getClient(0);
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "/v1/orgs?prefix=a",
+        "/v1/jobs?prefix=a",
+        "/v1/orgs/a/jobs?prefix=a",
+        "/v1/orgs/a/invoices?status=open",
+        "/v1/orgs/a/entries?status=failed",
+        "/v1/jobs?status=failed&status=parked"
+      })
+  void refusesAFilterThatItWouldIgnore(String path) {
+    api.sendRequest("GET", path, "").expectProblem(400, "invalid");
+  }
 
   @Test
   void documentsExactlyTheRoutesThatExist() {

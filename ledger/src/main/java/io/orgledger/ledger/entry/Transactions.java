@@ -1,6 +1,7 @@
 package io.orgledger.ledger.entry;
 
 import io.orgledger.api.Command;
+import io.orgledger.api.Limits;
 import io.orgledger.api.RejectedException;
 import io.orgledger.api.StateView;
 import io.orgledger.api.Transaction;
@@ -15,6 +16,7 @@ import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.value.Decimals;
 import io.orgledger.ledger.value.Identifiers;
 import io.orgledger.ledger.value.InvalidInputException;
+import io.orgledger.ledger.value.JsonTexts;
 import io.orgledger.ledger.value.Rejections;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -35,7 +37,7 @@ public final class Transactions {
   private static final int MAX_ELEMENT_COUNT = 1000;
 
   /** The library's limit on a value, less the framing of an entry. */
-  private static final int MAX_VALUE_BYTES = (8 << 20) - 32;
+  private static final int MAX_VALUE_BYTES = Limits.MAX_VALUE_BYTES - 32;
 
   private Transactions() {}
 
@@ -57,6 +59,9 @@ public final class Transactions {
     for (EntryOperation operation : request.getOperationsList()) {
       Identifiers.checkIdentifier("name", operation.getName());
       Rejections.checkLimit("value", operation.getPutJsonBytes().size(), MAX_VALUE_BYTES, "bytes");
+      if (operation.hasPutJson()) {
+        JsonTexts.checkJson("value", operation.getPutJson());
+      }
     }
     return request;
   }

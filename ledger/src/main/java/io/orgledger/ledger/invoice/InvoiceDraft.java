@@ -11,6 +11,7 @@ import io.orgledger.ledger.usage.UnbilledUsage;
 import io.orgledger.ledger.value.Decimals;
 import io.orgledger.ledger.value.Identifiers;
 import io.orgledger.ledger.value.InvalidInputException;
+import io.orgledger.ledger.value.JsonTexts;
 import io.orgledger.ledger.value.Rejections;
 import io.orgledger.ledger.value.Timestamps;
 import java.math.BigDecimal;
@@ -44,6 +45,9 @@ public final class InvoiceDraft {
     }
     Rejections.checkLimit(
         "metadata", request.getMetadataJsonBytes().size(), MAX_METADATA_BYTES, "bytes");
+    if (!request.getMetadataJson().isEmpty()) {
+      JsonTexts.checkJson("metadata", request.getMetadataJson());
+    }
     Rejections.checkLimit("an invoice", request.getSerializedSize(), MAX_INVOICE_BYTES, "bytes");
     parsePrices(request);
     return request;

@@ -58,6 +58,7 @@ public final class CronSchedule {
         .getOrDefault(stripped, stripped)
         .toUpperCase(Locale.ROOT)
         .replaceAll("\\s+", " ")
+        .replace("SUN-SUN", "0-0")
         .replace("SUN-", "0-");
   }
 
@@ -86,6 +87,9 @@ public final class CronSchedule {
           fields.get(0).startsWith("*") || fields.get(1).startsWith("*"));
     } catch (IllegalArgumentException e) {
       throw new InvalidInputException("cron", "be valid (" + e.getMessage() + ")", expression);
+    } catch (ArrayIndexOutOfBoundsException e) {
+      // cron-utils throws this for a range that ends in a slash.
+      throw new InvalidInputException("cron", "have a step after each /", expression);
     }
   }
 

@@ -12,6 +12,7 @@ import io.orgledger.ledger.usage.UsageEvent;
 import io.orgledger.ledger.value.Decimals;
 import io.orgledger.ledger.value.Identifiers;
 import io.orgledger.ledger.value.InvalidInputException;
+import io.orgledger.ledger.value.JsonTexts;
 import io.orgledger.ledger.value.Rejections;
 import io.orgledger.ledger.webhook.Deliveries;
 import java.time.Instant;
@@ -33,9 +34,11 @@ final class JobActions {
         Identifiers.checkText("the id of an invoice job", job.getId(), MAX_INVOICE_JOB_ID_BYTES);
         InvoiceDraft.checkRequest(toInvoiceRequest(job, Instant.EPOCH));
       }
-      case WEBHOOK_PAYLOAD_JSON ->
-          Rejections.checkLimit(
-              "payload", job.getWebhookPayloadJsonBytes().size(), MAX_PAYLOAD_BYTES, "bytes");
+      case WEBHOOK_PAYLOAD_JSON -> {
+        Rejections.checkLimit(
+            "payload", job.getWebhookPayloadJsonBytes().size(), MAX_PAYLOAD_BYTES, "bytes");
+        JsonTexts.checkJson("payload", job.getWebhookPayloadJson());
+      }
       case ACTION_NOT_SET -> throw new InvalidInputException("action is required");
     }
   }

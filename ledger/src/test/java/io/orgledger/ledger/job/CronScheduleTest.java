@@ -39,6 +39,7 @@ class CronScheduleTest {
           30 * * * *    | Europe/Berlin    | 2027-10-31T01:30+02:00 2027-10-31T02:30+02:00 2027-10-31T02:30+01:00 2027-10-31T03:30+01:00
           @monthly      | Asia/Kathmandu   | 2027-01-07T12:00Z 2027-02-01T00:00+05:45 2027-03-01T00:00+05:45
           0 0 29 feb *  | UTC              | 2027-01-07T12:00Z 2028-02-29T00:00Z 2032-02-29T00:00Z
+          0 0 * * sun-sun | UTC            | 2027-01-07T12:00Z 2027-01-10T00:00Z 2027-01-17T00:00Z
           0 0 * * sun-mon | UTC            | 2027-01-07T12:00Z 2027-01-10T00:00Z 2027-01-11T00:00Z 2027-01-17T00:00Z
           """)
   void runsAtTheExpectedTimes(String expression, String timezone, String startAndRuns) {
@@ -53,7 +54,15 @@ class CronScheduleTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"", "* * * *", "0 0 0 * * *", "60 * * * *", "*/0 * * * *", "0 22-2 * * *"})
+      strings = {
+        "",
+        "* * * *",
+        "0 0 0 * * *",
+        "60 * * * *",
+        "*/0 * * * *",
+        "0 22-2 * * *",
+        "1-5/ * * * *"
+      })
   void refusesMalformedExpressions(String expression) {
     assertThatThrownBy(() -> CronSchedule.parse(expression, "UTC"))
         .isInstanceOf(InvalidInputException.class);

@@ -4,6 +4,7 @@ import io.orgledger.ledger.entry.Entries;
 import io.orgledger.ledger.entry.Transactions;
 import io.orgledger.ledger.proto.Page;
 import io.orgledger.ledger.proto.TransactionRequest;
+import io.orgledger.server.endpoint.Paging.Filter;
 import io.orgledger.server.endpoint.Paging.Listing;
 import io.orgledger.server.http.Exchange;
 import io.orgledger.server.http.Router;
@@ -26,7 +27,7 @@ record EntryEndpoints(OwnerCalls owner) {
   }
 
   private void listEntries(Exchange exchange) {
-    new Listing<>("entries", Entries.LIST, Page::getEntriesList, EntryJson::putEntry)
+    new Listing<>("entries", Filter.PREFIX, Entries.LIST, Page::getEntriesList, EntryJson::putEntry)
         .sendPage(owner, exchange);
   }
 

@@ -10,6 +10,7 @@ import io.orgledger.api.StoreReader;
 import io.orgledger.ledger.Organizations;
 import io.orgledger.ledger.proto.Page;
 import io.orgledger.ledger.proto.PageRequest;
+import io.orgledger.server.endpoint.Paging.Filter;
 import io.orgledger.server.endpoint.Paging.Listing;
 import io.orgledger.server.http.Exchange;
 import io.orgledger.server.http.JsonWriter;
@@ -41,14 +42,15 @@ final class FleetEndpoints {
   }
 
   void addRoutes(Router router) {
-    router.addRoute(
-        "GET",
-        "/v1/orgs",
-        exchange ->
-            scanOrgs(exchange, Organizations.IS_PAUSED, Empty.INSTANCE, FleetEndpoints::putOrgs));
+    router.addRoute("GET", "/v1/orgs", this::listOrgs);
     router.addRoute("GET", "/v1/jobs", exchange -> listItems(exchange, JobEndpoints.JOB_LISTING));
     router.addRoute(
         "GET", "/v1/deliveries", exchange -> listItems(exchange, JobEndpoints.DELIVERY_LISTING));
+  }
+
+  private void listOrgs(Exchange exchange) {
+    Filter.NONE.checkParameters(exchange);
+    scanOrgs(exchange, Organizations.IS_PAUSED, Empty.INSTANCE, FleetEndpoints::putOrgs);
   }
 
   private static void putOrgs(JsonWriter json, List<OrgRead<Boolean>> reads) {
@@ -68,6 +70,7 @@ final class FleetEndpoints {
   }
 
   private <T> void listItems(Exchange exchange, Listing<T> listing) {
+    listing.filter().checkParameters(exchange);
     PageRequest request =
         PageRequest.newBuilder()
             .setLimit(MAX_ITEMS_PER_ORG)

@@ -4,6 +4,7 @@ import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.Page;
 import io.orgledger.ledger.proto.Settlement;
+import io.orgledger.server.endpoint.Paging.Filter;
 import io.orgledger.server.endpoint.Paging.Listing;
 import io.orgledger.server.http.Exchange;
 import io.orgledger.server.http.Router;
@@ -40,8 +41,9 @@ record InvoiceEndpoints(OwnerCalls owner) {
   }
 
   private void listInvoices(Exchange exchange) {
-    exchange.refuseQueryParameter("status");
-    new Listing<>("invoices", Invoices.LIST, Page::getInvoicesList, InvoiceJson::putInvoice)
+
+    new Listing<>(
+            "invoices", Filter.NONE, Invoices.LIST, Page::getInvoicesList, InvoiceJson::putInvoice)
         .sendPage(owner, exchange);
   }
 

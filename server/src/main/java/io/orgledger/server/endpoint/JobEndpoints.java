@@ -6,6 +6,7 @@ import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.proto.JobDefinition;
 import io.orgledger.ledger.proto.Page;
 import io.orgledger.ledger.webhook.Deliveries;
+import io.orgledger.server.endpoint.Paging.Filter;
 import io.orgledger.server.endpoint.Paging.Listing;
 import io.orgledger.server.http.Exchange;
 import io.orgledger.server.http.Router;
@@ -15,9 +16,14 @@ import io.orgledger.server.json.JsonFields;
 /** The jobs and webhook deliveries of one organization. */
 record JobEndpoints(OwnerCalls owner) {
   static final Listing<Job> JOB_LISTING =
-      new Listing<>("jobs", Jobs.LIST, Page::getJobsList, JobJson::putJob);
+      new Listing<>("jobs", Filter.STATUS, Jobs.LIST, Page::getJobsList, JobJson::putJob);
   static final Listing<Delivery> DELIVERY_LISTING =
-      new Listing<>("deliveries", Deliveries.LIST, Page::getDeliveriesList, JobJson::putDelivery);
+      new Listing<>(
+          "deliveries",
+          Filter.STATUS,
+          Deliveries.LIST,
+          Page::getDeliveriesList,
+          JobJson::putDelivery);
 
   private static final String JOBS = "/v1/orgs/{org}/jobs";
   private static final String JOB = JOBS + "/{id}";

@@ -70,17 +70,21 @@ public final class Exchange {
 
   public @Nullable String getQueryParameter(String name) {
     String query = request.query();
+    String value = null;
     if (query != null) {
       for (String pair : query.split("&")) {
         if (pair.startsWith(name) && pair.startsWith("=", name.length())) {
-          return PercentEncoding.decodeQueryValue(name, pair.substring(name.length() + 1));
+          if (value != null) {
+            throw new InvalidInputException("the parameter " + name + " must occur at most once");
+          }
+          value = PercentEncoding.decodeQueryValue(name, pair.substring(name.length() + 1));
         }
       }
     }
-    return null;
+    return value;
   }
 
-  /** Refuses a filter that this route lacks, whose omission would look like a result. */
+  /** Refuses a query parameter that this route lacks. */
   public void refuseQueryParameter(String name) {
     if (getQueryParameter(name) != null) {
       throw new InvalidInputException("this listing has no parameter " + name);
