@@ -2,6 +2,7 @@ package io.orgledger.cli;
 
 import io.orgledger.api.Replica;
 import io.orgledger.api.ReplicaBuilder;
+import io.orgledger.cli.warmup.WarmUp;
 import io.orgledger.ledger.Ledger;
 import io.orgledger.ledger.webhook.WebhookHandler;
 import io.orgledger.server.LedgerServer;
@@ -57,13 +58,14 @@ final class ReplicaCommand implements Callable<Integer> {
       description = "How long to hand off keys after SIGTERM. Default: ${DEFAULT-VALUE}.")
   int drainTimeoutSeconds;
 
-  // Off by default because it triples the time to readiness. Turn it on for one-core replicas that
-  // join under load: it removes the seconds of latency of a cold JVM (journal/handoff.md).
+  // The long warm-up is off by default because it misses the start-up target of 3 s on one core.
+  // Turn it on for replicas that join with little CPU to spare (journal/warm-up.md).
   @Option(
       names = "--warm-up",
       description =
-          "Compile the hot paths on a temporary local store before joining. For one-core replicas.")
-  boolean warmUp;
+          "Compile the hot paths for longer before joining; --warm-up=false omits the warm-up."
+              + " Default: a short one.")
+  @Nullable Boolean warmUp;
 
   @Spec CommandSpec spec;
 
@@ -94,8 +96,8 @@ final class ReplicaCommand implements Callable<Integer> {
     } catch (IllegalArgumentException e) {
       throw new ParameterException(spec.commandLine(), String.valueOf(e.getMessage()), e);
     }
-    if (warmUp) {
-      WarmUp.run();
+    if (!Boolean.FALSE.equals(warmUp)) {
+      WarmUp.run(warmUp == null ? WarmUp.Size.SHORT : WarmUp.Size.LONG);
     }
     try {
       // The port is bound first: joining fences a running replica of the same name, which a process

@@ -1,0 +1,104 @@
+package io.orgledger.cli.warmup;
+
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpResponseExpectation;
+import io.vertx.core.http.PoolOptions;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Sends writes and a few reads to a temporary replica, in a closed loop. It uses the same HTTP
+ * client as the store adapter, whose compiled code the replica then keeps.
+ */
+final class LoopbackLoad {
+  static final String API_TOKEN = "warm-up";
+
+  private static final int READ_PERIOD = 50;
+
+  private final Vertx vertx;
+  private final HttpClient client;
+  private final WarmUp.Size size;
+  private final long deadlineNanos;
+  private final String timestamp = Instant.now().toString();
+
+  // Confined to the event loop.
+  private int sentCount;
+  private int remainingCount;
+
+  LoopbackLoad(Vertx vertx, URI url, WarmUp.Size size, Duration timeout) {
+    this.vertx = vertx;
+    this.size = size;
+    deadlineNanos = System.nanoTime() + timeout.toNanos();
+    client =
+        vertx.createHttpClient(
+            new HttpClientOptions().setDefaultHost(url.getHost()).setDefaultPort(url.getPort()),
+            new PoolOptions().setHttp1MaxSize(size.connectionCount));
+  }
+
+  /** Sends {@code requestCount} requests, or fewer if the deadline passes. */
+  Future<?> sendRequests(int requestCount) {
+    Promise<Void> done = Promise.promise();
+    vertx.runOnContext(
+        unused -> {
+          remainingCount = requestCount;
+          List<Future<Void>> loops = new ArrayList<>();
+          for (int index = 0; index < size.connectionCount; index++) {
+            Promise<Void> loop = Promise.promise();
+            loops.add(loop.future());
+            sendNextRequest(loop);
+          }
+          Future.join(loops).<Void>mapEmpty().onComplete(done);
+        });
+    return done.future();
+  }
+
+  private void sendNextRequest(Promise<Void> loop) {
+    if (remainingCount == 0 || System.nanoTime() - deadlineNanos >= 0) {
+      loop.complete();
+      return;
+    }
+    remainingCount--;
+    int index = ++sentCount;
+    String key = "org-" + index % size.keyCount;
+    Future<Buffer> response =
+        index > size.keyCount && index % READ_PERIOD == 0
+            ? sendRequest(HttpMethod.GET, "/v1/orgs/" + key + "/usage", "")
+            : sendRequest(HttpMethod.POST, "/v1/events", encodeEvent(index, key));
+    response.onSuccess(unused -> sendNextRequest(loop)).onFailure(loop::fail);
+  }
+
+  private String encodeEvent(int index, String key) {
+    return "{\"events\":[{\"id\":\"event-"
+        + index
+        + "\",\"org\":\""
+        + key
+        + "\",\"meter\":\"calls\",\"quantity\":7,\"timestamp\":\""
+        + timestamp
+        + "\"}]}";
+  }
+
+  private Future<Buffer> sendRequest(HttpMethod method, String path, String body) {
+    return client.request(method, path).compose(request -> sendBody(request, body));
+  }
+
+  private static Future<Buffer> sendBody(HttpClientRequest request, String body) {
+    return request
+        .putHeader(HttpHeaders.AUTHORIZATION, "Bearer " + API_TOKEN)
+        .putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
+        .send(body)
+        .expecting(HttpResponseExpectation.SC_OK)
+        .compose(HttpClientResponse::body);
+  }
+}
