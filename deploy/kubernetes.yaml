@@ -49,7 +49,7 @@ spec:
             - --store=s3://billing/prod
             - --name=$(POD_NAME)
             - --listen=0.0.0.0:7000
-            - --advertise=$(POD_IP):7000
+            - --advertise=$(POD_IP):7000  # [$(POD_IP)]:7000 in an IPv6 cluster
             - --http=0.0.0.0:8080
           env:
             - name: POD_NAME
@@ -85,7 +85,7 @@ spec:
           volumeMounts:
             - {name: tmp, mountPath: /tmp}
       volumes:
-        # Netty and zstd unpack their native libraries here.
+        # Netty unpacks its native library here.
         - {name: tmp, emptyDir: {}}
 ---
 apiVersion: v1

@@ -153,8 +153,8 @@ final class BenchCommand implements Callable<Integer> {
         keys.getKeySpace().partitionCount() == 1
             || (!replicaUrls.isEmpty()
                 && resultFile != null
-                && workload.seed != null
-                && workload.startTime != null),
+                && workload.traffic.requestedSeed != null
+                && workload.traffic.startTime != null),
         "--partition needs --replica-url, --result-file, --seed and --start-at");
   }
 

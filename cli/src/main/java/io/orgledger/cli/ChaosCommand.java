@@ -12,7 +12,6 @@ import io.orgledger.testkit.check.AuditCheck;
 import io.orgledger.testkit.cluster.CpuAffinity;
 import io.orgledger.testkit.cluster.ProxyNetwork;
 import io.orgledger.testkit.history.FaultSpan;
-import io.orgledger.testkit.load.KeyDistribution;
 import io.orgledger.testkit.load.Workload;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -21,11 +20,9 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -60,9 +57,6 @@ final class ChaosCommand implements Callable<Integer> {
       paramLabel = "TIME",
       description = "The period in which faults start. Default: ${DEFAULT-VALUE}.")
   Duration duration;
-
-  @Option(names = "--seed", paramLabel = "N", description = "Default: random.")
-  long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
 
   @Option(
       names = "--faults",
@@ -102,12 +96,7 @@ final class ChaosCommand implements Callable<Integer> {
       description = "Events per second, of all partitions together. Default: ${DEFAULT-VALUE}.")
   int rate;
 
-  @Option(
-      names = "--distribution",
-      defaultValue = "zipf",
-      paramLabel = "NAME",
-      description = "zipf, uniform, moving or sweep. Default: ${DEFAULT-VALUE}.")
-  KeyDistribution distribution;
+  @Mixin TrafficOptions traffic;
 
   @Option(
       names = "--ledger-rate",
@@ -149,12 +138,6 @@ final class ChaosCommand implements Callable<Integer> {
       names = "--webhooks",
       description = "The given replicas post to 'chaos provider', so collect invoices too.")
   boolean usesWebhooks;
-
-  @Option(
-      names = "--start-at",
-      paramLabel = "RFC3339",
-      description = "When --duration starts. Default: after a first write to every key.")
-  @Nullable OffsetDateTime startTime;
 
   @Mixin KeyOptions keys;
   @Mixin GeneratorOptions generator;
@@ -206,7 +189,7 @@ final class ChaosCommand implements Callable<Integer> {
     } else {
       Flags.checkUsage(spec, faultKinds.isEmpty(), "--faults excludes --replica-url");
       Flags.checkUsage(
-          spec, partitionCount == 1 || startTime != null, "--partition needs --start-at");
+          spec, partitionCount == 1 || traffic.startTime != null, "--partition needs --start-at");
     }
   }
 
@@ -233,7 +216,7 @@ final class ChaosCommand implements Callable<Integer> {
       var faults =
           new FaultSchedule.Settings(
               faultKinds.isEmpty() ? defaultKinds : faultKinds,
-              seed,
+              traffic.getSeed(),
               maxFaultDuration,
               pauseDuration,
               stableInterval,
@@ -261,17 +244,17 @@ final class ChaosCommand implements Callable<Integer> {
     var workload =
         new Workload(
             new Workload.OpenLoop(rate, Workload.Burst.NONE),
-            distribution,
+            traffic.distribution,
             /* hotKeyRate= */ 0,
             DUPLICATE_FRACTION,
             READ_FRACTION,
             // A refused event that is never resent must be absent from the totals.
             /* retriesRefusals= */ false,
-            seed);
+            traffic.getSeed());
     new ChaosRun(
             workload,
             generator.createSettings(keys.getKeySpace(), keyIndex -> null),
-            startTime == null ? null : startTime.toInstant(),
+            traffic.getStartInstant(),
             duration,
             ledgerRate,
             storeReadRate,

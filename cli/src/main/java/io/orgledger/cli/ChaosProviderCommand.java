@@ -1,7 +1,6 @@
 package io.orgledger.cli;
 
 import io.orgledger.testkit.chaos.PaymentProvider;
-import io.vertx.core.net.HostAndPort;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -32,15 +31,9 @@ final class ChaosProviderCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    HostAndPort address = HostAndPort.parseAuthority(listenAddress, -1);
-    Flags.checkUsage(
-        spec,
-        address != null && address.port() >= 0,
-        "--listen must be HOST:PORT, got " + listenAddress);
-    try (var provider =
-        new PaymentProvider(
-            new InetSocketAddress(address.host(), address.port()),
-            Files.createDirectories(directory))) {
+    InetSocketAddress address =
+        Flags.parseValue(spec, () -> Flags.parseListenAddress("--listen", listenAddress));
+    try (var provider = new PaymentProvider(address, Files.createDirectories(directory))) {
       spec.commandLine().getOut().println("Serving on port " + provider.getPort());
       Thread.currentThread().join();
     }

@@ -1,5 +1,8 @@
 package io.orgledger.cli;
 
+import io.orgledger.internal.runtime.Transport;
+import io.vertx.core.net.SocketAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -38,6 +41,12 @@ final class Flags {
           "http".equals(url.getScheme()) && url.getHost() != null && url.getPort() > 0,
           "--replica-url must be http://HOST:PORT, got " + url);
     }
+  }
+
+  /** Parses and resolves the value of {@code flag}, or throws IllegalArgumentException. */
+  static InetSocketAddress parseListenAddress(String flag, String address) {
+    SocketAddress parsed = Transport.parseAddress(flag, address);
+    return new InetSocketAddress(parsed.host(), parsed.port());
   }
 
   /** Returns the value of {@code parser}, and reports its refusal as a usage error. */

@@ -87,30 +87,10 @@ final class ModelCommand implements Callable<Integer> {
 
   private EngineSettings createSettings() {
     return new EngineSettings(
-        new LogSettings(
-            MILLISECONDS.toNanos(commitIntervalMillis),
-            hedgeFraction,
-            spillBytes,
-            LOG.maxAbsorbedBytes(),
-            LOG.maxRootRecordBytes(),
-            LOG.mergeIntervalNanos()),
-        new OwnershipSettings(
-            SECONDS.toNanos(checkpointSeconds),
-            OWNERSHIP.checkpointBytes(),
-            OWNERSHIP.maxLogBytes(),
-            OWNERSHIP.maxMemoryBytes(),
-            OWNERSHIP.maxPendingRequests(),
-            OWNERSHIP.settleNanos(),
-            OWNERSHIP.recoveryKeysPerSecond(),
-            OWNERSHIP.maxOfferBytes(),
-            OWNERSHIP.maxDirectlyReadLogs()),
-        new StateSettings(
-            STATE.cacheBytes(),
-            headBufferBytes,
-            STATE.pageBytes(),
-            STATE.idBlockCount(),
-            STATE.idPageCount(),
-            STATE.maxStateBytes(),
-            STATE.collectionPeriod()));
+        LOG.withCommitIntervalNanos(MILLISECONDS.toNanos(commitIntervalMillis))
+            .withHedgeFraction(hedgeFraction)
+            .withSpillBytes(spillBytes),
+        OWNERSHIP.withCheckpointPeriodNanos(SECONDS.toNanos(checkpointSeconds)),
+        STATE.withHeadBufferBytes(headBufferBytes));
   }
 }

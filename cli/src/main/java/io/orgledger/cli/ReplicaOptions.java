@@ -4,8 +4,6 @@ import io.orgledger.api.Replica;
 import io.orgledger.api.ReplicaBuilder;
 import io.orgledger.api.TlsSettings;
 import io.orgledger.server.ServerSettings;
-import io.vertx.core.net.HostAndPort;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -137,12 +135,8 @@ final class ReplicaOptions {
   }
 
   ServerSettings getServerSettings() {
-    HostAndPort address = HostAndPort.parseAuthority(httpAddress, -1);
-    if (address == null || address.host().isEmpty() || address.port() < 0) {
-      throw new IllegalArgumentException("--http must be HOST:PORT, got " + httpAddress);
-    }
     return new ServerSettings(
-        new InetSocketAddress(address.host(), address.port()),
+        Flags.parseListenAddress("--http", httpAddress),
         apiToken,
         adminToken,
         certificateChain,

@@ -6,7 +6,6 @@ import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.emulator.admin.LatencyModel.Lognormal;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
@@ -117,7 +116,7 @@ final class StoreCommand implements Callable<Integer> {
   }
 
   private EmulatorOptions buildOptions() {
-    InetSocketAddress address = parseListenAddress();
+    InetSocketAddress address = Flags.parseListenAddress("--listen", listenAddress);
     EmulatorOptions options =
         new EmulatorOptions(dataDirectory, bucket)
             .setAddress(address.getHostString(), address.getPort())
@@ -142,14 +141,6 @@ final class StoreCommand implements Callable<Integer> {
       options.setThreadCount(threadCount);
     }
     return options;
-  }
-
-  private InetSocketAddress parseListenAddress() {
-    URI uri = URI.create("tcp://" + listenAddress);
-    if (uri.getHost() == null || uri.getPort() < 0) {
-      throw new IllegalArgumentException("--listen must be HOST:PORT, got " + listenAddress);
-    }
-    return InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort());
   }
 
   private LatencyModel buildLatencyModel() {

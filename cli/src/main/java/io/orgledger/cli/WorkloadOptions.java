@@ -6,13 +6,11 @@ import io.orgledger.cli.Flags.SecondsConverter;
 import io.orgledger.testkit.bench.FaultPlan;
 import io.orgledger.testkit.bench.LoadRun;
 import io.orgledger.testkit.bench.Scenario;
-import io.orgledger.testkit.load.KeyDistribution;
 import io.orgledger.testkit.load.Workload;
 import io.orgledger.testkit.load.Workload.Burst;
 import java.time.Duration;
-import java.time.OffsetDateTime;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -40,12 +38,7 @@ final class WorkloadOptions {
       description = "Keep N writes outstanding in a closed loop, in place of --rate.")
   @Nullable Integer outstandingWriteCount;
 
-  @Option(
-      names = "--distribution",
-      defaultValue = "zipf",
-      paramLabel = "NAME",
-      description = "zipf, uniform, moving or sweep. Default: ${DEFAULT-VALUE}.")
-  KeyDistribution distribution;
+  @Mixin TrafficOptions traffic;
 
   @Option(
       names = "--hot-key-rate",
@@ -76,9 +69,6 @@ final class WorkloadOptions {
       description = "Owner reads per write. Default: ${DEFAULT-VALUE}.")
   double readFraction;
 
-  @Option(names = "--seed", paramLabel = "N", description = "Default: random.")
-  @Nullable Long seed;
-
   @Option(
       names = "--cold",
       description = "Do not write to every key first, so that the load finds cold keys.")
@@ -98,12 +88,6 @@ final class WorkloadOptions {
       paramLabel = "TIME",
       description = "The measured period. Default: 30s, or until 10s after the fault.")
   @Nullable Duration duration;
-
-  @Option(
-      names = "--start-at",
-      paramLabel = "RFC3339",
-      description = "When the measured period starts. Default: after the warm-up.")
-  @Nullable OffsetDateTime startTime;
 
   @Option(
       names = "--scenario",
@@ -161,7 +145,7 @@ final class WorkloadOptions {
         faults,
         warmUp.toSeconds(),
         durationSeconds,
-        startTime == null ? null : startTime.toInstant(),
+        traffic.getStartInstant(),
         !keepsKeysCold);
   }
 
@@ -186,11 +170,11 @@ final class WorkloadOptions {
         outstandingWriteCount == null
             ? new Workload.OpenLoop(rate, burst)
             : new Workload.Saturation(outstandingWriteCount),
-        distribution,
+        traffic.distribution,
         hotKeyRate,
         duplicateFraction,
         readFraction,
         !isOverload,
-        seed == null ? ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE) : seed);
+        traffic.getSeed());
   }
 }

@@ -187,7 +187,7 @@ public final class OrgledgerClient implements AutoCloseable {
      * replicas. Seeds are used whenever the client reaches no replica that it knows.
      */
     public Builder addSeed(String address) {
-      Transport.parseAddress(address);
+      Transport.parseAddress("address", address);
       seeds.add(address);
       return this;
     }

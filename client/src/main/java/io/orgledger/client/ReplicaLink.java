@@ -141,7 +141,10 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
     return calls;
   }
 
-  /** Counts silence in ticks, so that a pause of this process is not blamed on the replica. */
+  /**
+   * Counts silence in ticks, so that a pause of this process does not count as a timeout of the
+   * replica.
+   */
   void runTick() {
     if (connection == null) {
       if (++silentTickCount >= RECONNECT_TICK_COUNT) {

@@ -40,6 +40,8 @@ class ReplicaBuilderTest {
     assertRefused(() -> newBuilder().setStartTimeout(Duration.ofDays(40_000)), "100 years");
     assertRefused(Replica.newBuilder()::build, "store must be set");
     assertRefused(newBuilder().setListenAddress("7000")::build, "must be HOST:PORT, got 7000");
+    // Peers could not parse an IPv6 address without brackets.
+    assertRefused(newBuilder().setAdvertisedAddress("fd00::7:7000")::build, "must be HOST:PORT");
     assertRefused(
         () -> newBuilder().setRequestTimeout(Duration.ZERO),
         "requestTimeout must be positive, got PT0S");

@@ -1,5 +1,6 @@
 package io.orgledger.internal.embedded;
 
+import io.netty.util.NetUtil;
 import io.orgledger.api.Application;
 import io.orgledger.api.Command;
 import io.orgledger.api.StoreLocation;
@@ -10,6 +11,8 @@ import io.orgledger.internal.runtime.Bucket;
 import io.orgledger.internal.runtime.ClientAccess;
 import io.orgledger.internal.runtime.EventLoop;
 import io.orgledger.internal.runtime.TcpNetwork;
+import io.orgledger.internal.runtime.Transport;
+import io.vertx.core.net.SocketAddress;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.HashMap;
@@ -19,15 +22,12 @@ import org.jspecify.annotations.Nullable;
 
 /** An S3 bucket and a TCP port. */
 public final class NetworkedEnvironment implements Environment {
-  private static final int MAX_PORT = 65_535;
 
   private final StoreLocation location;
   private final String listenAddress;
-  private final HostAndPort advertised;
+  private final SocketAddress advertised;
   private final @Nullable TlsSettings tls;
   private final ClientAccess clientAccess;
-
-  private record HostAndPort(String host, int port) {}
 
   /** Validates the addresses; an advertised port of 0 stands for the port that gets bound. */
   public NetworkedEnvironment(
@@ -41,11 +41,11 @@ public final class NetworkedEnvironment implements Environment {
     this.listenAddress = listenAddress;
     this.tls = tls;
     this.clientAccess = clientAccess;
-    HostAndPort listening = parseAddress("listen address", listenAddress);
+    SocketAddress listening = Transport.parseAddress("listen address", listenAddress);
     advertised =
         advertisedAddress == null
             ? listening
-            : parseAddress("advertised address", advertisedAddress);
+            : Transport.parseAddress("advertised address", advertisedAddress);
     checkReachable(singleHost || location.isLoopback());
   }
 
@@ -84,7 +84,7 @@ public final class NetworkedEnvironment implements Environment {
         loop,
         bucket.getStore(),
         network,
-        advertised.host() + ":" + port,
+        NetUtil.toSocketAddressString(advertised.host(), port),
         engine -> network.serveClients(engine, clientAccess),
         network::close);
   }
@@ -112,14 +112,5 @@ public final class NetworkedEnvironment implements Environment {
               + ", since replicas on other hosts could not reach it; advertise a routable address,"
               + " or enable the single-host setting if all replicas share this host");
     }
-  }
-
-  private static HostAndPort parseAddress(String parameter, String address) {
-    int separatorIndex = address.lastIndexOf(':');
-    String port = address.substring(separatorIndex + 1);
-    if (separatorIndex < 1 || !port.matches("[0-9]{1,5}") || Integer.parseInt(port) > MAX_PORT) {
-      throw new IllegalArgumentException(parameter + " must be HOST:PORT, got " + address);
-    }
-    return new HostAndPort(address.substring(0, separatorIndex), Integer.parseInt(port));
   }
 }

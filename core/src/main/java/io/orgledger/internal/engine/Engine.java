@@ -40,7 +40,7 @@ public interface Engine {
     /** Called once, when the replica first serves. */
     void onReady();
 
-    /** The replica has stopped for good, and has answered its pending requests. */
+    /** The replica has stopped permanently, and has answered its pending requests. */
     void onFatalError(String reason);
 
     void onKeyAcquired(String key, long round);

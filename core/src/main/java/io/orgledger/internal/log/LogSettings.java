@@ -27,4 +27,24 @@ public record LogSettings(
     return new LogSettings(
         nanos, hedgeFraction, spillBytes, maxAbsorbedBytes, maxRootRecordBytes, mergeIntervalNanos);
   }
+
+  public LogSettings withHedgeFraction(double fraction) {
+    return new LogSettings(
+        commitIntervalNanos,
+        fraction,
+        spillBytes,
+        maxAbsorbedBytes,
+        maxRootRecordBytes,
+        mergeIntervalNanos);
+  }
+
+  public LogSettings withSpillBytes(int bytes) {
+    return new LogSettings(
+        commitIntervalNanos,
+        hedgeFraction,
+        bytes,
+        maxAbsorbedBytes,
+        maxRootRecordBytes,
+        mergeIntervalNanos);
+  }
 }

@@ -76,7 +76,7 @@ final class Checkpointer {
       held.checkpointDueNanos =
           nowNanos + period / 2 + owner.context.scheduler().getRandom().nextLong(period);
     }
-    // A large key does not queue behind the many small ones, and erased data does not linger.
+    // A large key does not queue behind the many small ones, and erased pages are deleted at once.
     KeyState state = held.getListing().getState();
     if (!held.checkpointing
         && (held.logBytes >= settings.checkpointBytes()

@@ -6,7 +6,6 @@ import io.orgledger.internal.proto.Response.Status;
 
 /** The answers that the engine gives by itself, without running a request. */
 final class Refusals {
-  static final String ID_CONFLICT_CODE = "id_conflict";
 
   static final Response OVERLOADED =
       createUnavailable("overloaded", "the replica or the key has too many pending requests");
@@ -26,7 +25,7 @@ final class Refusals {
   static Response toUnknown(Response refusal) {
     return Response.newBuilder()
         .setStatus(Status.STATUS_UNKNOWN)
-        .setErrorCode("unknown")
+        .setErrorCode(ErrorCodes.UNKNOWN)
         .setErrorMessage("the write may have been saved; last error: " + refusal.getErrorMessage())
         .build();
   }

@@ -3,6 +3,7 @@ package io.orgledger.internal.ownership;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Prefetcher;
 import io.orgledger.internal.base.Scheduler;
@@ -352,7 +353,7 @@ public final class Router {
         call.unresolvedCount > 0
             && call.isWrite()
             && isRefusal(response.getStatus())
-            && !response.getErrorCode().equals(Refusals.ID_CONFLICT_CODE);
+            && !response.getErrorCode().equals(ErrorCodes.ID_CONFLICT);
     sendAnswer(call, uncertain ? Refusals.toUnknown(response) : response, retry);
   }
 

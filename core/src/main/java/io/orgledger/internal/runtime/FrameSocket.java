@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>TCP retransmits with exponential backoff, so a connection stays dead long after a partition
  * heals. Each side therefore answers received bytes within one tick, by a bare length of -1 if it
  * has nothing else to send, and closes a connection whose writes stay unanswered. Time is counted
- * in ticks, so a pause of this process is not blamed on the other one.
+ * in ticks, so a pause of this process does not count as a timeout of the other side.
  */
 final class FrameSocket {
   static final long TICK_MILLIS = 250;

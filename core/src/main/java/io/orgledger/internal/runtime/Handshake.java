@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Mutual proof of a shared secret, by HMAC-SHA256 over a fresh nonce from each side. The side that
- * connects proves first, so a stranger who connects gets nothing to guess a token against.
+ * connects proves first, so an unauthenticated caller gets no MAC for an offline search of the
+ * token.
  */
 final class Handshake {
   private static final int PROTOCOL_VERSION = 1;

@@ -49,7 +49,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
       @Nullable TlsSettings tls,
       Metrics metrics) {
     this.loop = loop;
-    SocketAddress parsed = Transport.parseAddress(address);
+    SocketAddress parsed = Transport.parseAddress("listen address", address);
     InetSocketAddress resolved = new InetSocketAddress(parsed.host(), parsed.port());
     if (resolved.isUnresolved()) {
       throw Futures.newFailure("cannot listen on " + address + ": unknown host");

@@ -64,13 +64,13 @@ public final class Transport {
   }
 
   /** Parses {@code HOST:PORT}, where an IPv6 host is in brackets. */
-  public static SocketAddress parseAddress(String address) {
+  public static SocketAddress parseAddress(String parameter, String address) {
     HostAndPort parsed = HostAndPort.parseAuthority(address, -1);
     if (parsed == null
         || parsed.host().isEmpty()
         || parsed.port() < 0
         || parsed.port() > MAX_PORT) {
-      throw new IllegalArgumentException("address must be HOST:PORT, got " + address);
+      throw new IllegalArgumentException(parameter + " must be HOST:PORT, got " + address);
     }
     return SocketAddress.inetSocketAddress(parsed.port(), parsed.host().replaceAll("[\\[\\]]", ""));
   }
@@ -82,7 +82,7 @@ public final class Transport {
         unused -> {
           addConnection(connection);
           Future.succeededFuture(address)
-              .map(Transport::parseAddress)
+              .map(text -> parseAddress("address", text))
               .compose(this::openSocket)
               .onSuccess(socket -> authenticateSocket(addSocket(socket), connection))
               .onFailure(e -> connection.reportClosed(classifyError(e), Futures.describeError(e)));

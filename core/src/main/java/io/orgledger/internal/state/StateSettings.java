@@ -57,4 +57,9 @@ public record StateSettings(
         maxStateBytes,
         collectionPeriod);
   }
+
+  public StateSettings withHeadBufferBytes(int bytes) {
+    return new StateSettings(
+        cacheBytes, bytes, pageBytes, idBlockCount, idPageCount, maxStateBytes, collectionPeriod);
+  }
 }

@@ -231,8 +231,9 @@ class TcpNetworkTest {
     assertThatThrownBy(
             () -> TcpNetwork.bind(other.loop, peer.address, ByteString.EMPTY, null, new Metrics()))
         .hasMessageContaining("cannot listen on " + peer.address);
-    assertThatThrownBy(() -> Transport.parseAddress("localhost")).hasMessageContaining("HOST:PORT");
-    assertThat(Transport.parseAddress("[::1]:7400").host()).isEqualTo("::1");
+    assertThatThrownBy(() -> Transport.parseAddress("address", "localhost"))
+        .hasMessageContaining("HOST:PORT");
+    assertThat(Transport.parseAddress("address", "[::1]:7400").host()).isEqualTo("::1");
   }
 
   /** Uses an unknown field, so that the test does not depend on the membership messages. */

@@ -48,7 +48,7 @@ final class JobActions {
       Usage.RECORD.execute(transaction, toEvent(job.getEvent(), scheduledTime));
     } else if (job.hasInvoice()) {
       InvoiceRequest request = toInvoiceRequest(job, scheduledTime);
-      // An operator may have created this run's invoice by hand while the job was failing.
+      // An operator may have created this run's invoice manually while the job was failing.
       if (!Invoices.hasInvoice(transaction, request.getId())) {
         Invoices.CREATE.execute(transaction, request);
       }

@@ -59,7 +59,7 @@ final class MigrationFormat {
     }
     if (line.has("reject_events_before")) {
       Instant floor = getTime(line, "reject_events_before");
-      // The floor never falls, so a mistyped year would reject the live events for good.
+      // The floor never falls, so a mistyped year would reject the live events permanently.
       if (floor.isAfter(transaction.getTime())) {
         throw line.newChoiceError("reject_events_before", "in the past");
       }
