@@ -1,10 +1,13 @@
 package io.orgledger.cli;
 
+import io.orgledger.testkit.check.Property;
 import io.orgledger.testkit.simulation.cluster.RollingDeploy;
 import io.orgledger.testkit.simulation.swarm.SeedRunner;
 import io.orgledger.testkit.simulation.swarm.Simulation;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -74,6 +77,7 @@ final class SimulateCommand implements Callable<Integer> {
   private long writeCount;
   private long roundCount;
   private long digest;
+  private final Map<Property, Long> ledgerCheckCounts = new EnumMap<>(Property.class);
   private Duration simulatedTime = Duration.ZERO;
 
   @Override
@@ -106,6 +110,15 @@ final class SimulateCommand implements Callable<Integer> {
       recordResult(result);
     } else {
       SeedRunner.runSeeds(firstSeed, seedCount, threadCount, this::recordResult);
+    }
+    if (!ledgerCheckCounts.isEmpty()) {
+      getOut()
+          .printf(
+              "ledger: checked %d invoices, %d charges, %d transactions and %d jobs%n",
+              ledgerCheckCounts.get(Property.BILLING),
+              ledgerCheckCounts.get(Property.CHARGES),
+              ledgerCheckCounts.get(Property.CREDIT_LIMITS),
+              ledgerCheckCounts.get(Property.JOBS));
     }
     getOut()
         .printf(
@@ -158,6 +171,10 @@ final class SimulateCommand implements Callable<Integer> {
     writeCount += result.acknowledgedWriteCount();
     roundCount += result.roundCount();
     digest += result.digest();
+    result
+        .ledgerCheckCounts()
+        .forEach(
+            (property, checkCount) -> ledgerCheckCounts.merge(property, checkCount, Long::sum));
     simulatedTime = simulatedTime.plus(result.simulatedTime());
     if (result.failure() != null) {
       failureCount++;

@@ -18,7 +18,15 @@ public final class Findings {
     return LongStream.of(violationCounts).sum();
   }
 
-  long getCheckedCount(Property property) {
+  /** Returns some violations of each property, each after the property's title. */
+  public List<String> describeViolations() {
+    List<String> descriptions = new ArrayList<>();
+    examples.forEach(
+        (property, texts) -> texts.forEach(text -> descriptions.add(property.title + ": " + text)));
+    return descriptions;
+  }
+
+  public long getCheckedCount(Property property) {
     return checkedCounts[property.ordinal()];
   }
 

@@ -5,6 +5,7 @@ import io.orgledger.testkit.history.HistoryReader;
 import io.orgledger.testkit.history.RunNames;
 import io.orgledger.testkit.history.proto.Attempt;
 import io.orgledger.testkit.history.proto.Header;
+import io.orgledger.testkit.history.proto.HistoryRecord;
 import io.orgledger.testkit.history.proto.Kind;
 import io.orgledger.testkit.history.proto.Outcome;
 import io.orgledger.testkit.history.proto.WebhookDelivery;
@@ -53,6 +54,21 @@ public final class HistoryChecker {
     return checker.checkRecorders(null, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_ATTEMPT);
   }
 
+  /** Checks the history of a simulation, which has one recorder and the webhook receiver. */
+  public static Findings checkRecords(List<HistoryRecord> history) {
+    var checker = new HistoryChecker();
+    try {
+      var recorder = new HistorySummary(history::forEach);
+      checker.addSummary(recorder);
+      checker
+          .readKeys(recorder, 0, 1)
+          .forEach((keyIndex, records) -> checker.checkKey(recorder, keyIndex, records));
+    } catch (IOException e) {
+      throw new AssertionError("a list of records needs no I/O", e);
+    }
+    return checker.findings;
+  }
+
   static CheckResult checkRun(List<Path> files, @Nullable Path auditDirectory, long attemptsPerPass)
       throws IOException {
     var checker = new HistoryChecker();
@@ -62,16 +78,11 @@ public final class HistoryChecker {
 
   private void summarizeFiles(List<Path> files, boolean partial) throws IOException {
     for (Path file : files) {
-      var summary = new HistorySummary(file);
-      summary.processFailures.forEach(text -> findings.addViolation(Property.RUN_HEALTH, text));
-      for (WebhookDelivery delivery : summary.deliveries) {
-        deliveriesByKey
-            .computeIfAbsent(delivery.getKeyIndex(), k -> new ArrayList<>())
-            .add(delivery);
+      var summary = new HistorySummary(consumer -> HistoryReader.readRecords(file, consumer));
+      if (!summary.isComplete()) {
+        throw new IOException(file + " is incomplete: its recorder did not finish");
       }
-      if (summary.isRecorder()) {
-        recorders.add(summary);
-      }
+      addSummary(summary);
     }
     recorders.sort(Comparator.comparingInt(summary -> summary.header.getPartitionIndex()));
     List<String> partitions =
@@ -86,6 +97,16 @@ public final class HistoryChecker {
       throw new IOException("expected one history of each partition of a run, got " + partitions);
     }
     findings.addChecked(Property.RUN_HEALTH, count);
+  }
+
+  private void addSummary(HistorySummary summary) {
+    summary.processFailures.forEach(text -> findings.addViolation(Property.RUN_HEALTH, text));
+    for (WebhookDelivery delivery : summary.deliveries) {
+      deliveriesByKey.computeIfAbsent(delivery.getKeyIndex(), k -> new ArrayList<>()).add(delivery);
+    }
+    if (summary.isRecorder()) {
+      recorders.add(summary);
+    }
   }
 
   private CheckResult checkRecorders(@Nullable Path auditDirectory, long attemptsPerPass)
@@ -123,8 +144,7 @@ public final class HistoryChecker {
         key += passCount * stride) {
       recordsByKey.put(key, new KeyRecords(key, findings));
     }
-    HistoryReader.readRecords(
-        recorder.file,
+    recorder.source.readRecords(
         record -> {
           int keyIndex =
               record.hasAttempt()
@@ -161,19 +181,27 @@ public final class HistoryChecker {
       audit.checkKey(records);
     }
     RunNames names = new RunNames(recorder.header.getMeter());
-    List<WebhookDelivery> deliveries =
-        deliveriesByKey.getOrDefault(keyIndex, List.of()).stream()
-            .filter(delivery -> names.isOfThisRun(delivery.getSubjectId()))
-            .toList();
-    if (keyIndex >= recorder.header.getKeyCount()) {
-      JobCheck.checkKey(
-          records, TimeUnit.MICROSECONDS.toMillis(recorder.settledMicros), deliveries);
-      return;
+    List<WebhookDelivery> jobDeliveries = new ArrayList<>();
+    List<WebhookDelivery> charges = new ArrayList<>();
+    for (WebhookDelivery delivery : deliveriesByKey.getOrDefault(keyIndex, List.of())) {
+      if (delivery.getSubjectId().equals(names.getJobId())) {
+        jobDeliveries.add(delivery);
+      } else if (names.isOfThisRun(delivery.getSubjectId())) {
+        charges.add(delivery);
+      }
     }
+    JobCheck.checkKey(
+        recorder.header,
+        records,
+        TimeUnit.MICROSECONDS.toMillis(recorder.settledMicros),
+        jobDeliveries);
     RunningSum usage = new RunningSum(records.getWrites(Kind.EVENT));
     UsageCheck.checkTotals(records, usage);
-    recorder.stablePeriods.forEach(period -> UsageCheck.checkAvailability(records, period));
+    // A key above the load's has only a job, and gets no request that could wake it.
+    if (keyIndex < recorder.header.getKeyCount()) {
+      recorder.stablePeriods.forEach(period -> UsageCheck.checkAvailability(records, period));
+    }
     CreditCheck.checkKey(records);
-    new InvoiceCheck(records).checkKey(recorder.header, usage, deliveries);
+    new InvoiceCheck(records).checkKey(recorder.header, usage, charges);
   }
 }

@@ -1,18 +1,17 @@
 package io.orgledger.testkit.check;
 
-import io.orgledger.testkit.history.HistoryReader;
 import io.orgledger.testkit.history.proto.Header;
 import io.orgledger.testkit.history.proto.HistoryRecord;
 import io.orgledger.testkit.history.proto.StablePeriod;
 import io.orgledger.testkit.history.proto.WebhookDelivery;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
-/** What a first pass over a history file finds: everything except its attempts and final reads. */
+/** What a first pass over a history finds: everything except its attempts and final reads. */
 final class HistorySummary {
-  final Path file;
+  final Source source;
   final List<WebhookDelivery> deliveries = new ArrayList<>();
   final List<StablePeriod> stablePeriods = new ArrayList<>();
   final List<String> processFailures = new ArrayList<>();
@@ -24,12 +23,18 @@ final class HistorySummary {
 
   long settledMicros;
 
-  HistorySummary(Path file) throws IOException {
-    this.file = file;
-    HistoryReader.readRecords(file, this::addRecord);
-    if ((attemptCount > 0 || isRecorder()) && settledMicros == 0) {
-      throw new IOException(file + " is incomplete: its recorder did not finish");
-    }
+  /** The records of a history, which can be read several times. */
+  interface Source {
+    void readRecords(Consumer<HistoryRecord> consumer) throws IOException;
+  }
+
+  HistorySummary(Source source) throws IOException {
+    this.source = source;
+    source.readRecords(this::addRecord);
+  }
+
+  boolean isComplete() {
+    return settledMicros != 0 || (attemptCount == 0 && !isRecorder());
   }
 
   boolean isRecorder() {

@@ -31,8 +31,9 @@ final class InvoiceCheck {
 
   /** {@code deliveries} are the key's webhooks for this run's invoices. */
   void checkKey(Header header, RunningSum usage, List<WebhookDelivery> deliveries) {
-    checkStoredInvoices(new RunNames(header.getMeter()));
-    checkRequests(usage);
+    RunNames names = new RunNames(header.getMeter());
+    checkStoredInvoices(names);
+    checkRequests(names, usage);
     checkCharges(deliveries);
     if (header.getIsMonthEnd() && invoicesById.size() != 1) {
       records.addViolation(
@@ -83,9 +84,10 @@ final class InvoiceCheck {
     }
   }
 
-  private void checkRequests(RunningSum usage) {
+  private void checkRequests(RunNames names, RunningSum usage) {
     Set<String> acknowledgedIds = new HashSet<>();
     Set<String> unexplainedIds = new TreeSet<>(invoicesById.keySet());
+    unexplainedIds.removeIf(names::isJobInvoice);
     for (RecordedWrite write : records.getWrites(Kind.INVOICE)) {
       String id = write.getRequest().getInvoiceId();
       if (!write.isRefused()) {

@@ -1,22 +1,26 @@
 package io.orgledger.testkit.check;
 
+import io.orgledger.testkit.history.RunNames;
 import io.orgledger.testkit.history.proto.Attempt;
+import io.orgledger.testkit.history.proto.FinalInvoice;
 import io.orgledger.testkit.history.proto.FinalJob;
 import io.orgledger.testkit.history.proto.FinalState;
+import io.orgledger.testkit.history.proto.Header;
 import io.orgledger.testkit.history.proto.Kind;
 import io.orgledger.testkit.history.proto.WebhookDelivery;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** Checks the job of an idle key, which is the only write that the key has received. */
+/** Checks the schedule and the effects of the job that a key may have. */
 final class JobCheck {
   private static final long MINUTE_MILLIS = TimeUnit.MINUTES.toMillis(1);
 
   private JobCheck() {}
 
   /** Runs that were due before {@code settledMillis} must have happened. */
-  static void checkKey(KeyRecords records, long settledMillis, List<WebhookDelivery> deliveries) {
+  static void checkKey(
+      Header header, KeyRecords records, long settledMillis, List<WebhookDelivery> deliveries) {
     for (RecordedWrite write : records.getWrites(Kind.JOB)) {
       FinalState state = records.getLastState();
       if (state.hasJob() && write.isRefused()) {
@@ -24,7 +28,7 @@ final class JobCheck {
       } else if (state.hasJob()) {
         records.addChecked(Property.JOBS, 1);
         checkSchedule(records, write, settledMillis);
-        checkEffects(records, write, deliveries);
+        checkEffects(header, records, write, deliveries);
       } else if (write.acknowledgement != null) {
         records.addViolation(Property.DURABILITY, "the store lacks %s", write.acknowledgement);
       } else if (!deliveries.isEmpty()) {
@@ -53,7 +57,7 @@ final class JobCheck {
   }
 
   private static void checkEffects(
-      KeyRecords records, RecordedWrite write, List<WebhookDelivery> deliveries) {
+      Header header, KeyRecords records, RecordedWrite write, List<WebhookDelivery> deliveries) {
     FinalState state = records.getLastState();
     long runCount = state.getJob().getRunCount();
     long quantity = write.getRequest().getAmount();
@@ -65,10 +69,19 @@ final class JobCheck {
           quantity,
           state.getJobMeterTotal());
     }
+    RunNames names = new RunNames(header.getMeter());
+    long invoiceCount =
+        state.getInvoicesList().stream()
+            .map(FinalInvoice::getId)
+            .filter(names::isJobInvoice)
+            .count();
+    if (invoiceCount != (state.getJob().getCreatesInvoice() ? runCount : 0)) {
+      records.addViolation(Property.JOBS, "%d runs created %d invoices", runCount, invoiceCount);
+    }
     long idCount = deliveries.stream().map(WebhookDelivery::getWebhookId).distinct().count();
     // The latest run of a recurring job can be after the wait for webhooks, and a given cluster
     // can fire it again after the final read.
-    long tolerance = state.getJob().getIsEveryMinute() ? 1 : 0;
+    long tolerance = state.getJob().getIsEveryMinute() && !header.getIsQuiescent() ? 1 : 0;
     if (state.getJob().getSendsWebhook()
         && (idCount < runCount - tolerance || (idCount > runCount && tolerance == 0))) {
       records.addViolation(Property.JOBS, "%d runs sent %d webhook ids", runCount, idCount);

@@ -12,7 +12,7 @@ public enum Property {
       "keys, over all stable periods"),
   EXACTLY_ONCE("Promise 6: a retried write is applied once", "resent writes"),
   OWNER_READS("Promise 6: owner reads are linearizable", "owner reads"),
-  JOBS("Promise 7: a job on an idle key runs, with one effect", "jobs"),
+  JOBS("Promise 7: a job runs, also on an idle key, with one effect", "jobs"),
   REFUSALS("An unavailable or rejected write is not applied", "refused writes"),
   INVOICE_NUMBERS("Invoices are created once, with gapless numbers", "invoices"),
   BILLING("Usage is billed once", "invoices"),

@@ -9,13 +9,18 @@ public record RunNames(String meter) {
     return meter + "-balance";
   }
 
-  /** Each job has a key of its own, so all jobs share one id. */
+  /** A key has at most one job, so all jobs share one id. */
   public String getJobId() {
     return meter + "-job";
   }
 
   public String getJobMeter() {
     return meter + "-jobs";
+  }
+
+  /** Returns whether the job, and not a request, created the invoice. */
+  public boolean isJobInvoice(String invoiceId) {
+    return invoiceId.startsWith(getJobId() + "-");
   }
 
   public String getInvoiceId(long index) {

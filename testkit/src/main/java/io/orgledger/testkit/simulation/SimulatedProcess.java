@@ -110,7 +110,7 @@ public final class SimulatedProcess implements Scheduler {
 
   @Override
   public long getWallMillis() {
-    return SimulatedWorld.START_WALL_MILLIS + world.getNanos() / 1_000_000 + wallOffsetMillis;
+    return world.getWallMillis() + wallOffsetMillis;
   }
 
   @Override

@@ -29,6 +29,7 @@ public final class SimulatedWorld {
   private @Nullable Consumer<String> traceSink;
   private long maxTaskDelayNanos;
   private long nowNanos;
+  private long wallAdvanceMillis;
   private long nextSequence;
   private long eventCount;
   private int instantEventCount;
@@ -75,6 +76,17 @@ public final class SimulatedWorld {
 
   public long getNanos() {
     return nowNanos;
+  }
+
+  /** Returns the wall clock of a process whose own clock has not jumped. */
+  public long getWallMillis() {
+    return START_WALL_MILLIS + nowNanos / 1_000_000 + wallAdvanceMillis;
+  }
+
+  /** Moves the wall clocks of all processes forward, which skips a wait at no cost in events. */
+  public void advanceWallClocks(Duration duration) {
+    traceEvent(() -> "all clocks advance by " + duration);
+    wallAdvanceMillis += duration.toMillis();
   }
 
   public long getEventCount() {

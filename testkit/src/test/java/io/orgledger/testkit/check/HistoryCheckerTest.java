@@ -242,6 +242,21 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsJobRunWithoutItsInvoice() throws IOException {
+    history.eventJobState.getJobBuilder().setCreatesInvoice(true);
+    assertViolations(Property.JOBS);
+  }
+
+  @Test
+  void detectsExtraWebhookOfRecurringJobInQuiescentHistory() throws IOException {
+    history.header.setIsQuiescent(true);
+    history.webhookJob.setResult(60_000);
+    history.webhookJobState.getJobBuilder().setIsEveryMinute(true).setNextRunMillis(120_000);
+    history.deliveries.add(history.deliveries.get(2).clone().setWebhookId("other"));
+    assertViolations(Property.JOBS);
+  }
+
+  @Test
   void detectsSkippedRunOfRecurringJob() throws IOException {
     history.eventJob.setResult(60_000);
     history.eventJobState.getJobBuilder().setIsEveryMinute(true).setNextRunMillis(180_000);

@@ -60,6 +60,7 @@ final class SampleHistory {
       addAnswer(Kind.EVENT, Outcome.SAVED, 3, 6).setAmount(1_000).setStartMicros(STABLE_MICROS);
   final Attempt.Builder eventJob =
       addAnswer(Kind.JOB, Outcome.SAVED, 1, 1).setKeyIndex(1).setAmount(5);
+  final Attempt.Builder webhookJob = addAnswer(Kind.JOB, Outcome.SAVED, 1, 1).setKeyIndex(2);
 
   final FinalState.Builder state =
       FinalState.newBuilder()
@@ -81,7 +82,7 @@ final class SampleHistory {
   final FinalState.Builder webhookJobState = createJobState(2);
 
   SampleHistory() {
-    addAnswer(Kind.JOB, Outcome.SAVED, 1, 1).setKeyIndex(2);
+
     webhookJobState.getJobBuilder().setSendsWebhook(true);
     addCharge("first");
     addCharge("first");

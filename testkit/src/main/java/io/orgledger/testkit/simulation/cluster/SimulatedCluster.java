@@ -2,10 +2,12 @@ package io.orgledger.testkit.simulation.cluster;
 
 import static io.orgledger.testkit.simulation.model.Violation.check;
 
+import io.orgledger.api.Application;
 import io.orgledger.api.Empty;
 import io.orgledger.api.Outbox;
 import io.orgledger.api.RequestId;
 import io.orgledger.internal.proto.LogState;
+import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.store.ObjectFormat;
@@ -42,6 +44,7 @@ public final class SimulatedCluster {
   private final SimulatedProcess readerProcess;
   private final SimulatedReader reader;
   private final List<SimulatedReplica> replicas = new ArrayList<>();
+  private Application otherDefinitions = Application.newBuilder().build();
   private double deliveryFailureProbability;
   private boolean damageAllowed;
   private long nextActionId = 1;
@@ -79,6 +82,11 @@ public final class SimulatedCluster {
     return readerProcess;
   }
 
+  /** Makes the replicas that start later also run {@code definitions}, on keys of their own. */
+  public void setOtherApplication(Application definitions) {
+    otherDefinitions = definitions;
+  }
+
   public SimulatedReplica startReplica(String name, String address) {
     SimulatedReplica replica =
         new SimulatedReplica(
@@ -86,7 +94,10 @@ public final class SimulatedCluster {
             name,
             world.startProcess(address),
             settings,
-            application.createDefinitions(this::deliverMessage));
+            Application.newBuilder()
+                .addAll(application.createDefinitions(this::deliverMessage))
+                .addAll(otherDefinitions)
+                .build());
     replicas.add(replica);
     return replica;
   }
@@ -130,17 +141,26 @@ public final class SimulatedCluster {
       Action action,
       Consumer<Response> checker,
       Duration timeout) {
-    String description = action + " of " + write.key() + " via " + replica.getAddress();
-    Call call = new Call(world, description, checker);
-    replica.submit(application.encodeWrite(write.key(), write.requestId(), action), timeout, call);
+    Request request = application.encodeWrite(write.key(), write.requestId(), action);
+    return submitRequest(replica, action.toString(), request, timeout, checker);
+  }
+
+  /** Submits a request of any application; {@code checker} gets its response, if there is one. */
+  public Call submitRequest(
+      SimulatedReplica replica,
+      String name,
+      Request request,
+      Duration timeout,
+      Consumer<Response> checker) {
+    Call call =
+        new Call(world, name + " of " + request.getKey() + " via " + replica.getAddress(), checker);
+    replica.submit(request, timeout, call);
     return call;
   }
 
   public Call submitRead(SimulatedReplica replica, String key, Duration timeout) {
-    Call call =
-        new Call(world, "read of " + key + " via " + replica.getAddress(), model.startRead(key));
-    replica.submit(application.encodeRead(key), timeout, call);
-    return call;
+    return submitRequest(
+        replica, "read", application.encodeRead(key), timeout, model.startRead(key));
   }
 
   public Call submitStoreRead(String key) {

@@ -3,6 +3,7 @@ package io.orgledger.testkit.simulation.swarm;
 import io.orgledger.internal.membership.Member;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.testkit.simulation.HeldRequest;
+import io.orgledger.testkit.simulation.Sampler;
 import io.orgledger.testkit.simulation.SimulatedNetwork;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedStore;
@@ -57,7 +58,7 @@ final class FaultInjector {
   }
 
   /** Returns whether a job may have been scheduled by a clock that is days ahead. */
-  boolean mayPostponeJobs() {
+  boolean hasLargeClockJumps() {
     return faults.contains(Fault.LARGE_CLOCK_JUMP);
   }
 

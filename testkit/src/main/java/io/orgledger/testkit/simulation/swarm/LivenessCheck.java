@@ -5,6 +5,7 @@ import static io.orgledger.testkit.simulation.model.Violation.check;
 import io.orgledger.internal.membership.Member;
 import io.orgledger.internal.membership.View;
 import io.orgledger.internal.proto.Response;
+import io.orgledger.testkit.simulation.Sampler;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.cluster.Call;
 import io.orgledger.testkit.simulation.cluster.GarbageCheck;

@@ -1,5 +1,6 @@
 package io.orgledger.testkit.simulation.swarm;
 
+import io.orgledger.testkit.simulation.Sampler;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.cluster.SimulatedCluster;
 import io.orgledger.testkit.simulation.cluster.SimulatedReplica;

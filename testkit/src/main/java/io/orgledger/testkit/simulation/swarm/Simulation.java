@@ -1,20 +1,27 @@
 package io.orgledger.testkit.simulation.swarm;
 
+import io.orgledger.testkit.check.Property;
+import io.orgledger.testkit.simulation.Sampler;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.cluster.SimulatedCluster;
+import io.orgledger.testkit.simulation.ledger.LedgerRun;
 import java.time.Duration;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One seed: a phase of load and faults, and then a phase in which the cluster must recover. */
 public final class Simulation {
+  private static final int LEDGER_SEED_PERIOD = 4;
+
   private Simulation() {}
 
   /**
    * The outcome of one seed.
    *
    * @param digest equal in two runs only if they had the same events and puts
+   * @param ledgerCheckCounts the checked items of the ledger's history; empty if it did not run
    * @param failure the violation or the exception that ended the run, or null
    */
   public record Result(
@@ -24,7 +31,13 @@ public final class Simulation {
       Duration simulatedTime,
       long acknowledgedWriteCount,
       long roundCount,
+      Map<Property, Long> ledgerCheckCounts,
       @Nullable Throwable failure) {}
+
+  /** Returns whether {@code seed} runs the ledger beside the test application. */
+  public static boolean runsLedger(long seed) {
+    return seed % LEDGER_SEED_PERIOD == 0;
+  }
 
   /** Runs {@code seed}. A trace does not change the run. */
   public static Result run(long seed, @Nullable Consumer<String> traceSink) {
@@ -35,9 +48,10 @@ public final class Simulation {
     Sampler sampler = new Sampler(new SplittableRandom(world.getRandom().nextLong()));
     SimulatedCluster cluster = SwarmSettings.createCluster(world, sampler);
     Workload workload = new Workload(cluster, sampler);
+    Map<Property, Long> ledgerCheckCounts = Map.of();
     Throwable failure = null;
     try {
-      runPhases(cluster, sampler, workload);
+      ledgerCheckCounts = runPhases(cluster, sampler, workload);
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       world.traceEvent(() -> "failure: " + e);
       failure = e;
@@ -51,12 +65,18 @@ public final class Simulation {
         workload.getKeys().stream()
             .mapToLong(key -> cluster.getAudit().getHead(key).getRound())
             .sum(),
+        ledgerCheckCounts,
         failure);
   }
 
-  private static void runPhases(SimulatedCluster cluster, Sampler sampler, Workload workload) {
+  private static Map<Property, Long> runPhases(
+      SimulatedCluster cluster, Sampler sampler, Workload workload) {
     ProcessFaults processes = new ProcessFaults(cluster, sampler);
     FaultInjector faults = new FaultInjector(cluster, sampler, processes);
+    LedgerRun ledger =
+        runsLedger(cluster.getWorld().getSeed())
+            ? LedgerRun.start(cluster, sampler, faults.hasLargeClockJumps())
+            : null;
     for (int count = sampler.random().nextInt(1, 6); count > 0; count--) {
       processes.startNewReplica();
     }
@@ -66,8 +86,12 @@ public final class Simulation {
     cluster.getWorld().runFor(sampler.sampleMillis(4000, 25_000));
     workload.stop();
     faults.stop();
+    if (ledger != null) {
+      ledger.stop();
+    }
     cluster.setDeliveryFailureProbability(0);
     new LivenessCheck(cluster, sampler, workload.getKeys())
-        .run(processes, !faults.mayPostponeJobs());
+        .run(processes, !faults.hasLargeClockJumps());
+    return ledger == null ? Map.of() : ledger.finish();
   }
 }

@@ -5,6 +5,7 @@ import io.orgledger.internal.log.LogSettings;
 import io.orgledger.internal.ownership.OwnershipSettings;
 import io.orgledger.internal.state.StateSettings;
 import io.orgledger.testkit.simulation.LatencyModel;
+import io.orgledger.testkit.simulation.Sampler;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.StoreLatency;
 import io.orgledger.testkit.simulation.cluster.ClusterSettings;
@@ -17,6 +18,10 @@ final class SwarmSettings {
   /** A request that is sent later often completes first. */
   private static final StoreLatency LONG_TAIL =
       new StoreLatency(new LatencyModel(10, 150), new LatencyModel(6, 150), 12.5);
+
+  /** Most records fit 200 bytes, so only 0 makes a successor read nearly all from the store. */
+  private static final List<Integer> MAX_OFFER_SIZES =
+      List.of(0, 0, 200, 4 << 20, 4 << 20, 4 << 20);
 
   private SwarmSettings() {}
 
@@ -67,7 +72,7 @@ final class SwarmSettings {
         /* maxPendingRequests= */ sampler.sampleMagnitude(100, 2000),
         /* settleNanos= */ sampler.sampleMillis(10, 1000).toNanos(),
         /* recoveryKeysPerSecond= */ sampler.sampleMagnitude(5, 500),
-        /* maxOfferBytes= */ sampler.sampleBoolean(0.6) ? 4 << 20 : 200,
+        /* maxOfferBytes= */ sampler.sampleElement(MAX_OFFER_SIZES),
         /* maxDirectlyReadLogs= */ sampler.sampleElement(List.of(0, 1, 6)));
   }
 

@@ -1,6 +1,7 @@
 package io.orgledger.testkit.simulation.swarm;
 
 import io.orgledger.internal.proto.Response.Status;
+import io.orgledger.testkit.simulation.Sampler;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.cluster.Call;
 import io.orgledger.testkit.simulation.cluster.SimulatedCluster;
@@ -102,6 +103,7 @@ final class Workload {
     // The skew leaves some keys idle, whose timers and custody depend on no request.
     String key = keys.get(sampler.sampleMagnitude(1, keys.size()) - 1);
     List<SimulatedReplica> replicas = cluster.getLiveReplicas();
+    replicas.forEach(this::readFromStaleHolder);
     if (sampler.sampleBoolean(storeReadShare) || replicas.isEmpty()) {
       cluster.submitStoreRead(key);
     } else if (sampler.sampleBoolean(readShare)) {
@@ -113,6 +115,20 @@ final class Workload {
       ClientWrite write = createWrite(key);
       pastWrites.add(write);
       sendAttempt(write, 1);
+    }
+  }
+
+  /** Random reads seldom find a replica that does not know yet that it has lost a key. */
+  private void readFromStaleHolder(SimulatedReplica replica) {
+    List<String> lostKeys =
+        keys.stream()
+            .filter(
+                key ->
+                    replica.holdsKey(key)
+                        && cluster.getAudit().getHead(key).getLogId() != replica.getLogId())
+            .toList();
+    if (!lostKeys.isEmpty()) {
+      cluster.submitRead(replica, sampler.sampleElement(lostKeys), sampleTimeout());
     }
   }
 

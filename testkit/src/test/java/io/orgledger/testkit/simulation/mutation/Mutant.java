@@ -18,7 +18,9 @@ import java.util.stream.Collectors;
  */
 record Mutant(String name, Pattern expectedFailure, List<Edit> edits) {
   private static final Path DEFINITIONS = Path.of("src/test/resources/mutants.txt");
-  private static final Path SOURCE_ROOT = Path.of("../core/src/main/java/io/orgledger/internal");
+  private static final Path CORE_ROOT = Path.of("../core/src/main/java/io/orgledger/internal");
+  private static final Path LEDGER_ROOT = Path.of("../ledger/src/main/java/io/orgledger");
+  private static final String LEDGER_PREFIX = "ledger/";
   private static final Pattern HEADER = Pattern.compile("(\\S+)\\nexpect: (.+)\\n");
   private static final Pattern EDIT =
       Pattern.compile("file: (.+)\\n((?:- .*\\n)+)((?:\\+ .*\\n)*)");
@@ -48,14 +50,21 @@ record Mutant(String name, Pattern expectedFailure, List<Edit> edits) {
     return lines.replaceAll("(?m)^[-+] ", "");
   }
 
-  /** Returns the edited sources, by their path below the package {@code io.orgledger.internal}. */
+  /** Returns whether the checks of the ledger's history must catch this mutant. */
+  boolean needsLedger() {
+    return name.startsWith(LEDGER_PREFIX);
+  }
+
+  /** Returns the edited sources, by their paths in the definition. */
   Map<String, String> applyEdits() throws IOException {
     Map<String, String> sources = new LinkedHashMap<>();
     for (Edit edit : edits) {
       String source =
           sources.containsKey(edit.file)
               ? sources.get(edit.file)
-              : Files.readString(SOURCE_ROOT.resolve(edit.file));
+              : Files.readString(
+                  (edit.file.startsWith(LEDGER_PREFIX) ? LEDGER_ROOT : CORE_ROOT)
+                      .resolve(edit.file));
       // White space is ignored, so that reformatting the source does not break a definition.
       Pattern search =
           Pattern.compile(

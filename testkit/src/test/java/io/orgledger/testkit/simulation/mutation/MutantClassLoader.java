@@ -48,7 +48,7 @@ final class MutantClassLoader extends URLClassLoader {
   @Override
   protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
     // Generated messages are shared, so that each mutant does not load and compile them again.
-    if (!name.startsWith("io.orgledger.") || name.startsWith("io.orgledger.internal.proto.")) {
+    if (!name.startsWith("io.orgledger.") || name.contains(".proto.")) {
       return super.loadClass(name, resolve);
     }
     synchronized (getClassLoadingLock(name)) {

@@ -36,6 +36,9 @@ class MutationTest {
       Method run =
           loader.loadClass(Simulation.class.getName()).getMethod("run", long.class, Consumer.class);
       for (long seed = 1; seed <= MAX_SEED; seed++) {
+        if (Simulation.runsLedger(seed) != mutant.needsLedger()) {
+          continue;
+        }
         Object result = run.invoke(null, seed, null);
         if (result.getClass().getMethod("failure").invoke(result) instanceof Throwable failure) {
           String message = String.valueOf(failure.getMessage());

@@ -2,6 +2,7 @@ package io.orgledger.testkit.simulation.swarm;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.testkit.check.Property;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,15 @@ class SimulationTest {
         .isGreaterThan(50L * SEED_COUNT);
     assertThat(results.stream().mapToLong(Simulation.Result::roundCount).sum())
         .isGreaterThan(10L * SEED_COUNT);
+    for (Property property :
+        List.of(Property.BILLING, Property.CHARGES, Property.CREDIT_LIMITS, Property.JOBS)) {
+      assertThat(
+              results.stream()
+                  .mapToLong(result -> result.ledgerCheckCounts().getOrDefault(property, 0L))
+                  .sum())
+          .as("checks of %s", property)
+          .isGreaterThan(SEED_COUNT / 2);
+    }
   }
 
   @Test
@@ -40,7 +50,7 @@ class SimulationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2})
+  @ValueSource(longs = {1, 4})
   void tracesSeedWithoutChangingIt(long seed) {
     List<String> trace = new ArrayList<>();
 

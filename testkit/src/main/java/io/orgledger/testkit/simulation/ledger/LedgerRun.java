@@ -1,0 +1,182 @@
+package io.orgledger.testkit.simulation.ledger;
+
+import io.orgledger.api.Empty;
+import io.orgledger.api.Outbox.RetryPolicy;
+import io.orgledger.api.Query;
+import io.orgledger.api.RequestId;
+import io.orgledger.api.Write;
+import io.orgledger.internal.execution.Messages;
+import io.orgledger.ledger.Ledger;
+import io.orgledger.ledger.proto.Delivery;
+import io.orgledger.ledger.proto.PageRequest;
+import io.orgledger.ledger.storage.PagedScan;
+import io.orgledger.ledger.webhook.Deliveries;
+import io.orgledger.testkit.check.Findings;
+import io.orgledger.testkit.check.HistoryChecker;
+import io.orgledger.testkit.check.Property;
+import io.orgledger.testkit.history.FinalStateQuery;
+import io.orgledger.testkit.history.RunNames;
+import io.orgledger.testkit.history.proto.FinalState;
+import io.orgledger.testkit.history.proto.Header;
+import io.orgledger.testkit.history.proto.HistoryRecord;
+import io.orgledger.testkit.load.KeySpace;
+import io.orgledger.testkit.simulation.Sampler;
+import io.orgledger.testkit.simulation.SimulatedWorld;
+import io.orgledger.testkit.simulation.cluster.Call;
+import io.orgledger.testkit.simulation.cluster.SimulatedCluster;
+import io.orgledger.testkit.simulation.model.Violation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/** The ledger's part of one seed: its load during the faults, and the check of its history. */
+public final class LedgerRun {
+  private static final RunNames NAMES = new RunNames("m");
+  private static final Query<Empty, FinalState> FINAL_STATE = FinalStateQuery.create(NAMES);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(5);
+
+  /** The time that a key with pending work may go without a saved write. */
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Ends the wait for a key that saves writes forever without finishing its work. */
+  private static final Duration WORK_TIMEOUT = Duration.ofMinutes(5);
+
+  private final SimulatedCluster cluster;
+  private final SimulatedWorld world;
+  private final boolean hasLargeClockJumps;
+  private final List<HistoryRecord> history = new ArrayList<>();
+  private final StoreInspector inspector;
+  private final SimulatedReceiver receiver;
+  private final RecordingClient client;
+  private final LedgerWorkload workload;
+
+  private LedgerRun(SimulatedCluster cluster, Sampler sampler, boolean hasLargeClockJumps) {
+    this.cluster = cluster;
+    this.hasLargeClockJumps = hasLargeClockJumps;
+    world = cluster.getWorld();
+    inspector = new StoreInspector(world);
+    receiver = new SimulatedReceiver(world, sampler, inspector, history);
+    client = new RecordingClient(cluster, sampler, NAMES, hasLargeClockJumps);
+    workload = new LedgerWorkload(world, sampler, NAMES, client);
+  }
+
+  /** Registers the ledger with a cluster that has no replica yet, and starts the load. */
+  public static LedgerRun start(
+      SimulatedCluster cluster, Sampler sampler, boolean hasLargeClockJumps) {
+    var run = new LedgerRun(cluster, sampler, hasLargeClockJumps);
+    cluster.setOtherApplication(Ledger.newApplication(run.receiver));
+    run.workload.start();
+    return run;
+  }
+
+  /** Ends the load and the receiver's failures. Jobs and webhooks go on. */
+  public void stop() {
+    workload.stop();
+    client.stop();
+    receiver.stopFailures();
+  }
+
+  /**
+   * Completes all work on the recovered cluster, checks the history, and returns how many items
+   * each check covered.
+   */
+  public Map<Property, Long> finish() {
+    workload.sendClosingInvoices();
+    client.resolveWrites();
+    // This makes every one-time job and every webhook due, whatever its backoff.
+    world.advanceWallClocks(
+        RetryPolicy.DEFAULT.attemptTimeout().plus(RetryPolicy.DEFAULT.maxBackoff()).plusMinutes(1));
+    // A holder whose clock was days ahead may have postponed a job by as much.
+    long settledMillis =
+        hasLargeClockJumps ? SimulatedWorld.START_WALL_MILLIS : world.getWallMillis();
+    if (hasLargeClockJumps) {
+      retryPostponedDeliveries();
+    }
+    waitForWork(settledMillis)
+        .forEach(state -> history.add(HistoryRecord.newBuilder().setFinalState(state).build()));
+    client
+        .getAttempts()
+        .forEach(attempt -> history.add(HistoryRecord.newBuilder().setAttempt(attempt).build()));
+    Header.Builder header =
+        Header.newBuilder()
+            .setMeter(NAMES.meter())
+            .setKeyCount(workload.getBusyKeyCount())
+            .setPartitionCount(1)
+            .setIsQuiescent(true);
+    history.add(HistoryRecord.newBuilder().setHeader(header).build());
+    history.add(HistoryRecord.newBuilder().setSettledMicros(settledMillis * 1_000).build());
+    Findings findings = HistoryChecker.checkRecords(history);
+    Violation.check(
+        findings.countViolations() == 0,
+        "ledger: %s",
+        String.join("; ", findings.describeViolations()));
+    Map<Property, Long> counts = new EnumMap<>(Property.class);
+    for (Property property : Property.values()) {
+      counts.put(property, findings.getCheckedCount(property));
+    }
+    return counts;
+  }
+
+  /** Does what an operator would for the webhooks that a wrong clock has parked or postponed. */
+  private void retryPostponedDeliveries() {
+    PageRequest request = PageRequest.newBuilder().setLimit(PagedScan.MAX_LIMIT).build();
+    for (int keyIndex = 0; keyIndex < workload.getKeyCount(); keyIndex++) {
+      String key = KeySpace.getKey(keyIndex);
+      for (Delivery delivery :
+          inspector.runQuery(key, Deliveries.LIST, request).requireValue().getDeliveriesList()) {
+        if (!delivery.hasNextAttemptAtMillis()
+            || delivery.getNextAttemptAtMillis() > world.getWallMillis()) {
+          Write<Delivery> write =
+              Write.of(key, RequestId.of(delivery.getId()), Deliveries.RETRY, delivery.getId());
+          Call call =
+              cluster.submitRequest(
+                  cluster.getLiveReplicas().get(0),
+                  "retry",
+                  Messages.encodeWrite(write),
+                  RETRY_TIMEOUT,
+                  response -> {});
+          world.waitUntil(call::isDone, RETRY_TIMEOUT.multipliedBy(2));
+        }
+      }
+    }
+  }
+
+  /** Sends no request, and returns all states at an instant at which none has pending work. */
+  private List<FinalState> waitForWork(long settledMillis) {
+    long startNanos = world.getNanos();
+    long[] versions = new long[workload.getKeyCount()];
+    long[] progressNanos = new long[versions.length];
+    while (true) {
+      List<FinalState> states = new ArrayList<>();
+      boolean isPending = false;
+      for (int keyIndex = 0; keyIndex < versions.length; keyIndex++) {
+        String key = KeySpace.getKey(keyIndex);
+        FinalState state =
+            FinalStateQuery.toState(keyIndex, inspector.runQuery(key, FINAL_STATE, Empty.INSTANCE));
+        states.add(state);
+        if (state.getVersion() != versions[keyIndex]) {
+          versions[keyIndex] = state.getVersion();
+          progressNanos[keyIndex] = world.getNanos();
+        }
+        if (FinalStateQuery.hasPendingWork(state, settledMillis)) {
+          isPending = true;
+          Violation.check(
+              world.getNanos() - progressNanos[keyIndex] < IDLE_TIMEOUT.toNanos()
+                  && world.getNanos() - startNanos < WORK_TIMEOUT.toNanos(),
+              "ledger: key=%s still has %d undelivered webhooks, or a job due before %d: next run at %d",
+              key,
+              state.getPendingWebhookCount(),
+              settledMillis,
+              state.getJob().getNextRunMillis());
+        }
+      }
+      if (!isPending) {
+        return states;
+      }
+      world.runFor(POLL_INTERVAL);
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package io.orgledger.testkit.simulation.ledger;
+
+import io.orgledger.api.Query;
+import io.orgledger.api.QueryResult;
+import io.orgledger.api.StoreAccessSettings;
+import io.orgledger.api.StoreReader;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.direct.DirectStoreReader;
+import io.orgledger.internal.direct.StoreWorker;
+import io.orgledger.internal.direct.StoreWorkers;
+import io.orgledger.internal.store.InMemoryObjectStore;
+import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.testkit.simulation.SimulatedProcess;
+import io.orgledger.testkit.simulation.SimulatedWorld;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads exactly what is saved at the current instant of a simulation, with no fault or latency. */
+final class StoreInspector {
+  private static final int LIST_PAGE_SIZE = 1_000;
+
+  /** A second event queue, so that no event of the simulation runs during a read. */
+  private final SimulatedWorld privateWorld = new SimulatedWorld(0);
+
+  private final StoreReader reader;
+
+  StoreInspector(SimulatedWorld world) {
+    SimulatedProcess process = privateWorld.startProcess("inspector");
+    reader =
+        createReader(
+            process,
+            new InMemoryObjectStore(
+                world.getStore().getObjects(), process::execute, LIST_PAGE_SIZE));
+  }
+
+  /** Returns the product's store reader, running in a simulated process. */
+  static StoreReader createReader(Scheduler process, ObjectStore store) {
+    var worker = new StoreWorker(process, store, Runnable::run, StoreAccessSettings.DEFAULT);
+    return new DirectStoreReader(new StoreWorkers(List.of(worker), () -> {}));
+  }
+
+  <I, R> QueryResult<R> runQuery(String key, Query<I, R> query, I input) {
+    CompletableFuture<QueryResult<R>> result = reader.query(key, query, input);
+    privateWorld.waitUntil(result::isDone, Duration.ofSeconds(1));
+    return result.join();
+  }
+}
