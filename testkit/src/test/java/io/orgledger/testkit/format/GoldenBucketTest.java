@@ -26,10 +26,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every later release must pass these tests with the files of all earlier formats. */
+@ParameterizedClass
+@ValueSource(strings = {"format-1", GoldenBucketTest.RELEASE_FILE_NAME})
 class GoldenBucketTest {
-  private final GoldenBucket bucket = GoldenBucket.load(1);
+  static final String RELEASE_FILE_NAME = "format-release-0.1.0";
+
+  private final GoldenBucket bucket;
+
+  /** The heads of the oldest file do not record past rounds. */
+  private final boolean hasPastRounds;
+
+  GoldenBucketTest(String fileName) {
+    bucket = GoldenBucket.load(fileName);
+    hasPastRounds = fileName.equals(RELEASE_FILE_NAME);
+  }
 
   private static String formatHex(byte[] bytes) {
     return HexFormat.of().formatHex(bytes);
@@ -104,6 +118,9 @@ class GoldenBucketTest {
                     ? Response.Status.STATUS_DUPLICATE
                     : Response.Status.STATUS_SAVED);
         assertThat(response.getVersion()).isEqualTo(step);
+        if (step == 1) {
+          assertThat(response.getRound()).isEqualTo(hasPastRounds ? 1 : 2);
+        }
         assertThat(response.getResult().toByteArray()).isEqualTo(GoldenBucket.getResult(step));
       }
     }
