@@ -39,7 +39,10 @@ public interface Replica extends AutoCloseable {
    */
   void start();
 
-  /** Returns whether the replica serves and is not draining. Use it for a readiness probe. */
+  /**
+   * Returns whether the replica serves, is not draining, and is not cut off from the store. Use it
+   * for a readiness probe. It stays true in a store outage that its peers share.
+   */
   boolean isReady();
 
   /** Returns the replica's name. */

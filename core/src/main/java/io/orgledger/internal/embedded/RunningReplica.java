@@ -173,7 +173,7 @@ final class RunningReplica implements Engine.Listener {
     notifyListeners(listener -> listener.onKeyLost(key, round));
   }
 
-  /** The engine is not ready between being fenced and rejoining, and has no event for that. */
+  /** The engine is not ready while it is fenced or cut off, and has no event for that. */
   private void pollReadiness() {
     ready = engine.isReady();
     loop.schedule(READINESS_POLL_INTERVAL.toNanos(), this::pollReadiness);

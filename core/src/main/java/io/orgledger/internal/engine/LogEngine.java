@@ -7,6 +7,7 @@ import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.execution.OperationRunner;
 import io.orgledger.internal.log.LogWriter;
+import io.orgledger.internal.membership.Connectivity;
 import io.orgledger.internal.membership.Member;
 import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.membership.View;
@@ -216,7 +217,7 @@ public final class LogEngine implements Engine {
 
   @Override
   public boolean isReady() {
-    return serving && state == State.RUNNING;
+    return serving && state == State.RUNNING && membership.getConnectivity() == Connectivity.NORMAL;
   }
 
   @Override
@@ -285,6 +286,16 @@ public final class LogEngine implements Engine {
     @Override
     public long getCommitStallNanos() {
       return current == null ? 0 : current.writer().getCommitStallNanos();
+    }
+
+    @Override
+    public long getStoreResponseCount() {
+      return context.stores().getResponseCount();
+    }
+
+    @Override
+    public boolean hasReceivedRequest() {
+      return router.hasAdmittedCall();
     }
 
     @Override

@@ -30,6 +30,9 @@ final class FailureDetector {
   /** Covers the store's request timeout and backoff, by which recoveries from an outage differ. */
   private static final int OUTAGE_SEAL_WAIT_TICKS = 70;
 
+  /** Far above the longest run of one side's members that a random ring has in an even split. */
+  private static final int PARTITION_DISTANCE_LIMIT = 16;
+
   private static final int MUTUAL_PING_TICKS = 10;
   private static final int MAX_CONCURRENT_READ_COUNT = 64;
 
@@ -44,6 +47,7 @@ final class FailureDetector {
   private final Map<Long, Long> refusalAckCounts = new HashMap<>();
 
   private final long nonMonitorDelayTicks;
+  private long lastExtensionTick = NEVER;
 
   FailureDetector(MembershipParts parts, StoreHealth health) {
     this.parts = parts;
@@ -71,6 +75,35 @@ final class FailureDetector {
     return link.refused || link.getSilentTicks(context.tick) >= context.suspicionTicks;
   }
 
+  /** Monitors past the members of a losing side, so that all their seals are seen at once. */
+  void extendMonitoring() {
+    lastExtensionTick = context.tick;
+  }
+
+  Connectivity computeConnectivity() {
+    if (!health.isStoreLost()) {
+      return Connectivity.NORMAL;
+    }
+    int silentCount = 0;
+    int stalledCount = 0;
+    int committingCount = 0;
+    for (Member peer : overlay.getPeers()) {
+      Link link = links.getLink(peer);
+      if (isSilent(link)) {
+        silentCount++;
+      } else if (link.commitStalled) {
+        stalledCount++;
+      } else if (context.getTicksSince(link.lastAckTick) <= PING_INTERVAL_TICKS) {
+        // An older ack, of a finger, may be from before an outage.
+        committingCount++;
+      }
+    }
+    if (silentCount > stalledCount + committingCount) {
+      return Connectivity.CUT_OFF;
+    }
+    return committingCount > stalledCount ? Connectivity.STORE_LOST : Connectivity.NORMAL;
+  }
+
   void onTick() {
     Set<Link> suspects = new LinkedHashSet<>();
     monitorRingSide(suspects, /* ascending= */ true);
@@ -79,6 +112,14 @@ final class FailureDetector {
       Link link = links.getLink(peer);
       links.monitor(link, FINGER_PING_INTERVAL_TICKS, /* isNeighbor= */ false);
       suspectAfterDelay(suspects, link);
+    }
+    Member reportedWinner = links.findReportedWinner();
+    if (reportedWinner != null) {
+      Link link = links.getLink(reportedWinner);
+      links.monitor(link, PING_INTERVAL_TICKS, /* isNeighbor= */ false);
+      if (link.getSilentTicks(context.tick) > 0) {
+        suspects.add(link);
+      }
     }
     links.getProbedLinks().forEach(link -> suspectAfterDelay(suspects, link));
     updateWatches(suspects);
@@ -114,7 +155,8 @@ final class FailureDetector {
     long selfLogId = context.getSelf().logId();
     long position = selfLogId;
     int aliveCount = 0;
-    int distanceLimit = Overlay.NEIGHBORS_PER_SIDE;
+    boolean isExtended = context.getTicksSince(lastExtensionTick) <= PeerLinks.RECENT_ACK_TICKS;
+    int distanceLimit = isExtended ? PARTITION_DISTANCE_LIMIT : Overlay.NEIGHBORS_PER_SIDE;
     for (int distance = 0;
         distance < distanceLimit && aliveCount < Overlay.NEIGHBORS_PER_SIDE;
         distance++) {
@@ -129,7 +171,12 @@ final class FailureDetector {
         suspects.add(link);
       }
       RootWatch watch = watches.get(position);
-      if (!isSilent(link)) {
+      if (isExtended) {
+        aliveCount += context.getTicksSince(link.lastAckTick) <= PeerLinks.RECENT_ACK_TICKS ? 1 : 0;
+      } else if (!isSilent(link) && link.commitStalled && !health.hasRecentFailure()) {
+        // A member without the store cannot seal its own neighbors.
+        distanceLimit++;
+      } else if (!isSilent(link)) {
         aliveCount += link.lastAckTick == NEVER ? 0 : 1;
       } else if (watch != null && watch.isAdvancing()) {
         aliveCount++;
@@ -176,7 +223,8 @@ final class FailureDetector {
     if (watch == null) {
       long silenceStartTick = context.tick - link.getSilentTicks(context.tick);
       boolean isMutual =
-          !isSilent(link) || silenceStartTick - link.lastNeighborPingTick <= MUTUAL_PING_TICKS;
+          (!isSilent(link) && link.commitStalled)
+              || silenceStartTick - link.lastNeighborPingTick <= MUTUAL_PING_TICKS;
       watch = new RootWatch(parts, health, this::findSealReason, link, isMutual);
       watches.put(link.logId, watch);
       context.metrics.getCounter("suspicions_total").increment();
@@ -203,7 +251,7 @@ final class FailureDetector {
       long waitTicks = watch.isMutual ? context.sealWaitTicks : parts.challenge().getAnswerTicks();
       return stalledTicks >= waitTicks ? LogSealer.Reason.SUSPECTED : null;
     }
-    boolean isStoreImpaired = health.hasRecentFailure() || isAnotherPeerStalled(link);
+    boolean isStoreImpaired = health.hasRecentFailure() || link.storeAnswering;
     return link.commitStalled
             && stalledTicks >= (isStoreImpaired ? OUTAGE_SEAL_WAIT_TICKS : context.sealWaitTicks)
         ? LogSealer.Reason.STORE_UNREACHABLE
@@ -217,15 +265,6 @@ final class FailureDetector {
       reachedCount += links.getLink(peer).lastAckNumber > sinceAckCount ? 1 : 0;
     }
     return 2 * reachedCount >= overlay.getPeers().size() + 1;
-  }
-
-  private boolean isAnotherPeerStalled(Link suspect) {
-    for (Member peer : overlay.getPeers()) {
-      if (peer.logId() != suspect.logId && links.getLink(peer).commitStalled) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private int findNeighborRank(long logId) {

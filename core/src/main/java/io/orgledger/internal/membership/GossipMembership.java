@@ -66,6 +66,7 @@ public final class GossipMembership implements Membership {
 
   private @Nullable Host host;
   private Phase phase = new Inactive();
+  private Connectivity connectivity = Connectivity.NORMAL;
   private boolean hasOpenedLog;
   private boolean draining;
 
@@ -97,7 +98,7 @@ public final class GossipMembership implements Membership {
             gossip,
             publisher,
             localHealth,
-            () -> phase instanceof Serving serving && serving.health().isCommitStalled(),
+            () -> phase instanceof Serving serving ? serving.health() : null,
             message -> getHost().onMessage(message.getSender().getLogId(), message.getOwnership()));
     table.addListener((member, source) -> onMemberChanged(member));
     metrics.setGauge("live_members", () -> table.getRing().size());
@@ -115,6 +116,11 @@ public final class GossipMembership implements Membership {
   @Override
   public View getView() {
     return hasOwnLog() ? publisher.getView() : View.EMPTY;
+  }
+
+  @Override
+  public Connectivity getConnectivity() {
+    return connectivity;
   }
 
   @Override
@@ -200,6 +206,7 @@ public final class GossipMembership implements Membership {
       serving.detector().stop();
     }
     phase = nextPhase;
+    connectivity = computeConnectivity();
   }
 
   private void join() {
@@ -255,7 +262,8 @@ public final class GossipMembership implements Membership {
     }
     StoreHealth health = new StoreHealth(context, getHost());
     FailureDetector detector = new FailureDetector(parts, health);
-    setPhase(new Serving(health, detector, new PartitionRule(context, getHost(), links, detector)));
+    setPhase(
+        new Serving(health, detector, new PartitionRule(parts, getHost(), detector, localHealth)));
     hasOpenedLog = true;
     LOGGER.info(
         "replica {} joined: log={} generation={} liveMemberCount={}",
@@ -278,7 +286,7 @@ public final class GossipMembership implements Membership {
     context.tick++;
     localHealth.onTick();
     if (phase instanceof Serving serving) {
-      if (getHost().getCommitStallNanos() > 0) {
+      if (getHost().hasReceivedRequest()) {
         localHealth.recordActivity();
       }
       serving.health().beginTick();
@@ -294,6 +302,17 @@ public final class GossipMembership implements Membership {
       join();
     }
     links.onTick();
+    connectivity = computeConnectivity();
+  }
+
+  private Connectivity computeConnectivity() {
+    if (phase instanceof Serving serving) {
+      return serving.detector().computeConnectivity();
+    }
+    boolean isCutOff =
+        (phase instanceof SelfSealing sealing && sealing.winnerLogId() != 0)
+            || (phase instanceof Fenced fenced && fenced.gate().isCutOff());
+    return isCutOff ? Connectivity.CUT_OFF : Connectivity.NORMAL;
   }
 
   private void sealOwnLog(LogSealer.Reason reason, long winnerLogId) {

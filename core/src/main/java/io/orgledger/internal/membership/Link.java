@@ -43,6 +43,7 @@ final class Link {
   boolean refused;
 
   boolean commitStalled;
+  boolean storeAnswering;
   long sealWaitExtensionTicks;
 
   Link(long logId, String address, long firstSequence) {

@@ -2,9 +2,8 @@ package io.orgledger.internal.membership;
 
 import static io.orgledger.internal.membership.MembershipContext.NEVER;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
-
-import java.time.Duration;
 
 /**
  * Predicts stalls of this replica's protocol thread, so that its acks can ask its monitors to wait
@@ -14,7 +13,7 @@ final class LocalHealth {
   /**
    * The first requests load classes and run in the interpreter, in events that can take seconds.
    */
-  private static final int COLD_BUSY_TICK_COUNT = 20;
+  private static final int COLD_TICKS = 20;
 
   private static final long COLD_EXTENSION_NANOS = MILLISECONDS.toNanos(1500);
 
@@ -29,19 +28,17 @@ final class LocalHealth {
   private long lastTickNanos;
   private long extensionNanos;
   private long extensionTick = NEVER;
-  private long lastBusyTick = NEVER;
-  private long busyTickCount;
+  private long firstActivityTick = NEVER;
 
   LocalHealth(MembershipContext context) {
     this.context = context;
     lastTickNanos = context.scheduler.getNanos();
   }
 
-  /** Notes that the replica has worked on requests during this tick. */
+  /** Notes that the replica has received a request or a handoff message. */
   void recordActivity() {
-    if (lastBusyTick != context.tick) {
-      lastBusyTick = context.tick;
-      busyTickCount++;
+    if (firstActivityTick == NEVER) {
+      firstActivityTick = context.tick;
     }
   }
 
@@ -59,8 +56,14 @@ final class LocalHealth {
     }
   }
 
+  /** Returns the length of a stall that recent stalls make likely. */
+  long getStallMarginTicks() {
+    return context.toTicks(extensionNanos);
+  }
+
   int getSealWaitExtensionMillis() {
-    long coldNanos = busyTickCount < COLD_BUSY_TICK_COUNT ? COLD_EXTENSION_NANOS : 0;
-    return (int) Duration.ofNanos(Math.max(coldNanos, extensionNanos)).toMillis();
+    boolean isCold =
+        firstActivityTick == NEVER || context.getTicksSince(firstActivityTick) < COLD_TICKS;
+    return (int) NANOSECONDS.toMillis(Math.max(isCold ? COLD_EXTENSION_NANOS : 0, extensionNanos));
   }
 }

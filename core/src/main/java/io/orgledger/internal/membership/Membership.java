@@ -17,6 +17,9 @@ public interface Membership {
    */
   View getView();
 
+  /** Returns the state as of the last tick. Cheap enough to call for each request. */
+  Connectivity getConnectivity();
+
   /**
    * Sends {@code message} directly or through a relay. It reaches the process that writes or wrote
    * {@code logId} at most once, and the receiver's view has the sender's current state by then.
@@ -60,6 +63,11 @@ public interface Membership {
 
     /** Returns for how long the root put in flight has had no outcome; 0 if none is in flight. */
     long getCommitStallNanos();
+
+    /** Returns the number of the replica's requests that the store has served or throttled. */
+    long getStoreResponseCount();
+
+    boolean hasReceivedRequest();
 
     /** Sets the value that later roots publish. */
     void setReachability(Reachability reachability);

@@ -9,8 +9,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Dispatches the messages that arrive from peers. */
 final class MessageReceiver implements Network.Listener {
@@ -22,7 +23,10 @@ final class MessageReceiver implements Network.Listener {
   private final Gossip gossip;
   private final ViewPublisher publisher;
   private final LocalHealth localHealth;
-  private final BooleanSupplier isCommitStalled;
+
+  /** Returns null while no log is open. */
+  private final Supplier<@Nullable StoreHealth> findStoreHealth;
+
   private final Consumer<PeerMessage> onOwnershipMessage;
   private final DuplicateFilter duplicateFilter = new DuplicateFilter();
   private final Set<Long> ownLogIds = new LinkedHashSet<>();
@@ -38,14 +42,14 @@ final class MessageReceiver implements Network.Listener {
       Gossip gossip,
       ViewPublisher publisher,
       LocalHealth localHealth,
-      BooleanSupplier isCommitStalled,
+      Supplier<@Nullable StoreHealth> findStoreHealth,
       Consumer<PeerMessage> onOwnershipMessage) {
     this.context = context;
     this.links = links;
     this.gossip = gossip;
     this.publisher = publisher;
     this.localHealth = localHealth;
-    this.isCommitStalled = isCommitStalled;
+    this.findStoreHealth = findStoreHealth;
     this.onOwnershipMessage = onOwnershipMessage;
   }
 
@@ -119,9 +123,12 @@ final class MessageReceiver implements Network.Listener {
   }
 
   private Ack.Builder buildAck(long targetLogId) {
+    StoreHealth storeHealth = findStoreHealth.get();
+
     return Ack.newBuilder()
         .setWrongProcess(!isOwnLog(targetLogId))
-        .setCommitStalled(isCommitStalled.getAsBoolean())
+        .setCommitStalled(storeHealth != null && storeHealth.isCommitStalled())
+        .setStoreAnswering(storeHealth != null && storeHealth.isStoreAnswering())
         .setSealWaitExtensionMillis(localHealth.getSealWaitExtensionMillis())
         .setTableDigest(context.table.getDigest());
   }

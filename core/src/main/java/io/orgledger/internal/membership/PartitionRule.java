@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * the members it reaches and publishes that in its roots, and the smaller side seals itself.
  *
  * <p>A count is published while it still grows, since an undercount makes nobody yield. A replica
- * compares its own count only once that has stopped growing.
+ * yields only once its own count has stopped growing. Until then it names the winner to its peers,
+ * which may have no link across the partition, and which then check that for themselves.
  */
 final class PartitionRule {
   /** A link that answered this recently before its silence has no connection set-up to wait for. */
@@ -24,9 +25,12 @@ final class PartitionRule {
   private static final int COLD_ISOLATED_YIELD_TICKS = 70;
   private static final int COLD_YIELD_TICKS = 150;
 
-  private static final int CENSUS_INTERVAL_TICKS = 10;
-  private static final int CENSUS_SETTLE_TICKS = 4;
-  private static final int REACHED_TICKS = 25;
+  /** Sides that share members have a relay, or one count is stale. Both resolve within this. */
+  private static final int OVERLAP_YIELD_TICKS = 50;
+
+  /** The count stays published for the members of the other side that notice the partition late. */
+  private static final int LINGER_TICKS = 15;
+
   private static final int REPORT_TICKS = 80;
 
   /** A total order in which the best replica never yields, so one side always stays. */
@@ -37,107 +41,130 @@ final class PartitionRule {
 
   private record Side(Reachability reachability, long logId) {}
 
+  private final MembershipParts parts;
   private final MembershipContext context;
   private final Membership.Host host;
   private final PeerLinks links;
   private final FailureDetector detector;
+  private final LocalHealth localHealth;
 
-  private Reachability reachability = Reachability.getDefaultInstance();
+  private @Nullable Census census;
   private boolean lostWarmLink;
-  private long censusStartTick = NEVER;
-  private long lastGrowthTick;
+  private long lastRivalTick = NEVER;
 
   PartitionRule(
-      MembershipContext context, Membership.Host host, PeerLinks links, FailureDetector detector) {
-    this.context = context;
+      MembershipParts parts,
+      Membership.Host host,
+      FailureDetector detector,
+      LocalHealth localHealth) {
+    this.parts = parts;
+    context = parts.context();
+    links = parts.links();
     this.host = host;
-    this.links = links;
     this.detector = detector;
+    this.localHealth = localHealth;
   }
 
   /** Runs once per tick. Returns the link to a member that this replica must yield to, or null. */
   @Nullable Link findWinner() {
     List<RootWatch> rivals = new ArrayList<>();
-    long longestSilenceTicks = 0;
+    boolean needsCensus = false;
     for (RootWatch watch : detector.getWatches()) {
       Link link = watch.link;
+      long silentTicks = link.getSilentTicks(context.tick);
+      boolean isWarm = context.getTicksSince(link.lastAckTick) - silentTicks <= WARM_LINK_TICKS;
       if (detector.isSilent(link) && watch.isAdvancing()) {
         rivals.add(watch);
-        long silentTicks = link.getSilentTicks(context.tick);
-        longestSilenceTicks = Math.max(longestSilenceTicks, silentTicks);
-        lostWarmLink |= context.getTicksSince(link.lastAckTick) - silentTicks <= WARM_LINK_TICKS;
+        lastRivalTick = context.tick;
+        lostWarmLink |= isWarm;
+        needsCensus |= isConfirmed() || silentTicks >= COLD_CENSUS_TICKS;
       }
+      // Counting before the root is known to advance has the count published by then.
+      needsCensus |=
+          links.isReportedWinner(link)
+              || (isWarm && detector.isSilent(link) && !link.refused && !watch.isPresumedDead());
     }
-    if (rivals.isEmpty()) {
-      if (detector.getWatches().isEmpty()) {
+    if (!needsCensus) {
+      if (detector.getWatches().isEmpty() && context.getTicksSince(lastRivalTick) > LINGER_TICKS) {
         endCensus();
       }
       return null;
     }
-    // A replica whose peers were all on its own side has lost no link, and relies on their reports.
-    boolean isConfirmed =
-        lostWarmLink || context.getTicksSince(links.getLastPartitionReportTick()) <= REPORT_TICKS;
-    if (!isConfirmed && longestSilenceTicks < COLD_CENSUS_TICKS) {
-      return null;
+    if (census == null) {
+      census = new Census(parts);
     }
-    updateCensus();
-    if (context.getTicksSince(lastGrowthTick) < CENSUS_SETTLE_TICKS) {
-      return null;
-    }
-    long coldTicks =
-        reachability.getMemberCount() == 1 ? COLD_ISOLATED_YIELD_TICKS : COLD_YIELD_TICKS;
-    long minSilentTicks = isConfirmed ? context.sealWaitTicks : coldTicks;
-    Side ownSide = new Side(reachability, context.getSelf().logId());
-    for (RootWatch rival : rivals) {
-      Side otherSide = new Side(rival.getPublishedReachability(), rival.link.logId);
-      if (rival.link.getSilentTicks(context.tick) >= minSilentTicks
-          && SIDE_ORDER.compare(otherSide, ownSide) > 0) {
-        return rival.link;
-      }
-    }
-    return null;
+    census.updateCount(lostWarmLink);
+    host.setReachability(census.getReachability());
+    return census.hasAnswers() ? compareSides(census, rivals) : null;
   }
 
-  private void updateCensus() {
-    if (censusStartTick == NEVER) {
-      censusStartTick = context.tick;
-    }
-    boolean isPingDue = context.getTicksSince(censusStartTick) % CENSUS_INTERVAL_TICKS == 0;
-    long oldestAckTick = Math.max(censusStartTick, context.tick - REACHED_TICKS);
-    long selfLogId = context.getSelf().logId();
-    int memberCount = 1;
-    long lowestLogId = selfLogId;
-    for (Member member : context.table.getRing().values()) {
-      if (member.logId() == selfLogId) {
+  private @Nullable Link compareSides(Census ownCensus, List<RootWatch> rivals) {
+    Side ownSide = new Side(ownCensus.getReachability(), context.getSelf().logId());
+    int ownCount = ownSide.reachability().getMemberCount();
+    Link expectedWinner = null;
+    Link winner = null;
+    for (RootWatch rival : rivals) {
+      Side otherSide = new Side(rival.getPublishedReachability(), rival.link.logId);
+      int otherCount = otherSide.reachability().getMemberCount();
+      if (SIDE_ORDER.compare(otherSide, ownSide) < 0) {
+        if (otherCount > 1) {
+          detector.extendMonitoring();
+        }
         continue;
       }
-      Link link = links.getLink(member);
-      if (isPingDue) {
-        links.pingOnce(link, lostWarmLink);
+      // The silence may be this replica's own delay in reading the acks.
+      long silentTicks =
+          rival.link.getSilentTicks(context.tick) - localHealth.getStallMarginTicks();
+      if (silentTicks < 0) {
+        continue;
       }
-      if (link.lastAckTick >= oldestAckTick) {
-        memberCount++;
-        lowestLogId = Math.min(lowestLogId, member.logId());
+      ownCensus.includeAllMembers();
+      // One member of tolerance, for a join that only the other side has seen.
+      boolean overlaps = ownCount + otherCount > context.table.getRing().size() + 1;
+      long minSilentTicks = getMinSilentTicks(rival.link, ownCount);
+      if (ownCensus.isSettled()
+          && silentTicks >= Math.max(minSilentTicks, overlaps ? OVERLAP_YIELD_TICKS : 0)) {
+        winner = rival.link;
+      }
+      if (!overlaps && isConfirmed()) {
+        expectedWinner = rival.link;
       }
     }
-    if (memberCount > reachability.getMemberCount()) {
-      lastGrowthTick = context.tick;
+    if (expectedWinner != null) {
+      reportWinner(expectedWinner);
     }
-    publish(
-        Reachability.newBuilder().setMemberCount(memberCount).setLowestLogId(lowestLogId).build());
+    return winner;
+  }
+
+  private long getMinSilentTicks(Link rival, int ownCount) {
+    if (links.isReportedWinner(rival)) {
+      // The rival had been silent to the reporter for at least the suspicion timeout.
+      return context.sealWaitTicks - context.suspicionTicks;
+    }
+    if (isConfirmed()) {
+      return context.sealWaitTicks;
+    }
+    return ownCount == 1 ? COLD_ISOLATED_YIELD_TICKS : COLD_YIELD_TICKS;
+  }
+
+  /**
+   * A replica whose peers were all on its own side has lost no link, and relies on their reports.
+   */
+  private boolean isConfirmed() {
+    return lostWarmLink
+        || context.getTicksSince(links.getLastPartitionReportTick()) <= REPORT_TICKS;
+  }
+
+  private void reportWinner(Link winner) {
+    for (Member peer : parts.overlay().getPeers()) {
+      links.reportWinner(links.getLink(peer), winner.logId);
+    }
   }
 
   private void endCensus() {
     lostWarmLink = false;
-    censusStartTick = NEVER;
+    census = null;
     // A count from before a partition would make both of its sides yield.
-    publish(Reachability.getDefaultInstance());
-  }
-
-  private void publish(Reachability value) {
-    if (!value.equals(reachability)) {
-      reachability = value;
-      host.setReachability(value);
-    }
+    host.setReachability(Reachability.getDefaultInstance());
   }
 }

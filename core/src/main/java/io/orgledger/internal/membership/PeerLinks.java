@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Sends messages and pings to members, and routes them through a relay where a link is cut. */
 final class PeerLinks {
@@ -48,6 +49,7 @@ final class PeerLinks {
 
   private static final int MAX_IMMEDIATE_PING_COUNT = 3;
   private static final int IDLE_LINK_TICKS = 300;
+  private static final int WINNER_REPORT_TICKS = 20;
 
   private final MembershipContext context;
   private final Network network;
@@ -67,6 +69,8 @@ final class PeerLinks {
   private long sentMessageCount;
   private long ackCount;
   private long lastPartitionReportTick = NEVER;
+  private long reportedWinnerLogId;
+  private long winnerReportTick = NEVER;
 
   PeerLinks(
       MembershipContext context,
@@ -102,6 +106,23 @@ final class PeerLinks {
     return lastPartitionReportTick;
   }
 
+  /** Returns the live member that a peer has lately named as the winner of a partition, or null. */
+  @Nullable Member findReportedWinner() {
+    return context.getTicksSince(winnerReportTick) > WINNER_REPORT_TICKS
+        ? null
+        : context.table.getRing().get(reportedWinnerLogId);
+  }
+
+  boolean isReportedWinner(Link link) {
+    return link.logId == reportedWinnerLogId && findReportedWinner() != null;
+  }
+
+  void reportWinner(Link link, long winnerLogId) {
+    Ping.Builder ping =
+        Ping.newBuilder().setRelayAddress(link.relayAddress).setWinnerLogId(winnerLogId);
+    send(link, PeerMessage.newBuilder().setPing(ping));
+  }
+
   Collection<Link> getProbedLinks() {
     return probedLinks;
   }
@@ -109,6 +130,10 @@ final class PeerLinks {
   void sendOwnershipMessage(Member target, OwnershipMessage message) {
     Link link = getLink(target);
     link.mayHaveMessagesInFlight = true;
+    if (link.refused && probedLinks.contains(link)) {
+      // Each attempt would be refused and resent at once. The next ack reports the loss.
+      return;
+    }
     sentMessageCount++;
     send(link, PeerMessage.newBuilder().setOwnership(message).setSequence(link.nextSequence++));
   }
@@ -139,6 +164,13 @@ final class PeerLinks {
     }
     if (message.getPing().getReportsPartition()) {
       lastPartitionReportTick = context.tick;
+    }
+    long winnerLogId = message.getPing().getWinnerLogId();
+    if (winnerLogId != 0
+        && winnerLogId != context.getSelf().logId()
+        && findReportedWinner() == null) {
+      reportedWinnerLogId = winnerLogId;
+      winnerReportTick = context.tick;
     }
     if (message.getPing().getFromNeighbor()) {
       link.lastNeighborPingTick = context.tick;
@@ -223,7 +255,11 @@ final class PeerLinks {
     link.silenceStartTick = NEVER;
     boolean wasRefused = link.refused;
     link.refused = false;
+    if (wasRefused) {
+      reportLoss(link);
+    }
     link.commitStalled = ack.getCommitStalled();
+    link.storeAnswering = ack.getStoreAnswering();
     link.sealWaitExtensionTicks =
         context.toTicks(MILLISECONDS.toNanos(ack.getSealWaitExtensionMillis()));
     String route = ack.getRelayAddress();

@@ -23,6 +23,7 @@ final class RejoinGate {
   private final long ackCountAtFence;
   private boolean checkInProgress;
   private boolean othersAreDead;
+  private boolean cutOff;
 
   /**
    * Creates the gate of one fence.
@@ -37,8 +38,14 @@ final class RejoinGate {
     directory = parts.directory();
     challenge = parts.challenge();
     this.winnerLogId = winnerLogId;
+    cutOff = winnerLogId != 0;
     earliestTick = context.tick + backoffTicks;
     ackCountAtFence = links.getAckCount();
+  }
+
+  /** Returns whether the members that this replica would forward to do not answer. */
+  boolean isCutOff() {
+    return cutOff;
   }
 
   /** Runs once per tick. Returns whether the replica may rejoin now. */
@@ -54,7 +61,9 @@ final class RejoinGate {
       reached |=
           link.lastAckNumber > ackCountAtFence
               && context.getTicksSince(link.lastAckTick) <= PeerLinks.RECENT_ACK_TICKS;
+      cutOff |= link.getSilentTicks(context.tick) >= context.sealWaitTicks;
     }
+    cutOff &= !reached;
     if (context.tick < earliestTick) {
       return false;
     }

@@ -99,7 +99,10 @@ final class RootWatch {
       return !requestInFlight && ageTicks >= UNREADABLE_POLL_TICKS;
     }
     // In a partition, writes wait until one side has read the other's count, and then its seal.
-    int intervalTicks = isMutual ? (isAdvancing() ? 1 : FAST_POLL_TICKS) : SLOW_POLL_TICKS;
+    boolean isInPartition =
+        (isMutual && isAdvancing())
+            || (getPublishedReachability().getMemberCount() > 0 && !isPresumedDead());
+    int intervalTicks = isInPartition ? 1 : isMutual ? FAST_POLL_TICKS : SLOW_POLL_TICKS;
     return !requestInFlight && (ageTicks >= intervalTicks || policy.findSealReason(this) != null);
   }
 

@@ -2,6 +2,10 @@ package io.orgledger.internal.membership;
 
 import static io.orgledger.internal.membership.MembershipContext.NEVER;
 
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+
 /**
  * Advances this replica's root on request, and measures the time during which that works. A wait
  * before a seal is counted in that time, so a store outage extends it by its own length.
@@ -11,6 +15,8 @@ final class StoreHealth {
   private static final int TICKS_PER_COMMIT = 3;
 
   private static final int FAILURE_MEMORY_TICKS = 100;
+  private static final int PROBE_INTERVAL_TICKS = 3;
+  private static final int RESPONSE_MEMORY_TICKS = 50;
 
   private final MembershipContext context;
   private final Membership.Host host;
@@ -19,6 +25,12 @@ final class StoreHealth {
   private long lastCommitTick = NEVER;
   private long lastFailureTick = NEVER;
   private long healthyTickCount;
+  private long stalledTickCount;
+  private long storeResponseCount;
+  private long lastProbeTick = NEVER;
+
+  /** When the store last answered a request although a commit had stalled. */
+  private long lastResponseTick = NEVER;
 
   /** Creates the state for one open log. */
   StoreHealth(MembershipContext context, Membership.Host host) {
@@ -39,6 +51,16 @@ final class StoreHealth {
     return host.getCommitStallNanos() >= context.settings.suspicionTimeoutNanos();
   }
 
+  /** Returns whether the store has answered nothing since a commit stalled a seal wait ago. */
+  boolean isStoreLost() {
+    return stalledTickCount >= context.sealWaitTicks && !isStoreAnswering();
+  }
+
+  /** A commit that stalls while the store answers is slow, as under overload, and not cut off. */
+  boolean isStoreAnswering() {
+    return context.getTicksSince(lastResponseTick) < RESPONSE_MEMORY_TICKS;
+  }
+
   void recordFailure() {
     lastFailureTick = context.tick;
   }
@@ -49,8 +71,15 @@ final class StoreHealth {
   }
 
   void beginTick() {
-    if (isCommitStalled()) {
+    long responseCount = host.getStoreResponseCount();
+    if (stalledTickCount > 0 && responseCount != storeResponseCount) {
+      lastResponseTick = context.tick;
+    }
+    storeResponseCount = responseCount;
+    stalledTickCount = isCommitStalled() ? stalledTickCount + 1 : 0;
+    if (stalledTickCount > 0) {
       recordFailure();
+      probeIfDue();
     } else if (context.getTicksSince(lastCommitTick) <= TICKS_PER_COMMIT) {
       healthyTickCount++;
     }
@@ -64,6 +93,20 @@ final class StoreHealth {
           () -> {
             commitInFlight = false;
             lastCommitTick = context.tick;
+          });
+    }
+  }
+
+  /** Does not wait for earlier probes, which the end of an outage may leave to time out. */
+  private void probeIfDue() {
+    if (context.getTicksSince(Math.max(lastProbeTick, lastResponseTick)) >= PROBE_INTERVAL_TICKS) {
+      lastProbeTick = context.tick;
+      context.store.get(
+          GetRequest.of(ObjectNames.CHALLENGE),
+          result -> {
+            if (ObjectStore.isResponse(result)) {
+              lastResponseTick = context.tick;
+            }
           });
     }
   }

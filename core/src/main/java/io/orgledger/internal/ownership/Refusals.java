@@ -13,6 +13,8 @@ final class Refusals {
       createUnavailable("overloaded", "writes arrive faster than checkpoints complete");
   static final Response TIMEOUT = createUnavailable("timeout", "no answer within the timeout");
   static final Response NO_OWNER = createUnavailable("no_owner", "no replica holds the key");
+  static final Response CUT_OFF =
+      createUnavailable("cut_off", "the replica is cut off from its peers; retry on another");
   static final Response STOPPED = createUnavailable("stopped", "the replica is stopping");
 
   private Refusals() {}

@@ -7,6 +7,7 @@ import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Prefetcher;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.membership.Connectivity;
 import io.orgledger.internal.membership.Member;
 import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.ownership.Call.Location;
@@ -52,6 +53,7 @@ public final class Router {
   private final Metrics.Counter forwardNanos;
   private final Metrics.Counter overloadCount;
   private final Metrics.Counter timeoutCount;
+  private final Metrics.Counter cutOffCount;
   private List<Call> arrivedCalls = new ArrayList<>();
   private boolean routingScheduled;
 
@@ -63,6 +65,7 @@ public final class Router {
   private long lastForwardId;
   private boolean sweepScheduled;
   private boolean accepting = true;
+  private boolean hasAdmittedCall;
 
   public Router(
       Scheduler scheduler, Membership membership, OwnershipSettings settings, Metrics metrics) {
@@ -74,6 +77,7 @@ public final class Router {
     forwardNanos = metrics.getCounter("forward_nanoseconds_total");
     overloadCount = metrics.getCounter("refused_requests_total{reason=\"overloaded\"}");
     timeoutCount = metrics.getCounter("refused_requests_total{reason=\"timeout\"}");
+    cutOffCount = metrics.getCounter("refused_requests_total{reason=\"cut_off\"}");
     metrics.setGauge("pending_requests", pending::getCount);
   }
 
@@ -140,6 +144,10 @@ public final class Router {
     return pending.getCount();
   }
 
+  public boolean hasAdmittedCall() {
+    return hasAdmittedCall;
+  }
+
   /** Refuses all later calls; peers try another replica. */
   public void stopAccepting() {
     accepting = false;
@@ -160,10 +168,14 @@ public final class Router {
   private void admitCall(Call call) {
     if (!accepting) {
       sendAnswer(call, Refusals.STOPPED, true);
+    } else if (isCutOff()) {
+      cutOffCount.increment();
+      sendAnswer(call, Refusals.CUT_OFF, true);
     } else if (!pending.tryAdd(call, scheduler::getNanos)) {
       overloadCount.increment();
       sendAnswer(call, Refusals.OVERLOADED, false);
     } else {
+      hasAdmittedCall = true;
       scheduleSweep();
       arrivedCalls.add(call);
       if (arrivedCalls.size() == Prefetcher.GROUP_SIZE) {
@@ -323,16 +335,15 @@ public final class Router {
   }
 
   /**
-   * Answers a call at its deadline. One that waits for the store keeps its capacity until the owner
-   * returns it, or an outage would fill the owner's queues without bound.
+   * Answers a call without its outcome. One that waits for the store keeps its capacity until the
+   * owner returns it, or an outage would fill the owner's queues without bound.
    */
-  private void expireCall(Call call) {
-    timeoutCount.increment();
+  private void expireCall(Call call, Response refusal, boolean retry) {
     if (call.location == Location.LOCAL) {
       call.location = Location.EXPIRED;
-      answerCall(call, Refusals.TIMEOUT, false);
+      answerCall(call, refusal, retry);
     } else {
-      completeCall(call, Refusals.TIMEOUT);
+      finishCall(call, refusal, retry);
     }
   }
 
@@ -380,6 +391,10 @@ public final class Router {
     }
   }
 
+  private boolean isCutOff() {
+    return membership.getConnectivity() == Connectivity.CUT_OFF;
+  }
+
   private void scheduleSweep() {
     if (!sweepScheduled && pending.getCount() > 0) {
       sweepScheduled = true;
@@ -389,6 +404,12 @@ public final class Router {
 
   /** Applies deadlines and resends; one periodic pass is cheaper than a timer for each call. */
   private void sweepCalls() {
+    if (isCutOff()) {
+      for (Call call : pending.selectCalls(call -> !call.isAnswered())) {
+        cutOffCount.increment();
+        expireCall(call, Refusals.CUT_OFF, true);
+      }
+    }
     long nowNanos = scheduler.getNanos();
     Set<Long> unresponsiveLogIds = new LinkedHashSet<>();
     for (Call call :
@@ -398,7 +419,8 @@ public final class Router {
                     || (call.location == Location.FORWARDED
                         && nowNanos - call.sentNanos > UNRESPONSIVE_NANOS))) {
       if (nowNanos - call.deadlineNanos >= 0) {
-        expireCall(call);
+        timeoutCount.increment();
+        expireCall(call, Refusals.TIMEOUT, false);
       } else {
         unresponsiveLogIds.add(call.targetLogId);
         if (nowNanos - call.sentNanos > RESEND_NANOS * Math.min(call.attempt, MAX_RESEND_FACTOR)) {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,9 @@ public final class Connection<T> {
    */
   private static final long MAX_DELIVERED_BYTES_PER_TURN = 32 << 10;
 
+  /** Urgent messages beyond this many wait in order with the others. */
+  private static final int MAX_URGENT_COUNT = 64;
+
   /** The heap that a queued message needs beyond its encoded size. */
   private static final int MESSAGE_OVERHEAD_BYTES = 64;
 
@@ -45,6 +49,7 @@ public final class Connection<T> {
   private final AtomicLong totalQueuedBytes;
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicLong undeliveredBytes = new AtomicLong();
+  private final AtomicInteger urgentCount = new AtomicInteger();
   private final Promise<Void> closed = Promise.promise();
 
   private final Queue<Delivery> deliveries = new ConcurrentLinkedQueue<>();
@@ -76,6 +81,11 @@ public final class Connection<T> {
   public interface Listener<T> {
     /** Runs on the network thread; an exception closes the connection. */
     T decodeFrame(byte[] frame) throws IOException;
+
+    /** Returns whether {@code message} overtakes all queued work. Network thread. */
+    default boolean isUrgent(T message) {
+      return false;
+    }
 
     void onMessage(T message);
 
@@ -184,6 +194,15 @@ public final class Connection<T> {
 
   private void deliverFrame(FrameSocket source, byte[] frame) throws IOException {
     T message = listener.decodeFrame(frame);
+    if (listener.isUrgent(message) && urgentCount.get() < MAX_URGENT_COUNT) {
+      urgentCount.incrementAndGet();
+      loop.executeUrgently(
+          () -> {
+            urgentCount.decrementAndGet();
+            listener.onMessage(message);
+          });
+      return;
+    }
     long byteCount = (long) frame.length + MESSAGE_OVERHEAD_BYTES;
     if (queueDelivery(byteCount, () -> listener.onMessage(message)) > MAX_UNDELIVERED_BYTES) {
       source.setPaused(true);

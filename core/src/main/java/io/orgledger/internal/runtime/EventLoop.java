@@ -1,5 +1,6 @@
 package io.orgledger.internal.runtime;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.util.concurrent.EventExecutor;
@@ -12,8 +13,7 @@ import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.internal.VertxInternal;
 import java.security.SecureRandom;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -26,9 +26,14 @@ import java.util.random.RandomGenerator;
  * <p>With up to two processors the protocol thread also does the I/O, since a second thread would
  * only add context switches. With more, the store and the network have a thread each, which takes
  * signing, TLS, encoding and system calls off the protocol thread.
+ *
+ * <p>Queued tasks run in batches. A long batch is interrupted for I/O and for urgent tasks, so that
+ * an overloaded replica does not look dead. Timers wait for its end, and so measure the backlog.
  */
 public final class EventLoop implements Scheduler, Executor, AutoCloseable {
   private static final int MAX_SINGLE_THREAD_PROCESSOR_COUNT = 2;
+
+  static final long SLICE_NANOS = MILLISECONDS.toNanos(20);
 
   private final VertxInternal vertx;
   private final EventExecutor protocolExecutor;
@@ -39,10 +44,13 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
   private final Runnable runQueuedTasks = this::runQueuedTasks;
   private final Object queueLock = new Object();
 
-  private List<Runnable> queuedTasks = new ArrayList<>();
-  private List<Runnable> spareTasks = new ArrayList<>();
+  private ArrayDeque<Runnable> queuedTasks = new ArrayDeque<>();
   private boolean runScheduled;
   private volatile boolean stopped;
+
+  // Protocol thread.
+  private ArrayDeque<Runnable> batch = new ArrayDeque<>();
+  private final ArrayDeque<Timer> deferredTimers = new ArrayDeque<>();
 
   /**
    * Starts the threads. {@code onFatalError} runs at most once, on the protocol thread, with the
@@ -106,18 +114,22 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
       }
       runScheduled = true;
     }
-    try {
-      protocolExecutor.execute(runQueuedTasks);
-    } catch (RejectedExecutionException e) {
-      // Another thread closed the loop after the check above.
-      stopped = true;
-    }
+    submitToThread(runQueuedTasks);
+  }
+
+  /** Runs {@code task} ahead of the queued tasks. Any thread; the caller bounds the number. */
+  void executeUrgently(Runnable task) {
+    submitToThread(() -> runEvent(task));
   }
 
   @Override
   public Cancellable schedule(long delayNanos, Runnable task) {
-    var timer = protocolExecutor.schedule(() -> runEvent(task), delayNanos, NANOSECONDS);
-    return () -> timer.cancel(false);
+    Timer timer = new Timer(task);
+    var future = protocolExecutor.schedule(timer::expire, delayNanos, NANOSECONDS);
+    return () -> {
+      timer.cancelled = true;
+      future.cancel(false);
+    };
   }
 
   public boolean isProtocolThread() {
@@ -147,21 +159,36 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
     return networkContext;
   }
 
+  private void submitToThread(Runnable task) {
+    try {
+      protocolExecutor.execute(task);
+    } catch (RejectedExecutionException e) {
+      // Another thread has closed the loop.
+      stopped = true;
+    }
+  }
+
   private void runQueuedTasks() {
-    List<Runnable> tasks;
-    synchronized (queueLock) {
-      tasks = queuedTasks;
-      queuedTasks = spareTasks;
+    if (batch.isEmpty()) {
+      synchronized (queueLock) {
+        ArrayDeque<Runnable> empty = batch;
+        batch = queuedTasks;
+        queuedTasks = empty;
+      }
     }
-    for (Runnable task : tasks) {
-      runEvent(task);
-    }
-    tasks.clear();
-    spareTasks = tasks;
-    synchronized (queueLock) {
-      runScheduled = !queuedTasks.isEmpty();
-      if (!runScheduled) {
-        return;
+    long startNanos = System.nanoTime();
+    do {
+      runEvent(batch.remove());
+    } while (!batch.isEmpty() && System.nanoTime() - startNanos < SLICE_NANOS);
+    if (batch.isEmpty()) {
+      synchronized (queueLock) {
+        while (!deferredTimers.isEmpty()) {
+          queuedTasks.addFirst(deferredTimers.removeLast());
+        }
+        runScheduled = !queuedTasks.isEmpty();
+        if (!runScheduled) {
+          return;
+        }
       }
     }
     // Netty empties its task queue before it polls, but runs a timer only after the next poll.
@@ -177,6 +204,30 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
     } catch (Throwable error) {
       stopped = true;
       onFatalError.accept(error);
+    }
+  }
+
+  private final class Timer implements Runnable {
+    private final Runnable task;
+    private volatile boolean cancelled;
+
+    Timer(Runnable task) {
+      this.task = task;
+    }
+
+    void expire() {
+      if (batch.isEmpty()) {
+        runEvent(this);
+      } else {
+        deferredTimers.add(this);
+      }
+    }
+
+    @Override
+    public void run() {
+      if (!cancelled) {
+        task.run();
+      }
     }
   }
 }

@@ -5,6 +5,7 @@ import io.orgledger.api.StoreLocation;
 import io.orgledger.api.StoreLocation.Shard;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.runtime.S3Exchange.Reply;
+import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpClient;
@@ -17,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -121,6 +123,7 @@ final class S3ObjectStore implements ObjectStore {
   public void get(GetRequest request, Consumer<GetResult> callback) {
     sendRequest(
         getCounter,
+        loop,
         () -> {
           SdkHttpRequest.Builder builder = newObjectRequest(request.name());
           if (request.length() > 0) {
@@ -143,6 +146,8 @@ final class S3ObjectStore implements ObjectStore {
       String name, ByteString body, PutCondition condition, Consumer<PutResult> callback) {
     sendRequest(
         putCounter,
+        // A root that stops advancing gets its replica sealed.
+        ObjectNames.isRootName(name) ? loop::executeUrgently : loop,
         () -> {
           SdkHttpRequest.Builder builder = newObjectRequest(name).method(SdkHttpMethod.PUT);
           if (condition.ifMatch() != null) {
@@ -163,6 +168,7 @@ final class S3ObjectStore implements ObjectStore {
       String prefix, @Nullable String continuationToken, Consumer<ListResult> callback) {
     sendRequest(
         listCounter,
+        loop,
         () -> {
           SdkHttpRequest.Builder builder =
               bucketRequest.toBuilder()
@@ -188,6 +194,7 @@ final class S3ObjectStore implements ObjectStore {
         S3Xml.encodeDeleteRequest(names.stream().map(name -> shard.prefix() + name).toList());
     sendRequest(
         deleteCounter,
+        loop,
         () ->
             bucketRequest.toBuilder()
                 .method(SdkHttpMethod.POST)
@@ -291,6 +298,7 @@ final class S3ObjectStore implements ObjectStore {
   /** Sends one request. {@code replyParser} returns null for a reply that is a failure. */
   private <T> void sendRequest(
       Metrics.Counter requestCounter,
+      Executor callbackExecutor,
       Supplier<SdkHttpRequest.Builder> requestFactory,
       ByteString body,
       Function<Reply, @Nullable T> replyParser,
@@ -313,7 +321,7 @@ final class S3ObjectStore implements ObjectStore {
                     e -> reportFailure(new Failed(Futures.describeError(e), false), failureMapper))
                 .onSuccess(
                     outcome ->
-                        loop.execute(
+                        callbackExecutor.execute(
                             () -> {
                               requestCounter.increment();
                               failureCounter.add(outcome.failed() ? 1 : 0);

@@ -126,6 +126,9 @@ public final class TcpNetwork implements Network, AutoCloseable {
     if (connection.send(message)) {
       sentCounter.increment();
       sentByteCounter.add(message.getSerializedSize());
+      if (isPingOrAck(message)) {
+        connection.flush();
+      }
     } else {
       droppedCounter.increment();
     }
@@ -136,6 +139,11 @@ public final class TcpNetwork implements Network, AutoCloseable {
   public void close() {
     transport.flushConnections();
     server.close();
+  }
+
+  /** These show that a replica is alive, so they must not wait for its backlog. */
+  private static boolean isPingOrAck(PeerMessage message) {
+    return message.hasPing() || message.hasAck();
   }
 
   private static NetServerOptions createServerOptions(@Nullable TlsSettings tls) {
@@ -173,6 +181,11 @@ public final class TcpNetwork implements Network, AutoCloseable {
     @Override
     public PeerMessage decodeFrame(byte[] frame) throws IOException {
       return PeerMessage.parseFrom(frame);
+    }
+
+    @Override
+    public boolean isUrgent(PeerMessage message) {
+      return isPingOrAck(message);
     }
 
     @Override

@@ -22,6 +22,7 @@ public final class ObjectNames {
   public static final String MEMBER_PREFIX = "members/";
   public static final String GENERATION_PREFIX = "generations/";
 
+  private static final String ROOT_SUFFIX = "/root";
   private static final HexFormat HEX = HexFormat.of();
   private static final Pattern PAGE_NAME =
       Pattern.compile(PAGE_PREFIX + ".+/([0-9]{1,18})-[0-9a-f]{16}");
@@ -64,7 +65,11 @@ public final class ObjectNames {
   }
 
   public static String getRootName(long logId) {
-    return LOG_PREFIX + formatLogId(logId) + "/root";
+    return LOG_PREFIX + formatLogId(logId) + ROOT_SUFFIX;
+  }
+
+  public static boolean isRootName(String name) {
+    return name.startsWith(LOG_PREFIX) && name.endsWith(ROOT_SUFFIX);
   }
 
   public static String getRunPrefix(long logId) {

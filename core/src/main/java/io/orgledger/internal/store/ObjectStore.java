@@ -77,4 +77,9 @@ public interface ObjectStore {
    * put is unknown: it may have been applied, or may be applied at any later time.
    */
   record Failed(String reason, boolean throttled) implements GetResult, PutResult, ListResult {}
+
+  /** Returns whether the result of a request shows that the store works, if only by throttling. */
+  static boolean isResponse(Object result) {
+    return result instanceof Failed failure ? failure.throttled() : !Boolean.FALSE.equals(result);
+  }
 }

@@ -30,6 +30,7 @@ public final class StoreScheduler {
   private double concurrencyLimit = MAX_CONCURRENCY;
   private long lastDecreaseNanos;
   private int activeCount;
+  private long responseCount;
 
   /** Request classes, most urgent first, each with the share of the bound that it may use. */
   public enum Priority {
@@ -62,6 +63,11 @@ public final class StoreScheduler {
   /** Returns the store whose requests have {@code priority}. */
   public ObjectStore getStore(Priority priority) {
     return requireNonNull(queues.get(priority));
+  }
+
+  /** Returns the number of results for which {@link ObjectStore#isResponse} held. */
+  public long getResponseCount() {
+    return responseCount;
   }
 
   private void dispatchRequests() {
@@ -130,6 +136,7 @@ public final class StoreScheduler {
                   result -> {
                     activeCount--;
                     queueActiveCount--;
+                    responseCount += ObjectStore.isResponse(result) ? 1 : 0;
                     adaptLimit(result);
                     dispatchRequests();
                     callback.accept(result);

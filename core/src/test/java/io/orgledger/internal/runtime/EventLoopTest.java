@@ -3,6 +3,7 @@ package io.orgledger.internal.runtime;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.internal.base.Scheduler.Cancellable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +45,31 @@ class EventLoopTest {
         });
 
     assertThat(firstTimer.get()).isEqualTo("active");
+  }
+
+  @Test
+  void interruptsLongBatchForUrgentTaskButNotForTimers() throws Exception {
+    List<String> events = new ArrayList<>();
+    CompletableFuture<List<String>> result = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          List<Cancellable> timers = new ArrayList<>();
+          loop.execute(
+              () -> {
+                timers.add(loop.schedule(0, () -> events.add("cancelled timer")));
+                loop.schedule(0, () -> events.add("timer"));
+                loop.executeUrgently(() -> events.add("urgent"));
+                loop.execute(() -> result.complete(events));
+                long startNanos = System.nanoTime();
+                while (System.nanoTime() - startNanos < EventLoop.SLICE_NANOS) {
+                  Thread.onSpinWait();
+                }
+              });
+          loop.execute(() -> events.add("task"));
+          loop.execute(() -> timers.get(0).cancel());
+        });
+
+    assertThat(result.get()).containsExactly("urgent", "task", "timer");
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.orgledger.internal.network.Network;
 import io.orgledger.internal.proto.HandshakeChallenge;
 import io.orgledger.internal.proto.HandshakeResult;
 import io.orgledger.internal.proto.PeerMessage;
+import io.orgledger.internal.proto.Ping;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.net.NetClient;
 import io.vertx.core.net.NetServer;
@@ -28,6 +29,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
@@ -49,6 +51,25 @@ class TcpNetworkTest {
   void closePeers() {
     peers.forEach(peer -> peer.loop.close());
     peers.forEach(peer -> assertThat(peer.fatalErrors).isEmpty());
+  }
+
+  @Test
+  void deliversPingAheadOfQueuedTasks() throws Exception {
+    Peer sender = new Peer(SECRET, null, false);
+    Peer receiver = new Peer(SECRET, null, false);
+    PeerMessage ping = PeerMessage.newBuilder().setPing(Ping.getDefaultInstance()).build();
+    receiver.loop.execute(
+        () -> {
+          // Without the ping, this batch takes 20 s.
+          for (int index = 0; index < 20_000; index++) {
+            receiver.loop.execute(
+                () -> LockSupport.parkNanos(receiver.events.isEmpty() ? 1_000_000 : 0));
+          }
+          receiver.loop.execute(() -> receiver.events.add("end of batch"));
+          sender.sendMessages(receiver.address, List.of(ping));
+        });
+
+    assertThat(receiver.events.take()).isEqualTo(ping);
   }
 
   @ParameterizedTest

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orgledger.internal.membership.Member;
 import io.orgledger.testkit.membership.Seeds.SeededTest;
 import io.orgledger.testkit.simulation.StoreFault;
+import io.orgledger.testkit.simulation.cluster.Call;
 import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
 import io.orgledger.testkit.simulation.cluster.ViewFilter;
 import java.time.Duration;
@@ -64,6 +65,41 @@ class EngineFaultTest {
         loaded.assertAcknowledged(loaded.runLoad(largerSide, Duration.ofSeconds(10)));
       }
     }
+  }
+
+  @SeededTest
+  void refusesRequestsQuicklyAndIsNotReadyWhileCutOffFromPeers(long seed) {
+    for (PartitionKind kind : List.of(PartitionKind.PEERS_ONLY, PartitionKind.PEERS_AND_STORE)) {
+      LoadedCluster loaded = new LoadedCluster(seed, 6);
+      List<SimulatedReplica> isolated = loaded.replicas.subList(0, 1);
+      kind.injectFault(loaded.world, loaded.getAddresses(), 1);
+
+      assertThat(loaded.runLoad(isolated, Duration.ofSeconds(2))).allMatch(Call::isDone);
+      assertThat(loaded.runLoad(isolated, Duration.ofSeconds(15)))
+          .allMatch(call -> call.isDone() && !call.isAcknowledged());
+      assertThat(isolated.get(0).isReady()).isFalse();
+    }
+  }
+
+  @SeededTest
+  void staysReadyThroughStoreOutage(long seed) {
+    LoadedCluster loaded = new LoadedCluster(seed, 6);
+    loaded.world.getStore().setFaultSelector(request -> StoreFault.TIME_OUT);
+
+    for (int step = 0; step < 100; step++) {
+      loaded.runLoad(loaded.replicas, Duration.ofMillis(100));
+      assertThat(loaded.replicas).allMatch(SimulatedReplica::isReady);
+    }
+  }
+
+  @SeededTest
+  void isNotReadyButForwardsWhileCutOffFromStore(long seed) {
+    LoadedCluster loaded = new LoadedCluster(seed, 6);
+    List<SimulatedReplica> isolated = loaded.replicas.subList(0, 1);
+    PartitionKind.STORE_ONLY.injectFault(loaded.world, loaded.getAddresses(), 1);
+
+    loaded.assertAcknowledged(loaded.runLoad(isolated, Duration.ofSeconds(3)));
+    assertThat(isolated.get(0).isReady()).isFalse();
   }
 
   @SeededTest

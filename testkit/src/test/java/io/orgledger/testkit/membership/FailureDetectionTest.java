@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.membership.Member;
+import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.testkit.membership.Seeds.SeededTest;
 import io.orgledger.testkit.simulation.LatencyModel;
 import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.StoreLatency;
+import io.orgledger.testkit.simulation.StoreRequest.Method;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +58,61 @@ class FailureDetectionTest {
     assertThat(fleet.getSealCount("store_unreachable")).isPositive();
     fleet.world.getStore().heal();
     fleet.waitUntilConverged();
+  }
+
+  @SeededTest
+  void sealsSeveralReplicasThatLoseStoreWithoutOutageWait(long seed) {
+    Fleet fleet = Fleet.start(seed, 16);
+    PartitionKind.STORE_ONLY.injectFault(fleet.world, fleet.getAddresses(0, 16), 5);
+
+    // An idle replica notices the loss only at its next poll of the challenge.
+    assertThat(fleet.waitUntilFirstAreSealed(5)).isLessThan(fleet.loaded ? 2000 : 3500);
+  }
+
+  @SeededTest
+  void waitsLongerForReplicaWhoseReadsStillSucceed(long seed) {
+    Fleet fleet = Fleet.start(2 * seed + 1, 8);
+    String address = fleet.get(0).getAddress();
+    fleet
+        .world
+        .getStore()
+        .setFaultSelector(
+            request ->
+                request.method() == Method.PUT && request.clientAddress().equals(address)
+                    ? StoreFault.TIME_OUT
+                    : StoreFault.NONE);
+    fleet.runForMillis(6000);
+    assertThat(fleet.getSealCount()).isZero();
+
+    assertThat(fleet.waitUntilFirstAreSealed(1)).isLessThan(3000);
+  }
+
+  @SeededTest
+  void sealsNobodyAfterOutagesThatOnlySomeRequestsOutlast(long seed) {
+    Fleet fleet = Fleet.start(seed, 8);
+    fleet.world.getStore().setRequestTimeout(Duration.ofSeconds(3));
+    fleet.get(0).loaded = true;
+    fleet.get(0).commitRoot(() -> {});
+    for (int round = 0; round < 10; round++) {
+      fleet.world.getStore().setFaultSelector(request -> StoreFault.TIME_OUT);
+      fleet.runForMillis(fleet.world.getRandom().nextInt(200, 1500));
+      fleet.world.getStore().heal();
+      fleet.runForMillis(15_000);
+    }
+
+    assertThat(fleet.getSealCount()).isZero();
+  }
+
+  @SeededTest
+  void sealsPausedReplicaThatReceivedOnlyOneMessage(long seed) {
+    Fleet fleet = new Fleet(seed);
+    fleet.startReplicas(4);
+    fleet.waitUntilConverged();
+    fleet.get(1).membership.send(fleet.get(0).getLogId(), OwnershipMessage.getDefaultInstance());
+    fleet.runForMillis(3000);
+    fleet.get(0).process.pause();
+
+    assertThat(fleet.waitUntilFirstAreSealed(1)).isLessThan(2000);
   }
 
   @SeededTest

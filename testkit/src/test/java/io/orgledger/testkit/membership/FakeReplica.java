@@ -103,6 +103,16 @@ final class FakeReplica implements Membership.Host {
   }
 
   @Override
+  public long getStoreResponseCount() {
+    return log.root.getSequence() - (log.putInFlight ? 1 : 0);
+  }
+
+  @Override
+  public boolean hasReceivedRequest() {
+    return loaded;
+  }
+
+  @Override
   public void setReachability(Reachability reachability) {
     log.root.setReachability(reachability);
   }

@@ -148,6 +148,13 @@ final class Fleet {
         RECOVERY_TIMEOUT);
   }
 
+  /** Waits until the logs of the first {@code count} replicas are sealed in all other views. */
+  long waitUntilFirstAreSealed(int count) {
+    List<Long> logIds = replicas.subList(0, count).stream().map(FakeReplica::getLogId).toList();
+    List<FakeReplica> others = replicas.subList(count, replicas.size());
+    return logIds.stream().mapToLong(logId -> waitUntilSealed(logId, others)).sum();
+  }
+
   /** Sends between all pairs, and reports and resends what is not delivered, as the engine does. */
   void waitUntilAllPairsDeliver(List<FakeReplica> group, Duration timeout) {
     group.forEach(replica -> replica.senderLogIds.clear());

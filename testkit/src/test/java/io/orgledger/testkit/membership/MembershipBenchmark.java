@@ -1,10 +1,15 @@
 package io.orgledger.testkit.membership;
 
+import static io.orgledger.testkit.membership.PartitionKind.PEERS_AND_STORE;
+import static io.orgledger.testkit.membership.PartitionKind.PEERS_ONLY;
+import static io.orgledger.testkit.membership.PartitionKind.STORE_ONLY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.testkit.simulation.StoreRequest.Method;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -15,37 +20,39 @@ class MembershipBenchmark {
   @ParameterizedTest
   @ValueSource(ints = {3, 16})
   void measureDetectionTimes(int replicaCount) {
-    measureDetection(replicaCount, "kill", fleet -> fleet.get(0).process.crash());
-    measureDetection(replicaCount, "pause", fleet -> fleet.get(0).process.pause());
-    measureDetection(
-        replicaCount,
-        "peer partition",
-        fleet ->
-            fleet
-                .world
-                .getNetwork()
-                .partition(fleet.getAddresses(0, 1), fleet.getAddresses(1, replicaCount)));
-    measureDetection(
-        replicaCount,
-        "store partition",
-        fleet -> fleet.world.getStore().disconnectClient(fleet.get(0).getAddress()));
+    measureDetection(replicaCount, 1, "kill", fleet -> fleet.get(0).process.crash());
+    measureDetection(replicaCount, 1, "pause", fleet -> fleet.get(0).process.pause());
+    for (PartitionKind kind : List.of(PEERS_ONLY, STORE_ONLY, PEERS_AND_STORE)) {
+      for (int faultyCount :
+          IntStream.of(1, 2, (replicaCount - 1) / 2)
+              .filter(count -> 2 * count < replicaCount)
+              .distinct()
+              .toArray()) {
+        measureDetection(
+            replicaCount,
+            faultyCount,
+            kind.name(),
+            fleet ->
+                kind.injectFault(fleet.world, fleet.getAddresses(0, replicaCount), faultyCount));
+      }
+    }
   }
 
-  private static void measureDetection(int replicaCount, String faultName, Consumer<Fleet> fault) {
+  private static void measureDetection(
+      int replicaCount, int faultyCount, String faultName, Consumer<Fleet> fault) {
     long[] millis = new long[500];
     long sealCount = 0;
     for (int index = 0; index < millis.length; index++) {
       Fleet fleet = Fleet.start(2L * index + 1, replicaCount);
       fault.accept(fleet);
-      millis[index] =
-          fleet.waitUntilSealed(fleet.get(0).getLogId(), fleet.replicas.subList(1, replicaCount));
+      millis[index] = fleet.waitUntilFirstAreSealed(faultyCount);
       fleet.runForMillis(1000);
       sealCount += fleet.getSealCount();
     }
     Arrays.sort(millis);
     System.out.printf(
-        "%d replicas, %s: p50 %d ms, p99 %d ms, max %d ms, %d seals counted in 500 runs%n",
-        replicaCount, faultName, millis[250], millis[495], millis[499], sealCount);
+        "%d of %d replicas, %s: p50 %d ms, p99 %d ms, max %d ms, %d seals counted in 500 runs%n",
+        faultyCount, replicaCount, faultName, millis[250], millis[495], millis[499], sealCount);
   }
 
   @ParameterizedTest

@@ -79,6 +79,28 @@ class PartitionTest {
   }
 
   @SeededTest
+  void resolvesNearEvenSplitWithinTwoSeconds(long seed) {
+    for (int replicaCount : List.of(16, 17, 18, 19)) {
+      Fleet fleet = Fleet.start(seed, replicaCount);
+      int minorityCount = (replicaCount - 1) / 2;
+      PartitionKind.PEERS_ONLY.injectFault(
+          fleet.world, fleet.getAddresses(0, replicaCount), minorityCount);
+
+      assertThat(fleet.waitUntilFirstAreSealed(minorityCount)).isLessThan(2000);
+    }
+  }
+
+  @SeededTest
+  void keepsLargerSideOfFleetThatExceedsCensusSample(long seed) {
+    Fleet fleet = Fleet.start(seed, 81);
+    PartitionKind.PEERS_ONLY.injectFault(fleet.world, fleet.getAddresses(0, 81), 40);
+
+    assertThat(fleet.waitUntilFirstAreSealed(40)).isLessThan(5000);
+    fleet.runForMillis(2000);
+    assertThat(fleet.getServingReplicas()).isEqualTo(fleet.replicas.subList(40, 81));
+  }
+
+  @SeededTest
   void keepsSideWithLowestLogIdOfEqualSides(long seed) {
     int sideSize = 1 + (int) (seed % 5);
     Fleet fleet = Fleet.start(seed, 2 * sideSize);

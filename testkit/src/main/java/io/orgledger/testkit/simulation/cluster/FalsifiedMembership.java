@@ -1,5 +1,6 @@
 package io.orgledger.testkit.simulation.cluster;
 
+import io.orgledger.internal.membership.Connectivity;
 import io.orgledger.internal.membership.Member;
 import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.membership.View;
@@ -57,6 +58,11 @@ final class FalsifiedMembership implements Membership {
       falsifiedView = new View(members);
     }
     return falsifiedView;
+  }
+
+  @Override
+  public Connectivity getConnectivity() {
+    return delegate.getConnectivity();
   }
 
   @Override
@@ -134,6 +140,16 @@ final class FalsifiedMembership implements Membership {
     @Override
     public long getCommitStallNanos() {
       return engine.getCommitStallNanos();
+    }
+
+    @Override
+    public long getStoreResponseCount() {
+      return engine.getStoreResponseCount();
+    }
+
+    @Override
+    public boolean hasReceivedRequest() {
+      return engine.hasReceivedRequest();
     }
 
     @Override
