@@ -1,6 +1,8 @@
 package io.orgledger.internal.ownership;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.execution.OperationRunner.Completed;
 import io.orgledger.internal.execution.OperationRunner.Outcome;
@@ -10,17 +12,32 @@ import io.orgledger.internal.state.PagePins;
 import io.orgledger.internal.store.ObjectNames;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
 /**
  * Fires the timers of the held keys, at a pace that leaves live writes alone. Keys with overdue
  * timers take turns, so a long catch-up of one key delays no other.
+ *
+ * <p>A due key fires within a few turns. If more keys are due than those turns can fire, the excess
+ * goes to a backlog, which drains slowly beside the keys that become due later.
  */
 final class TimerQueue {
   private static final long TURN_MILLIS = 10;
   private static final int MAX_FIRINGS_PER_TURN = 20;
   private static final int MAX_LOADING_KEYS = 48;
+
+  /** Due keys beyond this many go to the backlog. */
+  private static final int MAX_DUE_KEYS = 128;
+
+  /** The backlog's share of a turn. It grows only to drain within {@link #BACKLOG_NANOS}. */
+  private static final int MIN_BACKLOG_FIRINGS_PER_TURN = 3;
+
+  private static final int MAX_BACKLOG_FIRINGS_PER_TURN = 16;
+  private static final long BACKLOG_NANOS = SECONDS.toNanos(30);
   private static final long SHORT_RETRY_MILLIS = 100;
   private static final long RETRY_MILLIS = 1000;
   private static final long CORRUPTION_RETRY_MILLIS = 30_000;
@@ -37,18 +54,31 @@ final class TimerQueue {
   /** Keys that are out of the queue until a load or a pause ends. */
   private final Set<HeldKey> suspendedKeys = new HashSet<>();
 
+  /** Due keys that are out of the queue, oldest first, with the monotonic time of their entry. */
+  private final Map<HeldKey, Long> backlog = new LinkedHashMap<>();
+
   private int loadingCount;
   private long wakeNumber;
   private long wakeMillis = Long.MAX_VALUE;
 
   TimerQueue(Owner owner) {
     this.owner = owner;
-    owner.context.metrics().setGauge("keys_with_timers", () -> queue.size() + suspendedKeys.size());
+    owner
+        .context
+        .metrics()
+        .setGauge("keys_with_timers", () -> queue.size() + suspendedKeys.size() + backlog.size());
+    owner.context.metrics().setGauge("timer_backlog_keys", backlog::size);
   }
 
   /** Brings the key's position in line with its earliest timer. */
   void updateKey(HeldKey held) {
     long dueMillis = held.getListing().isServing() ? held.getListing().getNextDueMillis() : 0;
+    if (!backlog.isEmpty() && backlog.containsKey(held)) {
+      if (dueMillis != 0 && dueMillis <= getWallMillis()) {
+        return;
+      }
+      backlog.remove(held);
+    }
     if (dueMillis == held.queuedDueMillis || suspendedKeys.contains(held)) {
       return;
     }
@@ -72,13 +102,12 @@ final class TimerQueue {
   }
 
   private void scheduleWake() {
-    if (queue.isEmpty()) {
+    if (queue.isEmpty() && backlog.isEmpty()) {
       return;
     }
     long nowMillis = getWallMillis();
-    long sleepMillis =
-        Math.max(
-            TURN_MILLIS, Math.min(MAX_SLEEP_MILLIS, queue.first().queuedDueMillis - nowMillis));
+    long dueMillis = backlog.isEmpty() ? queue.first().queuedDueMillis : nowMillis;
+    long sleepMillis = Math.max(TURN_MILLIS, Math.min(MAX_SLEEP_MILLIS, dueMillis - nowMillis));
     if (nowMillis + sleepMillis < wakeMillis) {
       wakeMillis = nowMillis + sleepMillis;
       long expectedWakeNumber = ++wakeNumber;
@@ -94,7 +123,7 @@ final class TimerQueue {
 
   private void runTurn() {
     long nowMillis = getWallMillis();
-    for (int count = 0;
+    for (int count = fireBacklog();
         count < MAX_FIRINGS_PER_TURN
             && loadingCount < MAX_LOADING_KEYS
             && !queue.isEmpty()
@@ -104,8 +133,48 @@ final class TimerQueue {
       moveKey(held, 0);
       fireTimer(held, new PagePins());
     }
+    moveExcessToBacklog(nowMillis);
     wakeMillis = Long.MAX_VALUE;
     scheduleWake();
+  }
+
+  /** Returns the number of firings. A late turn gets no more, so a busy thread slows the pace. */
+  private int fireBacklog() {
+    if (backlog.isEmpty()) {
+      return 0;
+    }
+    long remainingNanos = backlog.values().iterator().next() + BACKLOG_NANOS - owner.getNanos();
+    long remainingTurns = Math.max(1, NANOSECONDS.toMillis(remainingNanos) / TURN_MILLIS);
+    long limit =
+        Math.min(
+            MAX_BACKLOG_FIRINGS_PER_TURN,
+            Math.max(
+                MIN_BACKLOG_FIRINGS_PER_TURN,
+                (backlog.size() + remainingTurns - 1) / remainingTurns));
+    int count = 0;
+    // Half of the loads stay free for the keys in the queue.
+    for (; count < limit && loadingCount < MAX_LOADING_KEYS / 2 && !backlog.isEmpty(); count++) {
+      HeldKey held = backlog.keySet().iterator().next();
+      backlog.remove(held);
+      fireTimer(held, new PagePins());
+    }
+    return count;
+  }
+
+  private void moveExcessToBacklog(long nowMillis) {
+    long nowNanos = owner.getNanos();
+    int dueCount = 0;
+    for (Iterator<HeldKey> keys = queue.iterator(); keys.hasNext(); ) {
+      HeldKey held = keys.next();
+      if (held.queuedDueMillis > nowMillis) {
+        return;
+      }
+      if (++dueCount > MAX_DUE_KEYS) {
+        keys.remove();
+        held.queuedDueMillis = 0;
+        backlog.put(held, nowNanos);
+      }
+    }
   }
 
   private void fireTimer(HeldKey held, PagePins pins) {
