@@ -29,6 +29,7 @@ final class LivenessCheck {
   private static final Duration STABLE_PERIOD = Duration.ofSeconds(10);
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration JOB_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration JOB_HORIZON = Duration.ofSeconds(5);
   private static final Duration TIME_PER_JOB = Duration.ofMillis(250);
   private static final Duration CLEANUP_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
@@ -45,6 +46,9 @@ final class LivenessCheck {
   private final Sampler sampler;
   private final List<String> keys;
 
+  /** The jobs that are due before this time must run. */
+  private long jobHorizonMillis = Long.MAX_VALUE;
+
   LivenessCheck(SimulatedCluster cluster, Sampler sampler, List<String> keys) {
     this.cluster = cluster;
     this.sampler = sampler;
@@ -53,7 +57,7 @@ final class LivenessCheck {
     audit = cluster.getAudit();
   }
 
-  void run(ProcessFaults processes, boolean jobsMustRun) {
+  void run(ProcessFaults processes, boolean hasLargeClockJumps) {
     waitUntilResolved(() -> findReplica(SimulatedReplica::isDraining, "draining"), EXIT_TIMEOUT);
     // An idle process without peers learns of its successor only from its next listing.
     waitUntilResolved(this::findDuplicateName, CLEANUP_TIMEOUT);
@@ -68,19 +72,21 @@ final class LivenessCheck {
     }
     world.runFor(STABLE_PERIOD);
     cluster.getLiveReplicas().forEach(SimulatedReplica::checkCallsAnswered);
+    if (hasLargeClockJumps) {
+      // A holder whose clock was days ahead has postponed its jobs by as much.
+      jobHorizonMillis = world.getWallMillis() + JOB_HORIZON.toMillis();
+    }
     // A write would wake a key whose timer is orphaned, so keys with jobs get theirs afterwards.
     List<String> keysWithJobs = keys.stream().filter(this::hasJobs).toList();
     checkWrites(keys.stream().filter(key -> !keysWithJobs.contains(key)).toList());
     // An idle replica finds a seal that nobody has announced only at its next commit.
     waitUntilResolved(() -> findReplica(replica -> !replica.isReady(), "not ready"), WRITE_TIMEOUT);
-    if (jobsMustRun) {
-      waitForJobs();
-    }
+    waitForJobs();
     checkWrites(keysWithJobs);
     checkReads();
     for (String key : keys) {
       check(
-          !jobsMustRun || !cluster.getModel().hasPendingJobs(key),
+          hasLargeClockJumps || !cluster.getModel().hasPendingJobs(key),
           "promise 7: key=%s has a job, but no due time in the store",
           key);
     }
@@ -147,7 +153,8 @@ final class LivenessCheck {
   }
 
   private boolean hasJobs(String key) {
-    return audit.getSavedDueMillis(key) != 0;
+    long dueMillis = audit.getSavedDueMillis(key);
+    return dueMillis != 0 && dueMillis < jobHorizonMillis;
   }
 
   private void checkWrites(List<String> targetKeys) {

@@ -91,7 +91,7 @@ public final class Simulation {
     }
     cluster.setDeliveryFailureProbability(0);
     new LivenessCheck(cluster, sampler, workload.getKeys())
-        .run(processes, !faults.hasLargeClockJumps());
+        .run(processes, faults.hasLargeClockJumps());
     return ledger == null ? Map.of() : ledger.finish();
   }
 }
