@@ -1,15 +1,18 @@
 package io.orgledger.internal.log;
 
 import static io.orgledger.internal.base.Invariants.checkInvariant;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.orgledger.internal.base.Prefetcher;
+import io.orgledger.internal.base.WireBuffer;
+import io.orgledger.internal.log.Batch.EncodedRecord;
 import io.orgledger.internal.membership.View;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Listing;
 import io.orgledger.internal.proto.LogRecord;
 import io.orgledger.internal.state.KeyState;
 import java.util.ArrayDeque;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +21,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ListedKey {
   private final String key;
+  private final byte[] keyBytes;
   private final long keyHash;
   private final long round;
-  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>(2);
+  // Null while empty, which saves every commit a cache miss for each key.
+  private @Nullable ArrayDeque<Waiter> waiters;
   private @Nullable KeyState state;
   private long baseVersion;
   private long savedVersion;
@@ -48,6 +53,7 @@ public final class ListedKey {
     this.round = round;
     this.state = state;
     this.onAcquired = onAcquired;
+    keyBytes = key.getBytes(UTF_8);
     keyHash = View.hashText(key);
     baseVersion = state.getVersion();
     savedVersion = baseVersion;
@@ -94,16 +100,19 @@ public final class ListedKey {
   }
 
   public int getWaiterCount() {
-    return waiters.size() + pendingWriteCount;
+    return (waiters == null ? 0 : waiters.size()) + pendingWriteCount;
   }
 
   /** Runs {@code callback} once {@code version} is saved, which may be at once. */
   public void whenSaved(long version, Runnable callback) {
     if (version <= savedVersion) {
       callback.run();
-    } else {
-      waiters.add(new Waiter(version, callback));
+      return;
     }
+    if (waiters == null) {
+      waiters = new ArrayDeque<>(2);
+    }
+    waiters.add(new Waiter(version, callback));
   }
 
   /** Lets later runs omit the writes up to {@code version}, which the head is known to hold. */
@@ -137,15 +146,17 @@ public final class ListedKey {
     }
   }
 
-  /** Loads what {@link #createRecord} will use, for the group of keys from index {@code start}. */
-  static void prefetchRecords(List<ListedKey> keys, int start) {
-    int sum = 0;
-    int end = Math.min(keys.size(), start + Prefetcher.GROUP_SIZE);
-    for (int index = start; index < end; index++) {
-      ListedKey listed = keys.get(index);
-      sum += listed.key.length() + (listed.state == null ? 0 : listed.state.prefetchDelta());
-    }
-    Prefetcher.consumeValue(sum);
+  /** Loads what {@link #writeRecord} will use. See {@link Prefetcher}. */
+  int prefetchRecord() {
+    return keyBytes.length + (state == null ? 0 : state.prefetchDelta());
+  }
+
+  byte[] getKeyBytes() {
+    return keyBytes;
+  }
+
+  Listing getListing() {
+    return listing;
   }
 
   long getLoggedVersion() {
@@ -167,21 +178,11 @@ public final class ListedKey {
     state = null;
   }
 
-  /** Returns the listing with the current effect of all writes after {@code afterVersion}. */
-  public LogRecord createRecord(long afterVersion) {
-    long firstExcluded = Math.max(afterVersion, baseVersion);
-    return state == null || firstExcluded >= state.getVersion()
-        ? createRecord(listing, createEmptyDelta(getVersion(), getNextDueMillis()))
-        : createRecord(listing, state.encodeDelta(firstExcluded));
-  }
-
-  private LogRecord createRecord(Listing recordListing, Delta delta) {
-    return LogRecord.newBuilder()
-        .setKey(key)
-        .setRound(round)
-        .setListing(recordListing)
-        .setDelta(delta)
-        .build();
+  /** Returns the current effect of the writes that the head lacks. */
+  public Delta encodeLoggedWrites() {
+    return state == null || isCheckpointed()
+        ? createEmptyDelta(getVersion(), getNextDueMillis())
+        : state.encodeDelta(baseVersion);
   }
 
   private static Delta createEmptyDelta(long version, long dueMillis) {
@@ -192,31 +193,75 @@ public final class ListedKey {
         .build();
   }
 
+  /** Returns where a record of the writes after {@code version} starts, given what the head has. */
+  long clampAfterVersion(long version) {
+    return state == null ? loggedVersion : Math.min(Math.max(version, baseVersion), getVersion());
+  }
+
   /**
-   * Returns the record for the root that is being built, or null if there is none. A requested
-   * release takes effect here, so that the key serves for as long as possible.
+   * Writes a {@link LogRecord} with the current effect of the writes after {@code afterVersion}.
    */
-  @Nullable LogRecord takeRootRecord(int maxRecordBytes) {
+  void writeRecord(long afterVersion, WireBuffer output) {
+    int start = beginRecord(listing, output);
+    if (state == null || afterVersion == state.getVersion()) {
+      output.writeBytes(createEmptyDelta(getVersion(), getNextDueMillis()).toByteString());
+    } else {
+      state.writeDelta(afterVersion, output);
+    }
+    output.endField(start);
+  }
+
+  /** Writes the fields that precede the delta, and begins that field. */
+  private int beginRecord(Listing recordListing, WireBuffer output) {
+    output.writeBytesField(LogRecord.KEY_FIELD_NUMBER, keyBytes, 0, keyBytes.length);
+    output.writeVarintField(LogRecord.ROUND_FIELD_NUMBER, round);
+    output.writeVarintField(LogRecord.LISTING_FIELD_NUMBER, recordListing.getNumber());
+    return output.beginField(LogRecord.DELTA_FIELD_NUMBER);
+  }
+
+  /**
+   * Writes the record for the root that is being built, or returns false if there is none, in which
+   * case the caller truncates {@code output}. A requested release takes effect here, so that the
+   * key serves for as long as possible.
+   */
+  boolean writeRootRecord(int maxRecordBytes, WireBuffer output) {
     if (onReleased != null && listing == Listing.LISTING_ACQUIRED) {
       listing = Listing.LISTING_RELEASED;
     }
-    LogRecord record = deferred ? null : createRecord(loggedVersion);
-    if (record != null
-        && record.getDelta().getLastVersion() > loggedVersion
-        && record.getSerializedSize() > maxRecordBytes) {
-      deferred = true;
-      // The first commit of a round lists the key, whatever happens to its writes.
-      record =
-          loggedListing == null
-              ? createRecord(
-                  Listing.LISTING_ACQUIRED, createEmptyDelta(loggedVersion, loggedDueMillis))
-              : null;
+    if (deferred) {
+      return false;
     }
-    if (record != null) {
-      markLogged(record.getListing(), record.getDelta().getLastVersion());
-      loggedDueMillis = record.getDelta().getNextDueMillis();
+    int start = output.getLength();
+    writeRecord(loggedVersion, output);
+    if (getVersion() == loggedVersion || output.getLength() - start <= maxRecordBytes) {
+      loggedDueMillis = getNextDueMillis();
+      markLogged(listing, getVersion());
+      return true;
     }
-    return record;
+    deferred = true;
+    if (loggedListing != null) {
+      return false;
+    }
+    // The first commit of a round lists the key, whatever happens to its writes.
+    output.truncate(start);
+    int deltaStart = beginRecord(Listing.LISTING_ACQUIRED, output);
+    output.writeBytes(createEmptyDelta(loggedVersion, loggedDueMillis).toByteString());
+    output.endField(deltaStart);
+    markLogged(Listing.LISTING_ACQUIRED, loggedVersion);
+    return true;
+  }
+
+  /** Describes the latest root record, which is the last {@code length} bytes of {@code buffer}. */
+  EncodedRecord describeLoggedRecord(long afterVersion, WireBuffer buffer, int length) {
+    return new EncodedRecord(
+        this,
+        requireNonNull(loggedListing),
+        afterVersion,
+        loggedVersion,
+        loggedDueMillis,
+        buffer,
+        buffer.getLength() - length,
+        length);
   }
 
   /** Validates that the root being built may have the key at this listing and version (rule 1). */
@@ -232,14 +277,19 @@ public final class ListedKey {
           loggedVersion,
           loggedListing);
     }
-    loggedListing = newListing;
+    // Storing even an equal reference would make the garbage collector scan this object.
+    if (loggedListing != newListing) {
+      loggedListing = newListing;
+    }
     loggedVersion = version;
   }
 
   /** Notes that the store has accepted the root in flight. */
   void markSaved() {
     savedVersion = loggedVersion;
-    savedListing = loggedListing;
+    if (savedListing != loggedListing) {
+      savedListing = loggedListing;
+    }
   }
 
   void runSavedCallbacks() {
@@ -248,8 +298,12 @@ public final class ListedKey {
       onAcquired = null;
       acquired.run();
     }
-    while (!waiters.isEmpty() && waiters.element().version() <= savedVersion) {
-      waiters.remove().callback().run();
+    while (waiters != null && waiters.element().version() <= savedVersion) {
+      Waiter waiter = waiters.remove();
+      if (waiters.isEmpty()) {
+        waiters = null;
+      }
+      waiter.callback().run();
     }
     Runnable released = onReleased;
     if (released != null && savedListing == Listing.LISTING_RELEASED) {

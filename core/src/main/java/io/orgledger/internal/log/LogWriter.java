@@ -8,10 +8,8 @@ import io.orgledger.internal.base.Prefetcher;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.log.RunBuilder.DeferredWrites;
 import io.orgledger.internal.proto.Listing;
-import io.orgledger.internal.proto.LogRecord;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Reachability;
-import io.orgledger.internal.proto.RecordBatch;
 import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.CorruptObjectException;
@@ -270,32 +268,35 @@ public final class LogWriter {
     storedDeferredWrites.clear();
     List<ListedKey> keys = dirtyKeys;
     dirtyKeys = new ArrayList<>();
-    RecordBatch.Builder batch = RecordBatch.newBuilder();
-    Segment segment = new Segment(keys.size());
-    long rootBytes = runSet.getBatchBytes();
+    Batch batch = new Batch(keys.size());
     for (int i = 0; i < keys.size(); i++) {
       if (i % Prefetcher.GROUP_SIZE == 0) {
-        ListedKey.prefetchRecords(keys, i);
+        prefetchRecords(keys, i);
       }
       ListedKey key = keys.get(i);
       key.dirty = false;
       boolean wasDeferred = key.deferred;
-      LogRecord record =
-          key.takeRootRecord(rootBytes > MAX_ROOT_BYTES ? 0 : settings.maxRootRecordBytes());
-      if (record != null) {
-        batch.addRecords(record);
-        rootBytes += record.getSerializedSize();
-        segment.addKey(key, record.getDelta().getAfterVersion());
+      boolean isRootFull = runSet.getBatchBytes() + batch.getSizeBytes() > MAX_ROOT_BYTES;
+      if (batch.addKey(key, isRootFull ? 0 : settings.maxRootRecordBytes())) {
         advancedKeys.add(key);
       }
       if (key.deferred && !wasDeferred) {
         runSet.deferKey(key);
       }
     }
-    if (segment.getKeyCount() > 0) {
-      runSet.addBatch(batch.build().toByteString(), segment);
+    if (batch.getSizeBytes() > 0) {
+      runSet.addBatch(batch);
     }
     return advancedKeys;
+  }
+
+  private static void prefetchRecords(List<ListedKey> keys, int start) {
+    int sum = 0;
+    int end = Math.min(keys.size(), start + Prefetcher.GROUP_SIZE);
+    for (int index = start; index < end; index++) {
+      sum += keys.get(index).prefetchRecord();
+    }
+    Prefetcher.consumeValue(sum);
   }
 
   private void startConfirmation(String etag) {

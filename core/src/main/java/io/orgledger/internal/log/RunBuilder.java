@@ -2,49 +2,34 @@ package io.orgledger.internal.log;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Prefetcher;
-import io.orgledger.internal.proto.Delta;
+import io.orgledger.internal.base.WireBuffer;
+import io.orgledger.internal.log.Batch.EncodedRecord;
 import io.orgledger.internal.proto.Listing;
-import io.orgledger.internal.proto.LogRecord;
 import io.orgledger.internal.proto.RunIndex;
 import io.orgledger.internal.store.ObjectFormat;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 
 /**
- * Encodes one run from the keys' states in memory, in slices that keep the protocol thread
- * responsive. Each record ends at its key's current version, which may be unsaved: only a later
- * root makes the run visible, and that root thereby saves those writes.
+ * Encodes one run, in slices that keep the protocol thread responsive. A key whose only input is
+ * one batch keeps that record. Any other record is encoded from memory and ends at its key's
+ * current version, which may be unsaved: only a later root makes the run visible, and that root
+ * thereby saves those writes.
  */
 final class RunBuilder {
   private static final int SLICE_BYTES = 256 << 10;
   private static final int SLICE_KEYS = 1024;
-  private static final int INITIAL_BUFFER_BYTES = 16 << 10;
+  private static final int TYPICAL_KEY_BYTES = 16;
 
-  /** The hash order lets a recoverer read the records of many keys with one ranged get. */
-  private static final Comparator<Input> INPUT_ORDER =
-      (left, right) -> {
-        int order = Long.compare(left.keyHash(), right.keyHash());
-        if (order == 0 && left.key() != right.key()) {
-          order = left.key().getKey().compareTo(right.key().getKey());
-          return order != 0 ? order : Long.compare(left.key().getRound(), right.key().getRound());
-        }
-        return order != 0 ? order : Long.compare(left.afterVersion(), right.afterVersion());
-      };
-
-  private final List<ListedKey> inputKeys = new ArrayList<>();
-  private final long[] afterVersions;
+  private final RunInputs inputs;
   private final boolean oldest;
   private final Segment segment;
   private final RunIndex.Builder index = RunIndex.newBuilder();
-  private final ByteString.Output keys = ByteString.newOutput();
-  private final ByteString.Output records = ByteString.newOutput(INITIAL_BUFFER_BYTES);
+  private final WireBuffer keys;
+  private final List<ByteString> slices = new ArrayList<>();
   private final List<DeferredWrites> deferredWrites = new ArrayList<>();
   private int position;
-
-  private record Input(long keyHash, ListedKey key, long afterVersion) {}
+  private int previousSliceBytes;
 
   /** The run has every write of a deferred key up to {@code lastVersion}. */
   record DeferredWrites(ListedKey key, long lastVersion) {}
@@ -54,87 +39,118 @@ final class RunBuilder {
       ByteString body, int indexLength, Segment segment, List<DeferredWrites> deferredWrites) {}
 
   /**
-   * Starts a run that replaces {@code sources}.
+   * Starts a run that replaces {@code inputs}.
    *
    * @param oldest whether no older segment exists, so that dropped keys need no marker
    */
-  RunBuilder(List<Segment> sources, boolean oldest) {
+  RunBuilder(RunInputs inputs, boolean oldest) {
+    this.inputs = inputs;
     this.oldest = oldest;
-    List<Input> inputs = new ArrayList<>();
-    for (Segment source : sources) {
-
-      for (int i = 0; i < source.getKeyCount(); i++) {
-        ListedKey key = source.getKey(i);
-        inputs.add(new Input(key.getKeyHash(), key, source.getAfterVersion(i)));
-      }
-    }
-    inputs.sort(INPUT_ORDER);
-    afterVersions = new long[inputs.size()];
-    ListedKey previous = null;
-    for (Input input : inputs) {
-      if (input.key() != previous) {
-        previous = input.key();
-        afterVersions[inputKeys.size()] = input.afterVersion();
-        inputKeys.add(previous);
-      }
-    }
-    segment = new Segment(inputKeys.size());
+    int keyCount = inputs.getKeys().getKeyCount();
+    segment = new Segment(keyCount);
+    keys = new WireBuffer(keyCount * TYPICAL_KEY_BYTES);
   }
 
   /** Encodes the next slice, and returns whether any key remains. */
   boolean encodeSlice() {
-    long sliceBytes = 0;
-    int end = Math.min(inputKeys.size(), position + SLICE_KEYS);
-    for (; position < end && sliceBytes < SLICE_BYTES; position++) {
+    Segment inputKeys = inputs.getKeys();
+    int end = Math.min(inputKeys.getKeyCount(), position + SLICE_KEYS);
+    int expectedBytes =
+        Math.max((end - position) * Batch.TYPICAL_RECORD_BYTES, previousSliceBytes / 8 * 9);
+    WireBuffer slice = new WireBuffer(Math.min(expectedBytes, SLICE_BYTES / 8 * 9));
+    for (; position < end && slice.getLength() < SLICE_BYTES; position++) {
       if (position % Prefetcher.GROUP_SIZE == 0) {
-        ListedKey.prefetchRecords(inputKeys, position);
+        prefetchGroup();
       }
-      sliceBytes += encodeKey(inputKeys.get(position), afterVersions[position]);
+      EncodedRecord record = inputs.findReusableRecord(position);
+      if (record != null) {
+        copyRecord(record, slice);
+      } else {
+        encodeKey(inputKeys.getKey(position), inputKeys.getAfterVersion(position), slice);
+      }
     }
-    return position < inputKeys.size();
+    previousSliceBytes = slice.getLength();
+    slices.add(slice.toByteString());
+    return position < inputKeys.getKeyCount();
   }
 
-  private int encodeKey(ListedKey key, long afterVersion) {
-    LogRecord record = key.createRecord(afterVersion);
-    if (oldest && record.getListing() == Listing.LISTING_DROPPED) {
-      return 0;
+  private void prefetchGroup() {
+    Segment inputKeys = inputs.getKeys();
+    int end = Math.min(inputKeys.getKeyCount(), position + Prefetcher.GROUP_SIZE);
+    int sum = 0;
+    for (int input = position; input < end; input++) {
+      if (inputs.findReusableRecord(input) == null) {
+        sum += inputKeys.getKey(input).prefetchRecord();
+      }
     }
-    Delta delta = record.getDelta();
-    int length = 0;
-    if (delta.getLastVersion() > delta.getAfterVersion()) {
-      ByteString frame = ObjectFormat.RUN_RECORD.encode(record);
-      appendBytes(records, frame);
-      length = frame.size();
+    Prefetcher.consumeValue(sum);
+  }
+
+  private void copyRecord(EncodedRecord record, WireBuffer slice) {
+    int start = slice.getLength();
+    if (record.lastVersion() > record.afterVersion()) {
+      ObjectFormat.RUN_RECORD.beginFrame(slice);
+      slice.writeBytes(record.buffer().getArray(), record.offset(), record.length());
+      ObjectFormat.endFrame(slice, start);
     }
-    ByteString keyBytes = record.getKeyBytes();
-    appendBytes(keys, keyBytes);
+    addEntry(
+        record.key(),
+        record.listing(),
+        record.afterVersion(),
+        record.lastVersion(),
+        record.nextDueMillis(),
+        slice.getLength() - start);
+  }
+
+  private void encodeKey(ListedKey key, long inputVersion, WireBuffer slice) {
+    int start = slice.getLength();
+    long afterVersion = key.clampAfterVersion(inputVersion);
+    long lastVersion = key.getVersion();
+    if (lastVersion > afterVersion) {
+      ObjectFormat.RUN_RECORD.beginFrame(slice);
+      key.writeRecord(afterVersion, slice);
+      ObjectFormat.endFrame(slice, start);
+    }
+    addEntry(
+        key,
+        key.getListing(),
+        afterVersion,
+        lastVersion,
+        key.getNextDueMillis(),
+        slice.getLength() - start);
+    if (key.deferred) {
+      deferredWrites.add(new DeferredWrites(key, lastVersion));
+    }
+  }
+
+  private void addEntry(
+      ListedKey key,
+      Listing listing,
+      long afterVersion,
+      long lastVersion,
+      long nextDueMillis,
+      int recordLength) {
+    // A dropped key has no state, and so no record.
+    if (oldest && listing == Listing.LISTING_DROPPED) {
+      return;
+    }
+    byte[] keyBytes = key.getKeyBytes();
+    keys.writeBytes(keyBytes, 0, keyBytes.length);
     index
         .addKeyHashes(key.getKeyHash())
-        .addKeyLengths(keyBytes.size())
-        .addRounds(record.getRound())
-        .addListings(record.getListingValue())
-        .addLastVersions(delta.getLastVersion())
-        .addNextDueMillis(delta.getNextDueMillis())
-        .addRecordLengths(length);
-    segment.addKey(key, delta.getAfterVersion());
-    if (key.deferred) {
-      deferredWrites.add(new DeferredWrites(key, delta.getLastVersion()));
-    }
-    return length;
-  }
-
-  private static void appendBytes(ByteString.Output output, ByteString bytes) {
-    try {
-      bytes.writeTo(output);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+        .addKeyLengths(keyBytes.length)
+        .addRounds(key.getRound())
+        .addListings(listing.getNumber())
+        .addLastVersions(lastVersion)
+        .addNextDueMillis(nextDueMillis)
+        .addRecordLengths(recordLength);
+    segment.addKey(key, afterVersion);
   }
 
   Output build() {
     ByteString indexFrame =
         ObjectFormat.RUN_INDEX.encode(index.setKeys(keys.toByteString()).build());
     return new Output(
-        indexFrame.concat(records.toByteString()), indexFrame.size(), segment, deferredWrites);
+        indexFrame.concat(ByteString.copyFrom(slices)), indexFrame.size(), segment, deferredWrites);
   }
 }

@@ -2,7 +2,6 @@ package io.orgledger.internal.log;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.log.RunBuilder.DeferredWrites;
@@ -21,6 +20,15 @@ import java.util.function.Consumer;
 final class RunSet {
   /** A run is rewritten once the newer ones reach this fraction of its size. */
   private static final int SIZE_RATIO = 4;
+
+  /**
+   * A merge treats a run as young for this long for each of its bytes, 4 s for a megabyte. Only a
+   * replica with thousands of writes a second would rewrite such a run.
+   */
+  private static final long YOUNG_NANOS_PER_BYTE = 4_000;
+
+  /** A young run is merged once the newer ones reach this multiple of its size. */
+  private static final int YOUNG_SIZE_FACTOR = 3;
 
   /** A merge is followed by a pause this many times its encoding time, which bounds its CPU use. */
   private static final int MERGE_PAUSE_FACTOR = 15;
@@ -47,18 +55,24 @@ final class RunSet {
   private boolean spilling;
   private boolean merging;
 
-  private record Batch(ByteString encoded, Segment segment) {}
-
   private static final class Run {
     final RunReference reference;
     final Segment segment;
     final long sizeBytes;
+    final long youngUntilNanos;
     boolean beingReplaced;
 
-    Run(RunReference reference, Segment segment, long sizeBytes) {
+    Run(RunReference reference, Segment segment, long sizeBytes, long nowNanos) {
       this.reference = reference;
       this.segment = segment;
       this.sizeBytes = sizeBytes;
+      youngUntilNanos = nowNanos + sizeBytes * YOUNG_NANOS_PER_BYTE;
+    }
+
+    boolean isDueForMerge(long newerBytes, long nowNanos) {
+      return nowNanos - youngUntilNanos < 0
+          ? YOUNG_SIZE_FACTOR * sizeBytes <= newerBytes
+          : sizeBytes <= SIZE_RATIO * newerBytes;
     }
   }
 
@@ -83,9 +97,9 @@ final class RunSet {
     metrics.setGauge("log_stored_bytes", () -> batchBytes + sumSizes(runs));
   }
 
-  void addBatch(ByteString encoded, Segment segment) {
-    batches.add(new Batch(encoded, segment));
-    batchBytes += encoded.size();
+  void addBatch(Batch batch) {
+    batches.add(batch);
+    batchBytes += batch.getSizeBytes();
   }
 
   /** Has the next spill include the key's writes after its logged version. */
@@ -100,7 +114,7 @@ final class RunSet {
   /** Fills {@code root}, and returns the runs that are garbage once that root is saved. */
   List<String> fillRoot(Root.Builder root) {
     runs.forEach(run -> root.addRuns(run.reference));
-    batches.forEach(batch -> root.addBatches(batch.encoded()));
+    batches.forEach(batch -> root.addBatches(batch.getBytes()));
     List<String> dropped = replacedRunNames;
     replacedRunNames = new ArrayList<>();
     return dropped;
@@ -133,15 +147,12 @@ final class RunSet {
     spillCount.increment();
     int batchCount = batches.size();
     long spilledBytes = batchBytes;
-    List<Segment> sources = new ArrayList<>();
-    batches.forEach(batch -> sources.add(batch.segment()));
-    Segment spilledDeferredKeys = deferredKeys;
-    sources.add(spilledDeferredKeys);
+    List<Segment> sources = new ArrayList<>(List.of(deferredKeys));
     deferredKeys = new Segment(0);
-    int first = findFirstInput(runs.size(), spilledBytes, settings.maxAbsorbedBytes());
     writeRun(
-        first,
+        findFirstAbsorbedRun(),
         runs.size(),
+        List.copyOf(batches),
         sources,
         spillStore,
         output -> {
@@ -159,28 +170,32 @@ final class RunSet {
     while (end > 0 && runs.get(end - 1).beingReplaced) {
       end--;
     }
-    // A small newest run is left to the next spill, which absorbs it without a further put.
-    for (; end >= 2; end--) {
-      int first = findFirstInput(end - 1, runs.get(end - 1).sizeBytes, Long.MAX_VALUE);
-      if (first < end - 1 && sumSizes(runs.subList(first, end)) > settings.maxAbsorbedBytes()) {
+    long nowNanos = scheduler.getNanos();
+    long totalBytes = sumSizes(runs.subList(0, end));
+    // Small runs are left to the next spill, which absorbs them without a further put.
+    for (int first = 0; first < end - 1 && totalBytes > settings.maxAbsorbedBytes(); first++) {
+      Run oldest = runs.get(first);
+      totalBytes -= oldest.sizeBytes;
+      if (oldest.isDueForMerge(totalBytes, nowNanos)) {
         merging = true;
         mergeCount.increment();
-        nextMergeNanos = scheduler.getNanos() + settings.mergeIntervalNanos();
-        writeRun(first, end, new ArrayList<>(), backgroundStore, output -> merging = false);
+        nextMergeNanos = nowNanos + settings.mergeIntervalNanos();
+        writeRun(
+            first, end, List.of(), new ArrayList<>(), backgroundStore, output -> merging = false);
         return;
       }
     }
   }
 
-  /** Returns the index of the oldest run before {@code end} to rewrite with newer records. */
-  private int findFirstInput(int end, long newerBytes, long maxTotalBytes) {
-    int first = end;
-    long totalBytes = newerBytes;
+  /** Returns the index of the oldest run that a spill rewrites together with the batches. */
+  private int findFirstAbsorbedRun() {
+    int first = runs.size();
+    long totalBytes = batchBytes;
     while (first > 0) {
       Run older = runs.get(first - 1);
       if (older.beingReplaced
           || older.sizeBytes > SIZE_RATIO * totalBytes
-          || older.sizeBytes + totalBytes > maxTotalBytes) {
+          || older.sizeBytes + totalBytes > settings.maxAbsorbedBytes()) {
         break;
       }
       totalBytes += older.sizeBytes;
@@ -189,10 +204,11 @@ final class RunSet {
     return first;
   }
 
-  /** Replaces the runs in {@code [first, end)} by one that also covers {@code sources}. */
+  /** Replaces the runs in {@code [first, end)} by one that also covers both kinds of source. */
   private void writeRun(
       int first,
       int end,
+      List<Batch> sourceBatches,
       List<Segment> sources,
       StoreClient store,
       Consumer<RunBuilder.Output> onInstalled) {
@@ -214,7 +230,11 @@ final class RunSet {
                 });
     // A separate event lets the root put that triggered this work leave first.
     scheduler.execute(
-        () -> encodeSlices(new RunBuilder(sources, first == 0), store != spillStore, upload));
+        () ->
+            encodeSlices(
+                new RunBuilder(new RunInputs(sourceBatches, sources), first == 0),
+                store != spillStore,
+                upload));
   }
 
   private void encodeSlices(
@@ -236,7 +256,8 @@ final class RunSet {
     runs.subList(index, index + inputs.size()).clear();
     RunReference reference =
         RunReference.newBuilder().setRunId(runId).setIndexLength(output.indexLength()).build();
-    runs.add(index, new Run(reference, output.segment(), output.body().size()));
+    runs.add(
+        index, new Run(reference, output.segment(), output.body().size(), scheduler.getNanos()));
     inputs.forEach(
         input -> replacedRunNames.add(ObjectNames.getRunName(logId, input.reference.getRunId())));
   }

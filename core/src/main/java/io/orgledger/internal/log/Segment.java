@@ -3,26 +3,47 @@ package io.orgledger.internal.log;
 import java.util.Arrays;
 
 /**
- * What a run or a batch of the root covers: for each key, the version after which its writes start.
- * That is enough to rewrite the segment from memory, so merging reads nothing from the store.
+ * What a run covers: for each key, the version after which its writes start. That is enough to
+ * rewrite the segment from memory, so merging reads nothing from the store.
  */
 final class Segment {
   private ListedKey[] keys;
+  // A copy of the keys' hashes, so that sorting does not miss the cache for each key.
+  private long[] keyHashes;
   private long[] afterVersions;
   private int keyCount;
 
   Segment(int capacity) {
     keys = new ListedKey[Math.max(1, capacity)];
+    keyHashes = new long[keys.length];
     afterVersions = new long[keys.length];
   }
 
   void addKey(ListedKey key, long afterVersion) {
-    if (keyCount == keys.length) {
-      keys = Arrays.copyOf(keys, 2 * keyCount);
-      afterVersions = Arrays.copyOf(afterVersions, 2 * keyCount);
-    }
+    addKey(key, key.getKeyHash(), afterVersion);
+  }
+
+  void addKey(ListedKey key, long keyHash, long afterVersion) {
+    ensureCapacity(1);
     keys[keyCount] = key;
+    keyHashes[keyCount] = keyHash;
     afterVersions[keyCount++] = afterVersion;
+  }
+
+  void addAll(Segment other) {
+    ensureCapacity(other.keyCount);
+    System.arraycopy(other.keys, 0, keys, keyCount, other.keyCount);
+    System.arraycopy(other.keyHashes, 0, keyHashes, keyCount, other.keyCount);
+    System.arraycopy(other.afterVersions, 0, afterVersions, keyCount, other.keyCount);
+    keyCount += other.keyCount;
+  }
+
+  private void ensureCapacity(int addedCount) {
+    if (keyCount + addedCount > keys.length) {
+      keys = Arrays.copyOf(keys, 2 * keyCount + addedCount);
+      keyHashes = Arrays.copyOf(keyHashes, keys.length);
+      afterVersions = Arrays.copyOf(afterVersions, keys.length);
+    }
   }
 
   int getKeyCount() {
@@ -31,6 +52,10 @@ final class Segment {
 
   ListedKey getKey(int index) {
     return keys[index];
+  }
+
+  long getKeyHash(int index) {
+    return keyHashes[index];
   }
 
   long getAfterVersion(int index) {

@@ -3,7 +3,6 @@ package io.orgledger.internal.ownership;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.log.ListedKey;
-import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.state.KeyState;
@@ -96,8 +95,7 @@ final class Custody {
     Offer.Builder builder = createOffer(listing).setUrgent(true);
     KeyState state = listing.getState();
     if (state == null || state.getLogBytes() <= owner.context.settings().maxOfferBytes()) {
-      Delta records = listing.createRecord(0).getDelta();
-      builder.setHasRecords(true).addDeltas(records);
+      builder.setHasRecords(true).addDeltas(listing.encodeLoggedWrites());
     }
     Offer offer = builder.build();
     owner.outbox.getMessage(successorLogId, offer.getSerializedSize()).addOffers(offer);

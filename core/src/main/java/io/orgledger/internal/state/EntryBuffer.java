@@ -3,6 +3,7 @@ package io.orgledger.internal.state;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.WireBuffer;
 import io.orgledger.internal.state.KeyState.Direction;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -47,9 +48,10 @@ final class EntryBuffer {
     @Nullable Change older;
     @Nullable Change newer;
 
-    // Exactly one of these two is set.
-    private byte @Nullable [] inlineValue;
+    // Exactly one of these two is set. A small value is kept as the log has it, after its name.
+    private byte @Nullable [] packed;
     private @Nullable Item item;
+    private int valueBytes;
 
     Change(String name, int nameBytes) {
       this.name = name;
@@ -57,28 +59,39 @@ final class EntryBuffer {
     }
 
     int prefetch() {
-      return name.length() + (inlineValue == null ? 0 : inlineValue.length);
+      return name.length() + (packed == null ? 0 : packed[packedBytes - 1] + packed.length);
     }
 
     Item getItem() {
-      return inlineValue == null
+      return packed == null
           ? requireNonNull(item)
-          : new Item(name, nameBytes, Item.Kind.VALUE, ByteString.copyFrom(inlineValue));
+          : new Item(
+              name,
+              nameBytes,
+              Item.Kind.VALUE,
+              ByteString.copyFrom(packed, packedBytes - valueBytes, valueBytes));
+    }
+
+    void writeItem(WireBuffer output) {
+      if (packed == null) {
+        requireNonNull(item).writePacked(output);
+      } else {
+        output.writeBytes(packed, 0, packedBytes);
+      }
     }
 
     void setItem(Item newItem) {
+      ByteString payload = newItem.payload();
+      boolean isInline = newItem.kind() == Item.Kind.VALUE && payload.size() <= MAX_INLINE_BYTES;
+      if (isInline && packed != null && valueBytes == payload.size()) {
+        payload.copyTo(packed, packedBytes - valueBytes);
+        return;
+      }
       packedBytes = newItem.getPackedBytes();
       stateBytes = newItem.getStateBytes();
-      ByteString payload = newItem.payload();
-      if (newItem.kind() != Item.Kind.VALUE || payload.size() > MAX_INLINE_BYTES) {
-        inlineValue = null;
-        item = newItem;
-      } else if (inlineValue != null && inlineValue.length == payload.size()) {
-        payload.copyTo(inlineValue, 0);
-      } else {
-        inlineValue = payload.toByteArray();
-        item = null;
-      }
+      valueBytes = payload.size();
+      packed = isInline ? Item.pack(List.of(newItem)) : null;
+      item = isInline ? null : newItem;
     }
   }
 
@@ -184,6 +197,15 @@ final class EntryBuffer {
       items.add(change.getItem());
     }
     return items;
+  }
+
+  /** Appends the packed form of {@link #getItemsAfter} to {@code output}. */
+  void writeItemsAfter(long version, WireBuffer output) {
+    for (Change change = newest;
+        change != null && change.version > version;
+        change = change.older) {
+      change.writeItem(output);
+    }
   }
 
   /** Replaces everything up to {@code version} by {@code newBase}. */

@@ -1,6 +1,7 @@
 package io.orgledger.internal.state;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.WireBuffer;
 import io.orgledger.internal.proto.IdBlock;
 import io.orgledger.internal.store.CorruptObjectException;
 import java.lang.invoke.MethodHandles;
@@ -144,6 +145,19 @@ final class IdRecords implements Page {
     return block.build();
   }
 
+  /** Appends the encoded {@link IdBlock} of the records from {@code start} on to {@code output}. */
+  void writeBlock(int start, WireBuffer output) {
+    if (resultBytes > 0 && start < results.length) {
+      output.writeBytes(encode(start, count).toByteString());
+    } else {
+      output.writeBytesField(
+          IdBlock.RECORDS_FIELD_NUMBER,
+          bytes,
+          start * RECORD_BYTES,
+          (count - start) * RECORD_BYTES);
+    }
+  }
+
   /** Returns the records from {@code start} to {@code end}, ordered by sort key. */
   IdRecords sort(int start, int end) {
     // Sorting primitives is several times faster than sorting with a comparator, so the record's
@@ -174,7 +188,9 @@ final class IdRecords implements Page {
   }
 
   int prefetchLast() {
-    return count == 0 ? 0 : bytes[count * RECORD_BYTES - 1] + results.length;
+    return count == 0
+        ? 0
+        : bytes[count * RECORD_BYTES - 1] + bytes[Math.max(0, (count - 1) * RECORD_BYTES - 1)];
   }
 
   int getCount() {

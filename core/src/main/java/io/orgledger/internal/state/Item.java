@@ -1,14 +1,16 @@
 package io.orgledger.internal.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
+import io.orgledger.internal.base.WireBuffer;
 import io.orgledger.internal.proto.PageReference;
 import io.orgledger.internal.store.CorruptObjectException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -97,18 +99,17 @@ record Item(String name, int nameBytes, Kind kind, ByteString payload) {
   }
 
   static byte[] pack(List<Item> items) {
-    byte[] bytes = new byte[Math.toIntExact(sumPackedBytes(items))];
-    CodedOutputStream output = CodedOutputStream.newInstance(bytes);
-    try {
-      for (Item item : items) {
-        output.writeStringNoTag(item.name);
-        output.writeUInt32NoTag(item.getDescriptor());
-        output.writeRawBytes(item.payload);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return bytes;
+    // The buffer never grows, so its array has exactly the items.
+    WireBuffer output = new WireBuffer(Math.toIntExact(sumPackedBytes(items)));
+    items.forEach(item -> item.writePacked(output));
+    return output.getArray();
+  }
+
+  void writePacked(WireBuffer output) {
+    output.writeVarint(nameBytes);
+    output.writeBytes(name.getBytes(UTF_8), 0, nameBytes);
+    output.writeVarint(getDescriptor());
+    output.writeBytes(payload);
   }
 
   /** Reads one packed item. The payload is copied, so that it does not retain its page. */

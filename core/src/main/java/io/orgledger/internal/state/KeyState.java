@@ -2,6 +2,7 @@ package io.orgledger.internal.state;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Prefetcher;
+import io.orgledger.internal.base.WireBuffer;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Snapshot;
@@ -29,6 +30,9 @@ public interface KeyState {
    */
   Delta encodeDelta(long afterVersion);
 
+  /** Appends the encoding of {@link #encodeDelta} to {@code output}, without allocating. */
+  void writeDelta(long afterVersion, WireBuffer output);
+
   /**
    * Advances to {@code delta.lastVersion}. The delta may overlap what is applied: {@code
    * delta.afterVersion <= getVersion() < delta.lastVersion}. Reads no page.
@@ -39,7 +43,7 @@ public interface KeyState {
   Snapshot encodeSnapshot();
 
   /**
-   * Reads the memory that {@link #encodeDelta} needs for the latest write, and returns an arbitrary
+   * Reads the memory that {@link #writeDelta} needs for the latest write, and returns an arbitrary
    * value that depends on it. See {@link Prefetcher}.
    */
   int prefetchDelta();

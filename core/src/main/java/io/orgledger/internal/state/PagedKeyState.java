@@ -3,7 +3,9 @@ package io.orgledger.internal.state;
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
+import io.orgledger.internal.base.WireBuffer;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Snapshot;
@@ -96,6 +98,17 @@ final class PagedKeyState implements KeyState {
 
   @Override
   public Delta encodeDelta(long afterVersion) {
+    WireBuffer output = new WireBuffer(0);
+    writeDelta(afterVersion, output);
+    try {
+      return Delta.parseFrom(output.toByteString());
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("key " + key + ": writeDelta wrote a malformed delta", e);
+    }
+  }
+
+  @Override
+  public void writeDelta(long afterVersion, WireBuffer output) {
     if (afterVersion < baseVersion || afterVersion > version) {
       checkInvariant(
           false,
@@ -105,10 +118,21 @@ final class PagedKeyState implements KeyState {
           baseVersion,
           version);
     }
-    return encodeBuffers(entries.getItemsAfter(afterVersion), ids.findFirstAfter(afterVersion))
-        .setAfterVersion(afterVersion)
-        .setCleared(entries.isClearedAfter(afterVersion))
-        .build();
+    output.writeVarintField(Delta.AFTER_VERSION_FIELD_NUMBER, afterVersion);
+    output.writeVarintField(Delta.LAST_VERSION_FIELD_NUMBER, version);
+    output.writeVarintField(Delta.NEXT_DUE_MILLIS_FIELD_NUMBER, nextDueMillis);
+    int itemsStart = output.beginField(Delta.ITEMS_FIELD_NUMBER);
+    entries.writeItemsAfter(afterVersion, output);
+    output.endField(itemsStart);
+    int firstId = ids.findFirstAfter(afterVersion);
+    if (firstId < ids.getRecords().getCount()) {
+      int idsStart = output.beginField(Delta.IDS_FIELD_NUMBER);
+      ids.getRecords().writeBlock(firstId, output);
+      output.endField(idsStart);
+    }
+    output.writeVarintField(Delta.AGE_SECONDS_FIELD_NUMBER, ageSeconds);
+    output.writeVarintField(
+        Delta.CLEARED_FIELD_NUMBER, entries.isClearedAfter(afterVersion) ? 1 : 0);
   }
 
   @Override
@@ -121,15 +145,6 @@ final class PagedKeyState implements KeyState {
     return prefetchDelta()
         + idReader.prefetchId(request.getIdHigh(), request.getIdLow())
         + (int) limits.estimateStateBytes(layout.root());
-  }
-
-  private Delta.Builder encodeBuffers(List<Item> items, int firstId) {
-    Delta.Builder delta =
-        encodeHeader().setItems(UnsafeByteOperations.unsafeWrap(Item.pack(items)));
-    IdRecords records = ids.getRecords();
-    return firstId == records.getCount()
-        ? delta
-        : delta.setIds(records.encode(firstId, records.getCount()));
   }
 
   private Delta.Builder encodeHeader() {
@@ -180,7 +195,15 @@ final class PagedKeyState implements KeyState {
   @Override
   public Snapshot encodeSnapshot() {
     List<Item> items = entries.openCursor(ScanRange.ALL).readAll();
-    return layout.encode(encodeBuffers(items, 0).setCleared(entries.hidesTree()).build());
+    Delta.Builder buffer =
+        encodeHeader()
+            .setItems(UnsafeByteOperations.unsafeWrap(Item.pack(items)))
+            .setCleared(entries.hidesTree());
+    IdRecords records = ids.getRecords();
+    if (records.getCount() > 0) {
+      buffer.setIds(records.encode(0, records.getCount()));
+    }
+    return layout.encode(buffer.build());
   }
 
   @Override

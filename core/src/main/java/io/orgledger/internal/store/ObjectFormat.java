@@ -5,7 +5,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import com.google.protobuf.UnsafeByteOperations;
+import io.orgledger.internal.base.WireBuffer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -38,18 +38,32 @@ public enum ObjectFormat {
   }
 
   public ByteString encode(MessageLite message) {
-    byte[] frame = new byte[HEADER_BYTES + message.getSerializedSize()];
-    frame[VERSION_OFFSET] = FORMAT_VERSION;
-    frame[TYPE_OFFSET] = type;
+    int payloadBytes = message.getSerializedSize();
+    WireBuffer frame = new WireBuffer(HEADER_BYTES + payloadBytes);
+    beginFrame(frame);
+    int offset = frame.allocateBytes(payloadBytes);
     try {
-      message.writeTo(
-          CodedOutputStream.newInstance(frame, HEADER_BYTES, frame.length - HEADER_BYTES));
+      message.writeTo(CodedOutputStream.newInstance(frame.getArray(), offset, payloadBytes));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    ByteString body = UnsafeByteOperations.unsafeWrap(frame);
-    ByteBuffer.wrap(frame).putInt(computeChecksum(body));
-    return body;
+    endFrame(frame, 0);
+    return frame.toByteString();
+  }
+
+  /** Appends a frame's header. The caller appends the payload, and then calls {@link #endFrame}. */
+  public void beginFrame(WireBuffer output) {
+    int start = output.allocateBytes(HEADER_BYTES);
+    output.getArray()[start + VERSION_OFFSET] = FORMAT_VERSION;
+    output.getArray()[start + TYPE_OFFSET] = type;
+  }
+
+  /** Sets the checksum of the frame from offset {@code start} to the end of {@code output}. */
+  public static void endFrame(WireBuffer output, int start) {
+    int checkedStart = start + VERSION_OFFSET;
+    CRC32C checksum = new CRC32C();
+    checksum.update(output.getArray(), checkedStart, output.getLength() - checkedStart);
+    ByteBuffer.wrap(output.getArray()).putInt(start, (int) checksum.getValue());
   }
 
   /** Verifies and parses {@code frame}; {@code objectName} appears in error messages. */
