@@ -10,6 +10,14 @@ public interface Scheduler {
   /** Returns monotonic time with an arbitrary origin. */
   long getNanos();
 
+  /**
+   * Returns {@link #getNanos} as of the start of the current event, without reading the clock. It
+   * is for deadlines and statistics of single requests, where an event's duration does not matter.
+   */
+  default long getEventNanos() {
+    return getNanos();
+  }
+
   /** Returns epoch milliseconds, which may jump in either direction. */
   long getWallMillis();
 

@@ -146,9 +146,23 @@ public final class ListedKey {
     }
   }
 
-  /** Loads what {@link #writeRecord} will use. See {@link Prefetcher}. */
-  int prefetchRecord() {
-    return keyBytes.length + (state == null ? 0 : state.prefetchDelta());
+  /** Loads what {@link #writeRecord} will use, for the keys that are not null. */
+  static void prefetchRecords(@Nullable ListedKey[] keys) {
+    int sum = 0;
+    KeyState[] states = new KeyState[keys.length];
+    int stateCount = 0;
+    for (ListedKey listed : keys) {
+      if (listed != null && listed.state != null) {
+        states[stateCount++] = listed.state;
+        sum += listed.keyBytes.length + (int) listed.round;
+      }
+    }
+    for (int depth = 0; depth <= KeyState.MAX_PREFETCH_DEPTH; depth++) {
+      for (int index = 0; index < stateCount; index++) {
+        sum += states[index].prefetchDelta(depth);
+      }
+    }
+    Prefetcher.consumeValue(sum);
   }
 
   byte[] getKeyBytes() {

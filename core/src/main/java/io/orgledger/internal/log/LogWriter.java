@@ -271,7 +271,8 @@ public final class LogWriter {
     Batch batch = new Batch(keys.size());
     for (int i = 0; i < keys.size(); i++) {
       if (i % Prefetcher.GROUP_SIZE == 0) {
-        prefetchRecords(keys, i);
+        int end = Math.min(keys.size(), i + Prefetcher.GROUP_SIZE);
+        ListedKey.prefetchRecords(keys.subList(i, end).toArray(ListedKey[]::new));
       }
       ListedKey key = keys.get(i);
       key.dirty = false;
@@ -288,15 +289,6 @@ public final class LogWriter {
       runSet.addBatch(batch);
     }
     return advancedKeys;
-  }
-
-  private static void prefetchRecords(List<ListedKey> keys, int start) {
-    int sum = 0;
-    int end = Math.min(keys.size(), start + Prefetcher.GROUP_SIZE);
-    for (int index = start; index < end; index++) {
-      sum += keys.get(index).prefetchRecord();
-    }
-    Prefetcher.consumeValue(sum);
   }
 
   private void startConfirmation(String etag) {

@@ -76,14 +76,20 @@ final class RunBuilder {
 
   private void prefetchGroup() {
     Segment inputKeys = inputs.getKeys();
-    int end = Math.min(inputKeys.getKeyCount(), position + Prefetcher.GROUP_SIZE);
+    var encodedKeys =
+        new ListedKey[Math.min(inputKeys.getKeyCount() - position, Prefetcher.GROUP_SIZE)];
     int sum = 0;
-    for (int input = position; input < end; input++) {
-      if (inputs.findReusableRecord(input) == null) {
-        sum += inputKeys.getKey(input).prefetchRecord();
+    for (int offset = 0; offset < encodedKeys.length; offset++) {
+      ListedKey key = inputKeys.getKey(position + offset);
+      EncodedRecord record = inputs.findReusableRecord(position + offset);
+      if (record == null) {
+        encodedKeys[offset] = key;
+      } else {
+        sum += record.buffer().getArray()[record.offset()] + key.getKeyBytes().length;
       }
     }
     Prefetcher.consumeValue(sum);
+    ListedKey.prefetchRecords(encodedKeys);
   }
 
   private void copyRecord(EncodedRecord record, WireBuffer slice) {

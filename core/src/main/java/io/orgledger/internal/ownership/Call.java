@@ -33,8 +33,11 @@ final class Call {
 
   final long senderLogId;
 
-  /** The message that brought the call; the default instance for a local one. */
-  final Forward origin;
+  // The fields of the message that brought the call, which is not retained; 0 for a local call.
+  final long senderForwardId;
+  final int senderAttempt;
+  final int hopCount;
+  final boolean toHolder;
 
   Location location = Location.ARRIVED;
 
@@ -64,7 +67,10 @@ final class Call {
     this.deadlineNanos = deadlineNanos;
     this.callback = callback;
     this.senderLogId = senderLogId;
-    this.origin = origin;
+    senderForwardId = origin.getForwardId();
+    senderAttempt = origin.getAttempt();
+    hopCount = origin.getHopCount();
+    toHolder = origin.getToHolder();
     keyHash = View.hashText(request.getKey());
   }
 

@@ -101,6 +101,11 @@ final class HeldKey {
     return lastUseNanos;
   }
 
+  /** Reads the cache lines of this object and of its listing that a request uses. */
+  int prefetchFields() {
+    return (int) (lastUseNanos + logBytes + listing.getRound()) + listing.getWaiterCount();
+  }
+
   String getHeadEtag() {
     return headEtag;
   }
@@ -175,7 +180,7 @@ final class HeldKey {
     Runnable afterSave = outcome.afterSave();
     Runnable answer =
         () -> {
-          commitNanos += owner.getNanos() - nowNanos;
+          commitNanos += Math.max(0, owner.context.scheduler().getEventNanos() - nowNanos);
           if (call != null) {
             router.completeCall(call, response);
           }

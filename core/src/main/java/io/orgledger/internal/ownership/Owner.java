@@ -7,6 +7,7 @@ import io.orgledger.internal.membership.Member;
 import io.orgledger.internal.membership.View;
 import io.orgledger.internal.proto.Acquired;
 import io.orgledger.internal.proto.OwnershipMessage;
+import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.HedgePolicy;
@@ -180,16 +181,27 @@ public final class Owner {
     }
   }
 
-  /** Loads what a group of calls will use, in two loops, since a shorter one overlaps more. */
+  /** Loads what a group of calls will use. See {@link Prefetcher}. */
   void prefetchStates(List<Call> calls) {
     HeldKey[] keys = new HeldKey[calls.size()];
-    for (int index = 0; index < keys.length; index++) {
-      keys[index] = heldKeys.get(calls.get(index).getKey());
+    Request[] requests = new Request[keys.length];
+    int keyCount = 0;
+    for (Call call : calls) {
+      HeldKey held = heldKeys.get(call.getKey());
+      if (held != null) {
+        keys[keyCount] = held;
+        requests[keyCount++] = call.request;
+      }
     }
     int sum = 0;
-    for (int index = 0; index < keys.length; index++) {
-      KeyState state = keys[index] == null ? null : keys[index].getListing().getState();
-      sum += state == null ? 0 : state.prefetchRequest(calls.get(index).request);
+    for (int index = 0; index < keyCount; index++) {
+      sum += keys[index].prefetchFields() + requests[index].getInput().size();
+    }
+    for (int depth = 0; depth <= KeyState.MAX_PREFETCH_DEPTH; depth++) {
+      for (int index = 0; index < keyCount; index++) {
+        KeyState state = keys[index].getListing().getState();
+        sum += state == null ? 0 : state.prefetchRequest(requests[index], depth);
+      }
     }
     Prefetcher.consumeValue(sum);
   }

@@ -18,13 +18,12 @@ import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,10 +44,11 @@ public final class Router {
   private static final int MAX_RESEND_FACTOR = 2;
 
   private final Scheduler scheduler;
+  private final LongSupplier clock;
   private final Membership membership;
   private final PeerOutbox outbox;
   private final PendingCalls pending;
-  private final Map<Long, Call> forwardedCalls = new HashMap<>();
+  private final ForwardTable forwardedCalls = new ForwardTable();
   private final Metrics.Counter forwardCount;
   private final Metrics.Counter forwardNanos;
   private final Metrics.Counter overloadCount;
@@ -62,7 +62,7 @@ public final class Router {
 
   private List<Call> delayedCalls = new ArrayList<>();
   private @Nullable Owner owner;
-  private long lastForwardId;
+
   private boolean sweepScheduled;
   private boolean accepting = true;
   private boolean hasAdmittedCall;
@@ -70,6 +70,7 @@ public final class Router {
   public Router(
       Scheduler scheduler, Membership membership, OwnershipSettings settings, Metrics metrics) {
     this.scheduler = scheduler;
+    clock = scheduler::getEventNanos;
     this.membership = membership;
     outbox = new PeerOutbox(scheduler, this::sendMessage);
     pending = new PendingCalls(settings.maxPendingRequests());
@@ -82,7 +83,7 @@ public final class Router {
   }
 
   public void submit(Request request, long timeoutNanos, Consumer<Response> callback) {
-    long deadlineNanos = scheduler.getNanos() + timeoutNanos;
+    long deadlineNanos = scheduler.getEventNanos() + timeoutNanos;
     admitCall(new Call(request, deadlineNanos, callback, 0, Forward.getDefaultInstance()));
   }
 
@@ -95,6 +96,7 @@ public final class Router {
     if (message.getAnswersCount() > 0) {
       answeringLogIds.add(senderLogId);
     }
+    prefetchCalls(message.getAnswersList());
     for (Answer answer : message.getAnswersList()) {
       handleAnswer(answer, nowNanos);
     }
@@ -171,7 +173,7 @@ public final class Router {
     } else if (isCutOff()) {
       cutOffCount.increment();
       sendAnswer(call, Refusals.CUT_OFF, true);
-    } else if (!pending.tryAdd(call, scheduler::getNanos)) {
+    } else if (!pending.tryAdd(call, clock)) {
       overloadCount.increment();
       sendAnswer(call, Refusals.OVERLOADED, false);
     } else {
@@ -212,10 +214,10 @@ public final class Router {
     }
     Member preferred = membership.getView().findPreferredOwner(call.keyHash);
     Member previousOwner =
-        current != null && preferred != null && call.attempt == 0 && call.origin.getHopCount() == 0
+        current != null && preferred != null && call.attempt == 0 && call.hopCount == 0
             ? current.recentJoins.findPreviousOwner(call.keyHash, preferred)
             : null;
-    if (call.origin.getToHolder()) {
+    if (call.toHolder) {
       postponeCall(call);
     } else if (current != null
         && previousOwner != null
@@ -225,9 +227,9 @@ public final class Router {
         && !current.isDraining()
         && (preferred == null
             || preferred.logId() == current.getLogId()
-            || call.origin.getHopCount() >= MAX_HOPS)) {
+            || call.hopCount >= MAX_HOPS)) {
       current.resolveHolder(call);
-    } else if (preferred == null || call.origin.getHopCount() >= MAX_HOPS) {
+    } else if (preferred == null || call.hopCount >= MAX_HOPS) {
       postponeCall(call);
     } else {
       forwardCall(call, preferred.logId(), false);
@@ -262,12 +264,11 @@ public final class Router {
       return;
     }
     if (call.forwardId == 0) {
-      call.forwardId = ++lastForwardId;
-      forwardedCalls.put(call.forwardId, call);
+      forwardedCalls.addCall(call);
     }
     call.location = Location.FORWARDED;
     call.targetLogId = logId;
-    call.sentNanos = scheduler.getNanos();
+    call.sentNanos = scheduler.getEventNanos();
     call.unresolvedCount++;
     forwardCount.increment();
     long timeoutMillis = NANOSECONDS.toMillis(Math.max(0, call.deadlineNanos - call.sentNanos));
@@ -277,14 +278,25 @@ public final class Router {
             Forward.newBuilder()
                 .setForwardId(call.forwardId)
                 .setAttempt(++call.attempt)
-                .setHopCount(call.origin.getHopCount() + 1)
+                .setHopCount(call.hopCount + 1)
                 .setToHolder(toHolder)
                 .setTimeoutMillis(timeoutMillis)
                 .setRequest(call.request));
   }
 
+  private void prefetchCalls(List<Answer> answers) {
+    int sum = 0;
+    for (int index = 0; index < answers.size(); index++) {
+      Answer answer = answers.get(index);
+      Call call = forwardedCalls.findCall(answer.getForwardId());
+      sum +=
+          answer.getResponse().getStatusValue() + (call == null || call.callback == null ? 0 : 1);
+    }
+    Prefetcher.consumeValue(sum);
+  }
+
   private void handleAnswer(Answer answer, long nowNanos) {
-    Call call = forwardedCalls.get(answer.getForwardId());
+    Call call = forwardedCalls.findCall(answer.getForwardId());
     if (call == null) {
       return;
     }
@@ -357,13 +369,13 @@ public final class Router {
 
   private void answerCall(Call call, Response response, boolean retry) {
     if (call.forwardId != 0) {
-      forwardedCalls.remove(call.forwardId);
+      forwardedCalls.removeCall(call);
     }
     // A conflict is permanent. Any other refusal says nothing about the unresolved attempts.
     boolean uncertain =
-        call.unresolvedCount > 0
+        isRefusal(response.getStatus())
+            && call.unresolvedCount > 0
             && call.isWrite()
-            && isRefusal(response.getStatus())
             && !response.getErrorCode().equals(ErrorCodes.ID_CONFLICT);
     sendAnswer(call, uncertain ? Refusals.toUnknown(response) : response, retry);
   }
@@ -377,8 +389,8 @@ public final class Router {
         .getMessage(call.senderLogId, response.getResult().size())
         .addAnswers(
             Answer.newBuilder()
-                .setForwardId(call.origin.getForwardId())
-                .setAttempt(call.origin.getAttempt())
+                .setForwardId(call.senderForwardId)
+                .setAttempt(call.senderAttempt)
                 .setRetry(retry)
                 .setResponse(response));
   }

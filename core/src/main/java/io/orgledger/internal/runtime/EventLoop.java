@@ -46,6 +46,7 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
 
   private ArrayDeque<Runnable> queuedTasks = new ArrayDeque<>();
   private boolean runScheduled;
+  private long eventNanos = System.nanoTime();
   private volatile boolean stopped;
 
   // Protocol thread.
@@ -86,6 +87,11 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
   @Override
   public long getNanos() {
     return System.nanoTime();
+  }
+
+  @Override
+  public long getEventNanos() {
+    return eventNanos;
   }
 
   @Override
@@ -199,6 +205,7 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
     if (stopped) {
       return;
     }
+    eventNanos = System.nanoTime();
     try {
       task.run();
     } catch (Throwable error) {

@@ -169,8 +169,11 @@ final class EntryBuffer {
     return change != null ? change.getItem() : base.find(name);
   }
 
-  int prefetchNewest() {
-    return newest == null ? 0 : newest.prefetch();
+  int prefetchNewest(int depth) {
+    if (newest == null || depth == 1) {
+      return (int) clearVersion;
+    }
+    return depth == 2 ? newest.packedBytes + newest.valueBytes : newest.prefetch();
   }
 
   ItemCursor openCursor(ScanRange range) {

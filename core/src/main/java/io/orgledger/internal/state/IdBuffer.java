@@ -80,8 +80,15 @@ final class IdBuffer {
     return entry == 0 ? null : records.get((entry & getMask()) - 1);
   }
 
-  int prefetchSlot(long sortKey) {
-    return slots[(int) sortKey & getMask()];
+  int prefetchLast(int depth) {
+    if (depth == 1) {
+      return (int) baseBytes;
+    }
+    return depth == 2 ? records.getCount() : records.prefetchLast();
+  }
+
+  int prefetchSlot(long idHigh, int idLow) {
+    return slots[(int) IdRecords.computeSortKey(idHigh, idLow) & getMask()];
   }
 
   /** Returns the index of the first record after {@code version}. */

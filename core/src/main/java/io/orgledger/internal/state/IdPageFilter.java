@@ -134,10 +134,20 @@ final class IdPageFilter implements Page {
       remaining -= Long.bitCount(zeros);
       zeros = ~bucketBits[++word];
     }
-    while (--remaining > 0) {
-      zeros &= zeros - 1;
+    return word * Long.SIZE + selectBit(zeros, remaining - 1) + 1;
+  }
+
+  /** Returns the index of the set bit with {@code rank} set bits below it, without branches. */
+  private static int selectBit(long bits, int rank) {
+    int index = 0;
+    int remaining = rank;
+    for (int width = Long.SIZE / 2; width > 0; width /= 2) {
+      int lowCount = Long.bitCount((bits >>> index) & ((1L << width) - 1));
+      int skipMask = ~((remaining - lowCount) >> (Integer.SIZE - 1));
+      remaining -= lowCount & skipMask;
+      index += width & skipMask;
     }
-    return word * Long.SIZE + Long.numberOfTrailingZeros(zeros) + 1;
+    return index;
   }
 
   /** Returns the first index, at least {@code minIndex}, that may have {@code sortKey}, or -1. */

@@ -30,8 +30,8 @@ final class IdReader {
     recentRuns = new RecentIdRuns(newRuns, ageSeconds);
   }
 
-  int prefetchId(long idHigh, int idLow) {
-    return buffer.prefetchSlot(IdRecords.computeSortKey(idHigh, idLow)) + recentRuns.getRunCount();
+  int prefetchRuns() {
+    return recentRuns.getRunCount();
   }
 
   RequestLookup findRequest(long floorMillis, Request request, long nowMillis, PagePins pins) {

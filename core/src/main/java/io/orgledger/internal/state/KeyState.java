@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * checkpoint.
  */
 public interface KeyState {
+  /** The last {@code depth} of the prefetch methods. */
+  int MAX_PREFETCH_DEPTH = 3;
+
   long getVersion();
 
   /** Returns the time of the earliest timer in epoch milliseconds, or 0 if there is none. */
@@ -43,13 +46,16 @@ public interface KeyState {
   Snapshot encodeSnapshot();
 
   /**
-   * Reads the memory that {@link #writeDelta} needs for the latest write, and returns an arbitrary
-   * value that depends on it. See {@link Prefetcher}.
+   * Reads the objects that {@link #writeDelta} needs for the latest write and that are {@code
+   * depth} references from this one. Returns an arbitrary value that depends on them. See {@link
+   * Prefetcher}.
    */
-  int prefetchDelta();
+  int prefetchDelta(int depth);
 
-  /** Like {@link #prefetchDelta}, for the memory that running {@code request} is likely to need. */
-  int prefetchRequest(Request request);
+  /**
+   * Like {@link #prefetchDelta}, for the objects that running {@code request} is likely to need.
+   */
+  int prefetchRequest(Request request, int depth);
 
   /** Estimates the encoded size of the writes after the base version, in constant time. */
   long getLogBytes();

@@ -83,7 +83,7 @@ final class PagedKeyState implements KeyState {
     version = delta.getLastVersion();
     nextDueMillis = delta.getNextDueMillis();
     ageSeconds = delta.getAgeSeconds();
-    ageOriginNanos = context.scheduler.getNanos() - ageSeconds * NANOS_PER_SECOND;
+    ageOriginNanos = context.scheduler.getEventNanos() - ageSeconds * NANOS_PER_SECOND;
   }
 
   @Override
@@ -136,15 +136,21 @@ final class PagedKeyState implements KeyState {
   }
 
   @Override
-  public int prefetchDelta() {
-    return entries.prefetchNewest() + ids.getRecords().prefetchLast();
+  public int prefetchDelta(int depth) {
+    return depth == 0
+        ? (int) version + (checkpointing ? 0 : 1)
+        : entries.prefetchNewest(depth) + ids.prefetchLast(depth);
   }
 
   @Override
-  public int prefetchRequest(Request request) {
-    return prefetchDelta()
-        + idReader.prefetchId(request.getIdHigh(), request.getIdLow())
-        + (int) limits.estimateStateBytes(layout.root());
+  public int prefetchRequest(Request request, int depth) {
+    return prefetchDelta(depth)
+        + switch (depth) {
+          case 0 -> 0;
+          case 1 -> idReader.prefetchRuns() + layout.root().height();
+          case 2 -> ids.prefetchSlot(request.getIdHigh(), request.getIdLow());
+          default -> (int) limits.estimateStateBytes(layout.root());
+        };
   }
 
   private Delta.Builder encodeHeader() {
@@ -314,7 +320,7 @@ final class PagedKeyState implements KeyState {
       List<Mutation> mutations, List<StoredRequest> requests, long nowMillis, long nextDueMillis) {
     version++;
     this.nextDueMillis = nextDueMillis;
-    ageSeconds = (context.scheduler.getNanos() - ageOriginNanos) / NANOS_PER_SECOND;
+    ageSeconds = (context.scheduler.getEventNanos() - ageOriginNanos) / NANOS_PER_SECOND;
     for (Mutation mutation : mutations) {
       if (mutation == Mutation.CLEAR) {
         entries.clear(version);

@@ -1,5 +1,7 @@
 package io.orgledger.server.endpoint;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.orgledger.api.Empty;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Replica;
@@ -18,22 +20,32 @@ import io.vertx.core.http.HttpHeaders;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** One {@code POST /v1/events}, from its body to its last result. Confined to its event loop. */
 final class EventBatch implements WriteListener<Empty> {
   private static final String NDJSON = "application/x-ndjson";
 
+  /**
+   * A chunk costs a system call and a wake-up of the client, and the results of a batch come from
+   * many commits. An event loop under load therefore collects them for a millisecond per this many
+   * unanswered events, which is 64 ms at its limit. The last result never waits.
+   */
+  private static final int EVENTS_PER_CHUNK_DELAY_MILLI = 256;
+
+  private static final int TYPICAL_IDENTITY_BYTES = 72;
+  private static final int TYPICAL_RESULT_BYTES = 128;
+
   private final Exchange exchange;
   // The ids and organizations as one text, since young collections copy what waits for a commit.
-  private final JsonWriter identities = new JsonWriter();
+  private final JsonWriter identities;
   private final int[] identityOffsets;
   private final WriteResult<?>[] results;
   // Invalid events have no write, so the two lists have different indexes.
   private final int[] eventIndexByWrite;
   private final int[] budgetIndexByWrite;
   private final boolean streaming;
-  private @Nullable JsonWriter unsentLines;
+  private final int[] unsentIndexes;
+  private int unsentCount;
   private int pendingCount;
 
   static void submitEvents(Exchange exchange, Replica replica) {
@@ -44,6 +56,7 @@ final class EventBatch implements WriteListener<Empty> {
 
   private EventBatch(Exchange exchange, List<ParsedEvent> events) {
     this.exchange = exchange;
+    identities = new JsonWriter(events.size() * TYPICAL_IDENTITY_BYTES);
     identityOffsets = new int[events.size() + 1];
     for (int index = 0; index < events.size(); index++) {
       UsageJson.putEventIdentity(identities, events.get(index));
@@ -55,6 +68,7 @@ final class EventBatch implements WriteListener<Empty> {
     pendingCount = events.size();
     String accept = exchange.getHeader(HttpHeaders.ACCEPT);
     streaming = accept != null && accept.contains(NDJSON);
+    unsentIndexes = new int[streaming ? events.size() : 0];
   }
 
   private void submitWrites(List<ParsedEvent> events, Replica replica) {
@@ -89,49 +103,53 @@ final class EventBatch implements WriteListener<Empty> {
 
   private void completeEvent(int index, WriteResult<?> result) {
     pendingCount--;
+    results[index] = result;
     if (streaming) {
-      streamResult(index, result);
+      streamResult(index);
       return;
     }
-    results[index] = result;
     if (pendingCount == 0) {
-      JsonWriter json = new JsonWriter().beginObject().beginArray("results");
+      JsonWriter json = new JsonWriter((results.length + 1) * TYPICAL_RESULT_BYTES);
+      json.beginObject().beginArray("results");
       for (int position = 0; position < results.length; position++) {
-        putResult(json.beginObject(), position, results[position]);
+        putResult(json.beginObject(), position);
         json.endObject();
       }
       exchange.sendJson(200, json.endArray().endObject());
     }
   }
 
-  private void streamResult(int index, WriteResult<?> result) {
-    if (unsentLines == null) {
-      unsentLines = new JsonWriter();
-      if (pendingCount > 0) {
-        // Results of one commit arrive in one task, so this sends them in one chunk.
-        exchange.getEventLoop().execute(this::flushLines);
-      }
-    }
-    JsonWriter lines = unsentLines;
-    lines.beginObject().putNumber("index", index);
-    putResult(lines, index, result);
-    lines.endObject().endLine();
+  private void streamResult(int index) {
+    unsentIndexes[unsentCount++] = index;
     if (pendingCount == 0) {
-      unsentLines = null;
-      exchange.sendResponse(200, NDJSON, lines.toByteArray());
+      exchange.sendResponse(200, NDJSON, takeUnsentLines());
+    } else if (unsentCount == 1) {
+      // Results of one commit arrive in one task, so even without a delay they share a chunk.
+      int delayMillis = exchange.getEventBudget().getEventCount() / EVENTS_PER_CHUNK_DELAY_MILLI;
+      Object unused = exchange.getEventLoop().schedule(this::flushLines, delayMillis, MILLISECONDS);
     }
   }
 
-  private void putResult(JsonWriter json, int index, WriteResult<?> result) {
+  private byte[] takeUnsentLines() {
+    JsonWriter lines = new JsonWriter(unsentCount * TYPICAL_RESULT_BYTES);
+    for (int position = 0; position < unsentCount; position++) {
+      int index = unsentIndexes[position];
+      putResult(lines.beginObject().putNumber("index", index), index);
+      lines.endObject().endLine();
+    }
+    unsentCount = 0;
+    return lines.toByteArray();
+  }
+
+  private void putResult(JsonWriter json, int index) {
     // The end excludes the line feed.
     json.copyMembers(identities, identityOffsets[index], identityOffsets[index + 1] - 1);
-    UsageJson.putEventResult(json, result);
+    UsageJson.putEventResult(json, results[index]);
   }
 
   private void flushLines() {
-    if (unsentLines != null) {
-      exchange.sendChunk(NDJSON, unsentLines.toByteArray());
-      unsentLines = null;
+    if (unsentCount > 0) {
+      exchange.sendChunk(NDJSON, takeUnsentLines());
     }
   }
 }

@@ -38,6 +38,11 @@ public final class EventBudget {
     }
   }
 
+  /** Returns the unanswered events, without those of one organization beyond its share. */
+  public int getEventCount() {
+    return eventCount;
+  }
+
   /** Counts an event, and returns the argument for its {@link #removeEvent}. */
   public int addEvent(String org) {
     int counterIndex = org.hashCode() & (COUNTER_COUNT - 1);

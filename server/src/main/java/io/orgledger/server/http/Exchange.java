@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,7 +42,7 @@ public final class Exchange {
 
   private static final byte[] NO_BYTES = {};
 
-  private final Executor eventLoop;
+  private final ScheduledExecutorService eventLoop;
   private final HttpServerRequest request;
   private final RequestBudget budget;
   private final EventBudget eventBudget;
@@ -54,7 +54,7 @@ public final class Exchange {
   private boolean finished;
 
   Exchange(
-      Executor eventLoop,
+      ScheduledExecutorService eventLoop,
       HttpServerRequest request,
       RequestBudget budget,
       EventBudget eventBudget) {
@@ -136,7 +136,7 @@ public final class Exchange {
   }
 
   /** Returns the executor that all requests of this event loop share. */
-  public Executor getEventLoop() {
+  public ScheduledExecutorService getEventLoop() {
     return eventLoop;
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +13,20 @@ import org.jspecify.annotations.Nullable;
  * too small to repay the setup of a {@code JsonGenerator} and its buffers.
  */
 public final class JsonWriter {
-  private final StringBuilder text = new StringBuilder(128);
+  private static final int DEFAULT_CAPACITY = 192;
+  private static final int MAX_LONG_LENGTH = 20;
+
+  private byte[] bytes;
+  private int length;
   private boolean needsComma;
+
+  public JsonWriter() {
+    this(DEFAULT_CAPACITY);
+  }
+
+  public JsonWriter(int expectedBytes) {
+    bytes = new byte[expectedBytes];
+  }
 
   public JsonWriter beginObject() {
     return beginContainer('{');
@@ -37,7 +50,7 @@ public final class JsonWriter {
 
   /** Ends a top-level value with a line feed, as in JSON Lines. */
   public JsonWriter endLine() {
-    text.append('\n');
+    writeByte('\n');
     needsComma = false;
     return this;
   }
@@ -47,13 +60,25 @@ public final class JsonWriter {
   }
 
   public JsonWriter putNumber(String name, long value) {
-    writeName(name).beginValue().append(value);
+    if (value < 0) {
+      return putJson(name, Long.toString(value));
+    }
+    writeName(name).beginValue();
+    ensureCapacity(MAX_LONG_LENGTH);
+    for (long remaining = value / 10; remaining > 0; remaining /= 10) {
+      length++;
+    }
+    int index = length++;
+    long remaining = value;
+    do {
+      bytes[index--] = (byte) ('0' + remaining % 10);
+      remaining /= 10;
+    } while (remaining > 0);
     return this;
   }
 
   public JsonWriter putBoolean(String name, boolean value) {
-    writeName(name).beginValue().append(value);
-    return this;
+    return putJson(name, Boolean.toString(value));
   }
 
   /** Adds an RFC 3339 time in UTC. */
@@ -74,74 +99,101 @@ public final class JsonWriter {
 
   /** Adds a member whose value is {@code json}, which must be a valid JSON text. */
   public JsonWriter putJson(String name, String json) {
-    writeName(name).beginValue().append(json);
+    writeName(name).beginValue();
+    writeUtf8(json);
     return this;
   }
 
   /** Adds the members that {@code source} has between two of its lengths. */
   public JsonWriter copyMembers(JsonWriter source, int start, int end) {
-    beginValue().append(source.text, start, end);
+    beginValue();
+    writeBytes(source.bytes, start, end - start);
     return this;
   }
 
   public int getLength() {
-    return text.length();
+    return length;
   }
 
   /** Adds a string to the current array. */
   public JsonWriter addText(String value) {
-    beginValue().append('"');
-    if (isPlainText(value)) {
-      text.append(value);
-    } else {
-      JsonStringEncoder.getInstance().quoteAsString(value, text);
+    beginValue();
+    writeByte('"');
+    if (!tryWritePlainText(value)) {
+      writeUtf8(new String(JsonStringEncoder.getInstance().quoteAsString(value)));
     }
-    text.append('"');
+    writeByte('"');
     return this;
   }
 
   public byte[] toByteArray() {
-    return toString().getBytes(UTF_8);
+    return Arrays.copyOf(bytes, length);
   }
 
   @Override
   public String toString() {
-    return text.toString();
+    return new String(bytes, 0, length, UTF_8);
   }
 
-  private static boolean isPlainText(String value) {
+  /** Writes {@code value} if it is ASCII that needs no escaping. */
+  private boolean tryWritePlainText(String value) {
+    ensureCapacity(value.length());
     for (int index = 0; index < value.length(); index++) {
       char character = value.charAt(index);
-      if (character < ' ' || character == '"' || character == '\\') {
+      if (character < ' ' || character > '~' || character == '"' || character == '\\') {
         return false;
       }
+      bytes[length + index] = (byte) character;
     }
+    length += value.length();
     return true;
   }
 
   private JsonWriter writeName(String name) {
-    addText(name).text.append(':');
+    addText(name).writeByte(':');
     needsComma = false;
     return this;
   }
 
-  private StringBuilder beginValue() {
+  private void beginValue() {
     if (needsComma) {
-      text.append(',');
+      writeByte(',');
     }
     needsComma = true;
-    return text;
   }
 
   private JsonWriter beginContainer(char bracket) {
-    beginValue().append(bracket);
+    beginValue();
+    writeByte(bracket);
     needsComma = false;
     return this;
   }
 
   private JsonWriter endContainer(char bracket) {
-    text.append(bracket);
+    writeByte(bracket);
     needsComma = true;
     return this;
+  }
+
+  private void writeByte(char character) {
+    ensureCapacity(1);
+    bytes[length++] = (byte) character;
+  }
+
+  private void writeUtf8(String text) {
+    byte[] encoded = text.getBytes(UTF_8);
+    writeBytes(encoded, 0, encoded.length);
+  }
+
+  private void writeBytes(byte[] source, int offset, int byteCount) {
+    ensureCapacity(byteCount);
+    System.arraycopy(source, offset, bytes, length, byteCount);
+    length += byteCount;
+  }
+
+  private void ensureCapacity(int addedBytes) {
+    if (addedBytes > bytes.length - length) {
+      bytes = Arrays.copyOf(bytes, 2 * length + addedBytes);
+    }
   }
 }

@@ -8,13 +8,15 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import java.util.concurrent.Executor;
+import io.vertx.core.internal.ContextInternal;
+import java.util.concurrent.ScheduledExecutorService;
 
 /** Routes and authorizes the requests of one event loop, before any body is buffered. */
 public final class RequestDispatcher {
   public static final int MAX_REQUEST_LINE_BYTES = 8192;
   public static final int MAX_HEADER_BYTES = 16_384;
 
-  private final Executor eventLoop;
+  private final ScheduledExecutorService eventLoop;
   private final Router router;
   private final AccessControl accessControl;
   private final RequestBudget budget;
@@ -26,7 +28,7 @@ public final class RequestDispatcher {
       AccessControl accessControl,
       RequestBudget budget,
       EventBudget eventBudget) {
-    this.eventLoop = task -> context.runOnContext(unused -> task.run());
+    eventLoop = ((ContextInternal) context).nettyEventLoop();
     this.router = router;
     this.accessControl = accessControl;
     this.budget = budget;
