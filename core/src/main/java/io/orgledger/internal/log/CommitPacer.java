@@ -1,5 +1,7 @@
 package io.orgledger.internal.log;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 /** Decides when the next root put starts, trading latency against cost. */
 final class CommitPacer {
   /** A put with this many writes costs two cents per million writes, so waiting saves nothing. */
@@ -11,16 +13,26 @@ final class CommitPacer {
   /** Batches this small come from a few sequential callers, whom a longer interval only slows. */
   private static final double INTERACTIVE_BATCH_WRITES = 4;
 
+  /** Only a replica with over 10,000 writes a second spills this much at once. */
+  private static final long MIN_AWAITED_SPILL_BYTES = 128 << 10;
+
+  /** Less than the time that repeating the spilled bytes would add to a put on S3. */
+  private static final long SPILL_WAIT_NANOS_PER_BYTE = 100;
+
+  private static final long MAX_SPILL_WAIT_NANOS = MILLISECONDS.toNanos(25);
+
   private static final double AVERAGE_WEIGHT = 0.1;
 
   private final LogSettings settings;
   private long lastStartNanos;
+  private long lastEndNanos;
   private double averageWrites;
   private double averageSpacingNanos;
 
   CommitPacer(LogSettings settings, long nowNanos) {
     this.settings = settings;
     lastStartNanos = nowNanos - settings.commitIntervalNanos();
+    lastEndNanos = lastStartNanos;
     averageSpacingNanos = settings.commitIntervalNanos();
   }
 
@@ -39,6 +51,19 @@ final class CommitPacer {
       interval = Math.max(interval, Math.min(2 * interval, economicInterval));
     }
     return lastStartNanos + interval - nowNanos;
+  }
+
+  /** Returns how much longer a put should wait for a spill, whose batches it would else repeat. */
+  long getSpillDelayNanos(long spillingBytes, long nowNanos) {
+    if (spillingBytes < MIN_AWAITED_SPILL_BYTES) {
+      return 0;
+    }
+    long waitNanos = Math.min(MAX_SPILL_WAIT_NANOS, spillingBytes * SPILL_WAIT_NANOS_PER_BYTE);
+    return Math.max(0, lastEndNanos + waitNanos - nowNanos);
+  }
+
+  void recordEnd(long nowNanos) {
+    lastEndNanos = nowNanos;
   }
 
   void recordStart(int writeCount, long nowNanos) {

@@ -97,6 +97,8 @@ public final class LogWriter {
             metrics,
             writes -> {
               storedDeferredWrites.addAll(writes);
+              // The timer may have been set to wait for this spill.
+              cancelTimer();
               scheduleCommit();
             });
     commitCount = metrics.getCounter("log_commits_total");
@@ -182,8 +184,12 @@ public final class LogWriter {
       return;
     }
     if (needsCommit() || (!confirmCallbacks.isEmpty() && !confirming)) {
-      long delayNanos = pacer.getDelayNanos(pendingWrites.size(), scheduler.getNanos());
-      timer = scheduler.schedule(Math.max(0, delayNanos), this::startRequest);
+      long nowNanos = scheduler.getNanos();
+      long delayNanos =
+          Math.max(
+              pacer.getDelayNanos(pendingWrites.size(), nowNanos),
+              pacer.getSpillDelayNanos(runSet.getSpillingBytes(), nowNanos));
+      timer = scheduler.schedule(delayNanos, this::startRequest);
     }
   }
 
@@ -229,6 +235,7 @@ public final class LogWriter {
           }
           rootEtag = ((StoreClient.Swapped) result).etag();
           hedging.finishPut(getCommitStallNanos());
+          pacer.recordEnd(scheduler.getNanos());
           commitCount.increment();
           savedWriteCount.add(writes.size());
           runSet.deleteRuns(droppedRuns);

@@ -41,7 +41,7 @@ final class RunSet {
   private final LogSettings settings;
   private final StoreClient spillStore;
   private final StoreClient backgroundStore;
-  private final Consumer<List<DeferredWrites>> onDeferredWritesStored;
+  private final Consumer<List<DeferredWrites>> onSpilled;
   private final Metrics.Counter spillCount;
   private final Metrics.Counter mergeCount;
   private final List<Run> runs = new ArrayList<>();
@@ -50,6 +50,7 @@ final class RunSet {
   private List<String> replacedRunNames = new ArrayList<>();
   private Segment deferredKeys = new Segment(0);
   private long batchBytes;
+  private long spillingBytes;
   private long nextRunId = 1;
   private long nextMergeNanos;
   private boolean spilling;
@@ -83,13 +84,13 @@ final class RunSet {
       StoreClient spillStore,
       StoreClient backgroundStore,
       Metrics metrics,
-      Consumer<List<DeferredWrites>> onDeferredWritesStored) {
+      Consumer<List<DeferredWrites>> onSpilled) {
     this.logId = logId;
     this.scheduler = scheduler;
     this.settings = settings;
     this.spillStore = spillStore;
     this.backgroundStore = backgroundStore;
-    this.onDeferredWritesStored = onDeferredWritesStored;
+    this.onSpilled = onSpilled;
     nextMergeNanos = scheduler.getNanos();
     spillCount = metrics.getCounter("log_spills_total");
     mergeCount = metrics.getCounter("log_merges_total");
@@ -109,6 +110,11 @@ final class RunSet {
 
   long getBatchBytes() {
     return batchBytes;
+  }
+
+  /** Returns the size of the batches that the next root omits if it waits for the current spill. */
+  long getSpillingBytes() {
+    return spillingBytes;
   }
 
   /** Fills {@code root}, and returns the runs that are garbage once that root is saved. */
@@ -146,7 +152,7 @@ final class RunSet {
     spilling = true;
     spillCount.increment();
     int batchCount = batches.size();
-    long spilledBytes = batchBytes;
+    spillingBytes = batchBytes;
     List<Segment> sources = new ArrayList<>(List.of(deferredKeys));
     deferredKeys = new Segment(0);
     writeRun(
@@ -158,10 +164,9 @@ final class RunSet {
         output -> {
           spilling = false;
           batches.subList(0, batchCount).clear();
-          batchBytes -= spilledBytes;
-          if (!output.deferredWrites().isEmpty()) {
-            onDeferredWritesStored.accept(output.deferredWrites());
-          }
+          batchBytes -= spillingBytes;
+          spillingBytes = 0;
+          onSpilled.accept(output.deferredWrites());
         });
   }
 
