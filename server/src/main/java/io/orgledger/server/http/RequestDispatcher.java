@@ -7,7 +7,6 @@ import io.vertx.core.Context;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
-import java.util.concurrent.Executor;
 import io.vertx.core.internal.ContextInternal;
 import java.util.concurrent.ScheduledExecutorService;
 
