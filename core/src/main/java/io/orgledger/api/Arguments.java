@@ -1,6 +1,9 @@
 package io.orgledger.api;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** Argument checks shared by the builders and records of this package. */
 final class Arguments {
@@ -31,5 +34,11 @@ final class Arguments {
       throw new IllegalArgumentException(parameter + " must be positive, got " + value);
     }
     return value;
+  }
+
+  static void checkReadable(String parameter, @Nullable Path path) {
+    if (path != null && !Files.isReadable(path)) {
+      throw new IllegalArgumentException(parameter + " must be a readable file, got " + path);
+    }
   }
 }

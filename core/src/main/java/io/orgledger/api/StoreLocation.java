@@ -179,6 +179,7 @@ public final class StoreLocation {
 
     /** Sets a PEM file of authorities for HTTPS endpoints. Default: the JVM's trust store. */
     public Builder setTrustedCertificates(Path trustedCertificates) {
+      Arguments.checkReadable("trustedCertificates", trustedCertificates);
       this.trustedCertificates = trustedCertificates;
       return this;
     }

@@ -1,6 +1,5 @@
 package io.orgledger.api;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +22,9 @@ public record TlsSettings(
     if ((certificateChain == null) != (privateKey == null)) {
       throw new IllegalArgumentException("certificateChain and privateKey must be set together");
     }
-    checkReadable("certificateChain", certificateChain);
-    checkReadable("privateKey", privateKey);
-    checkReadable("trustedCertificates", trustedCertificates);
+    Arguments.checkReadable("certificateChain", certificateChain);
+    Arguments.checkReadable("privateKey", privateKey);
+    Arguments.checkReadable("trustedCertificates", trustedCertificates);
   }
 
   /** Returns settings for a replica, which trust the JVM's authorities. */
@@ -44,11 +43,5 @@ public record TlsSettings(
 
   public TlsSettings withServerName(String name) {
     return new TlsSettings(certificateChain, privateKey, trustedCertificates, name);
-  }
-
-  private static void checkReadable(String parameter, @Nullable Path path) {
-    if (path != null && !Files.isReadable(path)) {
-      throw new IllegalArgumentException(parameter + " must be a readable file, got " + path);
-    }
   }
 }

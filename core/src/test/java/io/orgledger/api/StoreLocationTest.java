@@ -3,6 +3,7 @@ package io.orgledger.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
 class StoreLocationTest {
@@ -36,6 +37,8 @@ class StoreLocationTest {
     StoreLocation.Builder builder =
         StoreLocation.newBuilder().addUrl("s3://one").addUrl("s3://two");
     assertThatThrownBy(() -> builder.addUrl("ledger/a")).hasMessageContaining("s3://BUCKET/PREFIX");
+    assertThatThrownBy(() -> builder.setTrustedCertificates(Path.of("absent.pem")))
+        .hasMessageContaining("readable file");
     assertThatThrownBy(() -> builder.addEndpoint("localhost:9000"))
         .hasMessageContaining("http://HOST");
     assertThatThrownBy(() -> builder.addEndpoint("http://id:password@host"))

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -19,6 +20,7 @@ import io.vertx.core.http.impl.HttpClientConnection;
 import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.internal.buffer.BufferInternal;
 import io.vertx.core.net.SocketAddress;
+import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeoutException;
@@ -70,10 +72,11 @@ final class S3Exchange {
 
   private Future<HttpClientRequest> openRequest(RequestOptions options, InetAddress address) {
     promise.future().onFailure(error -> addresses.reportFailure(address));
+    String literal = NetUtil.toAddressString(address);
+    String host = address instanceof Inet6Address ? "[" + literal + "]" : literal;
     // The host of the options remains the name for TLS.
     return client.request(
-        options.setServer(
-            SocketAddress.inetSocketAddress(options.getPort(), address.getHostAddress())));
+        options.setServer(SocketAddress.inetSocketAddress(options.getPort(), host)));
   }
 
   private void writeRequest(HttpClientRequest opened, ByteString body, long baseTimeoutMillis) {

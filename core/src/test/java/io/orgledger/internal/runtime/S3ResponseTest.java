@@ -2,8 +2,10 @@ package io.orgledger.internal.runtime;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.google.protobuf.ByteString;
+import io.netty.util.NetUtil;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.store.ObjectStore;
@@ -21,6 +23,7 @@ import io.vertx.core.net.NetSocket;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -163,6 +166,18 @@ class S3ResponseTest {
         assertThat(socket.getInputStream().readAllBytes().length).isLessThan(body.size());
       }
     }
+  }
+
+  @Test
+  void reachesAnIpv6Endpoint() throws Exception {
+    assumeThat(NetworkInterface.getByInetAddress(NetUtil.LOCALHOST6))
+        .as("IPv6 loopback")
+        .isNotNull();
+    ObjectStore store =
+        createStore(newLocation("http://[::1]:" + startServer(new HttpServerOptions(), "::1")));
+    setResponse(404, NO_SUCH_KEY);
+
+    assertThat(getObject(store)).isEqualTo(new Absent());
   }
 
   @Test
@@ -321,6 +336,10 @@ class S3ResponseTest {
   }
 
   private int startServer(HttpServerOptions options) {
+    return startServer(options, "127.0.0.1");
+  }
+
+  private int startServer(HttpServerOptions options, String host) {
     return loop.getStoreContext()
         .owner()
         .createHttpServer(options)
@@ -330,7 +349,7 @@ class S3ResponseTest {
               lastRequest = request;
               request.body().onSuccess(body -> handler.handle(request));
             })
-        .listen(0, "127.0.0.1")
+        .listen(0, host)
         .await()
         .actualPort();
   }

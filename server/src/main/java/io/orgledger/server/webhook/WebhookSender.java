@@ -31,6 +31,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLException;
 
 /**
  * Posts webhooks to one URL, and follows no redirect. The body is the same in every attempt, since
@@ -175,7 +176,12 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
   private static String describeFailure(Throwable failure) {
     boolean isTimeout =
         failure instanceof TimeoutException || failure.getCause() instanceof TimeoutException;
-    return isTimeout ? "timeout" : String.valueOf(failure.getMessage());
+    // Vert.x gives every failed TLS handshake the same message.
+    Throwable cause =
+        failure instanceof SSLException && failure.getCause() != null
+            ? failure.getCause()
+            : failure;
+    return isTimeout ? "timeout" : String.valueOf(cause.getMessage());
   }
 
   private static <T> Future<T> failAttempt(String reason) {
