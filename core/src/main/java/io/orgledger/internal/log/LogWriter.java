@@ -45,6 +45,7 @@ public final class LogWriter {
   private final RunSet runSet;
 
   private final Metrics.Counter commitCount;
+  private final Metrics.Counter commitNanos;
   private final Metrics.Counter savedWriteCount;
   private final List<DeferredWrites> storedDeferredWrites = new ArrayList<>();
   private List<ListedKey> dirtyKeys = new ArrayList<>();
@@ -102,6 +103,7 @@ public final class LogWriter {
               scheduleCommit();
             });
     commitCount = metrics.getCounter("log_commits_total");
+    commitNanos = metrics.getCounter("log_commit_nanoseconds_total");
     savedWriteCount = metrics.getCounter("saved_writes_total");
   }
 
@@ -234,9 +236,11 @@ public final class LogWriter {
             return;
           }
           rootEtag = ((StoreClient.Swapped) result).etag();
-          hedging.finishPut(getCommitStallNanos());
+          long latencyNanos = getCommitStallNanos();
+          hedging.finishPut(latencyNanos);
           pacer.recordEnd(scheduler.getNanos());
           commitCount.increment();
+          commitNanos.add(latencyNanos);
           savedWriteCount.add(writes.size());
           runSet.deleteRuns(droppedRuns);
           completeWrites(keys, writes);
