@@ -28,6 +28,25 @@ for damaged runs.
 
 The peak ratio is high at 16 replicas because the extra requests do not shrink with the fleet.
 
+## Lookups after a mass failure
+
+"A successor with a waiting request needs the indexes anyway" was wrong for many logs. With 133 of 400 replicas
+killed, each of 267 survivors read the indexes of all 133 logs, more than its reader cache holds, and so read them
+repeatedly. First-second p99 was 19.5 s.
+
+| Option | Judgement, on paper |
+| --- | --- |
+| The recoverer reads the records on demand and sends them | 375 keys a second, each with several GETs, on one core that is already busy |
+| The recoverer keeps the whole log in memory | Up to 64 MB a log, and some replicas recover three |
+| The recoverer pushes all byte ranges at once | Goes to the wrong successors while seals still change the views |
+| **A successor asks the recoverer for one key's ranges** | One message pair and a binary search; the GETs stay spread over the fleet |
+
+With few sealed logs the direct read stays, since it depends on no peer and the indexes fit. The limit of six logs is
+a guess that was not varied. journal/scale.md has the runs.
+
+Hedges made 1.03 head puts per key. After a crash the hedge delay is now five times the usual one, which still covers
+a lost put.
+
 ## A message that was not needed
 
 The plan had the preferred owner ask the holder for a key. Every forward already carries its sender's

@@ -99,6 +99,7 @@ final class OfferQueue {
     }
     while (runningCount < BACKGROUND_CONCURRENCY
         && !backgroundOffers.isEmpty()
+        && !owner.takeoverSlots.isCongested()
         && owner.pacer.tryAcquirePermit(1)) {
       startFirstTakeover(backgroundOffers);
     }

@@ -20,6 +20,11 @@ final class TakeoverSlots {
     this.owner = owner;
   }
 
+  /** Returns whether requests wait for so many takeovers that background ones should not start. */
+  boolean isCongested() {
+    return usedCount > SLOT_COUNT / 2;
+  }
+
   /** Runs {@code task} with a slot, which it must release. */
   void acquireSlot(Runnable task) {
     if (usedCount < SLOT_COUNT) {
