@@ -71,6 +71,21 @@ public final class View {
     return bestIndex < 0 ? null : candidates.get(bestIndex);
   }
 
+  /**
+   * Returns the part of this view that decides whether a key that preferred {@code logId} in {@code
+   * earlier} still does.
+   */
+  public View selectContenders(View earlier, long logId) {
+    Member member = findMember(logId);
+    if (member == null || member.state() != Member.State.JOINED || !earlier.hasMember(member)) {
+      return this;
+    }
+    return new View(
+        candidates.stream()
+            .filter(other -> other.logId() == logId || !earlier.hasMember(other))
+            .toList());
+  }
+
   /** Returns the number of joined members that score higher than {@code name} for the hash. */
   public int getRank(long keyHash, String name) {
     long score = computeScore(keyHash, hashText(name));
@@ -79,6 +94,10 @@ public final class View {
       rank += computeScore(keyHash, nameHash) > score ? 1 : 0;
     }
     return rank;
+  }
+
+  private boolean hasMember(Member member) {
+    return member.equals(findMember(member.logId()));
   }
 
   /** Applies the SplitMix64 finalizer; scores compare as signed integers. */

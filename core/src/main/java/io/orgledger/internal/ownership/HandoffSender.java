@@ -2,6 +2,8 @@ package io.orgledger.internal.ownership;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.orgledger.internal.membership.Member;
+import io.orgledger.internal.membership.View;
 import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.proto.Proposal;
 import io.orgledger.internal.state.KeyState;
@@ -20,6 +22,7 @@ final class HandoffSender {
 
   private final Owner owner;
   private final Map<String, Move> moves = new LinkedHashMap<>();
+  private View previousView = View.EMPTY;
 
   private static final class Move {
     final HeldKey held;
@@ -44,7 +47,17 @@ final class HandoffSender {
   }
 
   void onViewChanged() {
-    owner.getHeldKeys().forEach(this::considerKey);
+    // Ranking all members for every key takes milliseconds in a large fleet.
+    View contenders = owner.getView().selectContenders(previousView, owner.getLogId());
+    previousView = owner.getView();
+    for (HeldKey held : owner.getHeldKeys()) {
+      Member winner = contenders.findPreferredOwner(held.getListing().getKeyHash());
+      if (winner == null
+          || winner.logId() != owner.getLogId()
+          || moves.containsKey(held.getKey())) {
+        considerKey(held);
+      }
+    }
     runTick();
   }
 

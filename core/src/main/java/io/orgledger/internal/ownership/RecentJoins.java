@@ -27,13 +27,16 @@ final class RecentJoins {
   }
 
   void onViewChanged(View newView, long selfLogId) {
+    int earlierJoinCount = joinNanosByLogId.size();
     for (Member member : newView.getCandidates()) {
       // The members of a replica's first view were there before it.
       boolean isOlder = view == View.EMPTY && member.logId() != selfLogId;
       if (view.findMember(member.logId()) == null && !isOlder) {
         joinNanosByLogId.put(member.logId(), scheduler.getNanos());
-        scheduler.schedule(RECENT_NANOS, this::expireJoins);
       }
+    }
+    if (joinNanosByLogId.size() > earlierJoinCount) {
+      scheduler.schedule(RECENT_NANOS, this::expireJoins);
     }
     view = newView;
     expireJoins();

@@ -64,6 +64,28 @@ class ViewTest {
   }
 
   @Test
+  void selectsContendersThatDecideOwnKeysLikeWholeView() {
+    List<Member> members = createMembers(20);
+    View earlier = new View(members.subList(0, 16));
+    members.set(3, members.get(3).withState(Member.State.SEALED));
+    View later = new View(members);
+    View contenders = later.selectContenders(earlier, 1);
+    Set<String> owners = new HashSet<>();
+
+    for (int index = 0; index < 10_000; index++) {
+      String key = "org-" + index;
+      if (findOwnerName(earlier, key).equals("replica-0")) {
+        owners.add(findOwnerName(contenders, key));
+        assertThat(findOwnerName(contenders, key)).isEqualTo(findOwnerName(later, key));
+      }
+    }
+
+    assertThat(contenders.getCandidates()).hasSize(5).hasSameSizeAs(owners);
+    assertThat(later.selectContenders(earlier, 4)).isSameAs(later);
+    assertThat(later.selectContenders(earlier, 20)).isSameAs(later);
+  }
+
+  @Test
   void prefersNewestGenerationOfName() {
     Member older = new Member(1, "a", 1, "host:1", Member.State.JOINED);
     Member newer = new Member(2, "a", 2, "host:2", Member.State.JOINED);
