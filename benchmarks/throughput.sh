@@ -34,10 +34,10 @@ case $name in
   batch | batch-uniform) flags=("${three_replicas[@]}" --saturate 30000 --batch 100) ;;
   client | client-uniform) flags=("${three_replicas[@]}" --saturate 30000 --interface client) ;;
   steady) flags=("${sixteen_replicas[@]}" --rate 150000 --batch 100) ;;
-  saturation) flags=("${saturated_sixteen[@]}" --saturate 200000 --batch 100) ;;
-  client-saturation) flags=("${saturated_sixteen[@]}" --saturate 200000 --interface client) ;;
+  saturation) flags=("${saturated_sixteen[@]}" --saturate 400000 --batch 100) ;;
+  client-saturation) flags=("${saturated_sixteen[@]}" --saturate 400000 --interface client) ;;
   hot-key) flags=("${sixteen_replicas[@]}" --rate 6000 --hot-key-rate 50000 --batch 100) duration=5m ;;
-  peak) flags=("${pinned_sixteen[@]}" --saturate 200000) ;;
+  peak) flags=("${pinned_sixteen[@]}" --saturate 400000) ;;
   overload)
     # The scenario multiplies the rate by four.
     flags=("${pinned_sixteen[@]}" --rate $((${PEAK_RATE:-700000} / 2)) --scenario overload

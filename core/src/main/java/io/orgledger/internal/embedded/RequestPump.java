@@ -1,6 +1,7 @@
 package io.orgledger.internal.embedded;
 
 import io.orgledger.api.ErrorCodes;
+import io.orgledger.internal.base.Prefetcher;
 import io.orgledger.internal.engine.Engine;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.proto.Request;
@@ -77,6 +78,19 @@ final class RequestPump {
       batch.dispatch();
     }
 
+    /** Loads a group of requests, which are in the cache of the core that created them. */
+    private void prefetchRequests(int start) {
+      int sum = 0;
+      for (int index = start;
+          index < Math.min(requests.length, start + Prefetcher.GROUP_SIZE);
+          index++) {
+        Request request = Objects.requireNonNull(requests[index]);
+        sum +=
+            request.getKey().length() + request.getInput().size() + (int) request.getRequestHash();
+      }
+      Prefetcher.consumeValue(sum);
+    }
+
     void refuseAsNotRunning() {
       refuse(NOT_RUNNING);
     }
@@ -137,6 +151,9 @@ final class RequestPump {
     for (int count = 0; count < MAX_COUNT_PER_TURN && !dequeued.isEmpty(); count++) {
       Submission submission = dequeued.element();
       int index = submission.startedCount++;
+      if (index % Prefetcher.GROUP_SIZE == 0) {
+        submission.prefetchRequests(index);
+      }
       if (submission.startedCount == submission.requests.length) {
         dequeued.remove();
       }

@@ -18,6 +18,7 @@ final class Batch {
   /** The position of a record in {@code buffer}, and the fields that a run's index repeats. */
   record EncodedRecord(
       ListedKey key,
+      long keyHash,
       Listing listing,
       long afterVersion,
       long lastVersion,

@@ -269,6 +269,7 @@ public final class ListedKey {
   EncodedRecord describeLoggedRecord(long afterVersion, WireBuffer buffer, int length) {
     return new EncodedRecord(
         this,
+        keyHash,
         requireNonNull(loggedListing),
         afterVersion,
         loggedVersion,

@@ -254,6 +254,9 @@ public final class LogWriter {
   private void completeWrites(List<ListedKey> keys, List<PendingWrite> writes) {
     keys.forEach(ListedKey::markSaved);
     for (int i = 0; i < writes.size() && !closed; i++) {
+      if (i % Prefetcher.GROUP_SIZE == 0) {
+        prefetchWrites(writes.subList(i, Math.min(writes.size(), i + Prefetcher.GROUP_SIZE)));
+      }
       PendingWrite write = writes.get(i);
       write.key().pendingWriteCount--;
       // The write of a deferred key goes on waiting, for a run.
@@ -262,6 +265,14 @@ public final class LogWriter {
     for (int i = 0; i < keys.size() && !closed; i++) {
       keys.get(i).runSavedCallbacks();
     }
+  }
+
+  private static void prefetchWrites(List<PendingWrite> writes) {
+    int sum = 0;
+    for (PendingWrite write : writes) {
+      sum += write.key().pendingWriteCount;
+    }
+    Prefetcher.consumeValue(sum);
   }
 
   /** Adds the dirty keys' records to the root's batches, and returns the keys that it advances. */

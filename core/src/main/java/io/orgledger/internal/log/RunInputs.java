@@ -23,7 +23,7 @@ final class RunInputs {
     }
     Segment entries = new Segment(entryCount);
     for (EncodedRecord record : records) {
-      entries.addKey(record.key(), record.afterVersion());
+      entries.addKey(record.key(), record.keyHash(), record.afterVersion());
     }
     segments.forEach(entries::addAll);
 

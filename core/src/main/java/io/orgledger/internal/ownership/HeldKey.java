@@ -54,6 +54,11 @@ final class HeldKey {
   private long executeNanos;
   private long commitNanos;
 
+  final long keyHash;
+
+  /** The chain of {@link HeldKeyIndex}, which sets it. */
+  @Nullable HeldKey nextInBucket;
+
   /** The log that the key goes to, or 0 if no release is requested. Set by the handoff sender. */
   long successorLogId;
 
@@ -79,6 +84,7 @@ final class HeldKey {
     headPutCount = head.getPutCount();
     lastUseNanos = owner.getNanos();
     listing = owner.log.acquireKey(head.getKey(), head.getRound(), state, this::onAcquireSaved);
+    keyHash = listing.getKeyHash();
   }
 
   String getKey() {
@@ -101,9 +107,9 @@ final class HeldKey {
     return lastUseNanos;
   }
 
-  /** Reads the cache lines of this object and of its listing that a request uses. */
+  /** Reads the cache lines of this object that a request uses. */
   int prefetchFields() {
-    return (int) (lastUseNanos + logBytes + listing.getRound()) + listing.getWaiterCount();
+    return (int) (keyHash + logBytes) + (nextInBucket == null ? 0 : 1);
   }
 
   String getHeadEtag() {

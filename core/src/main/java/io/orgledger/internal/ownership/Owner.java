@@ -1,15 +1,12 @@
 package io.orgledger.internal.ownership;
 
-import io.orgledger.internal.base.Prefetcher;
 import io.orgledger.internal.log.LogReaderCache;
 import io.orgledger.internal.log.LogWriter;
 import io.orgledger.internal.membership.Member;
 import io.orgledger.internal.membership.View;
 import io.orgledger.internal.proto.Acquired;
 import io.orgledger.internal.proto.OwnershipMessage;
-import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
-import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.HedgePolicy;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreScheduler.Priority;
@@ -54,6 +51,7 @@ public final class Owner {
   final Recoverer recoverer;
   private final Member self;
   private final Map<String, HeldKey> heldKeys = new LinkedHashMap<>();
+  private final HeldKeyIndex heldKeyIndex;
   private final Map<String, Takeover> takeovers = new LinkedHashMap<>();
   private boolean draining;
   private boolean active = true;
@@ -63,6 +61,7 @@ public final class Owner {
     this.context = context;
     this.self = self;
     this.log = log;
+    heldKeyIndex = new HeldKeyIndex(self.logId());
     outbox = context.router().getOutbox();
     takeoverStore = createStoreClient(context, Priority.TAKEOVER);
     backgroundStore = createStoreClient(context, Priority.BACKGROUND);
@@ -181,34 +180,13 @@ public final class Owner {
     }
   }
 
-  /** Loads what a group of calls will use. See {@link Prefetcher}. */
   void prefetchStates(List<Call> calls) {
-    HeldKey[] keys = new HeldKey[calls.size()];
-    Request[] requests = new Request[keys.length];
-    int keyCount = 0;
-    for (Call call : calls) {
-      HeldKey held = heldKeys.get(call.getKey());
-      if (held != null) {
-        keys[keyCount] = held;
-        requests[keyCount++] = call.request;
-      }
-    }
-    int sum = 0;
-    for (int index = 0; index < keyCount; index++) {
-      sum += keys[index].prefetchFields() + requests[index].getInput().size();
-    }
-    for (int depth = 0; depth <= KeyState.MAX_PREFETCH_DEPTH; depth++) {
-      for (int index = 0; index < keyCount; index++) {
-        KeyState state = keys[index].getListing().getState();
-        sum += state == null ? 0 : state.prefetchRequest(requests[index], depth);
-      }
-    }
-    Prefetcher.consumeValue(sum);
+    heldKeyIndex.prefetchStates(calls);
   }
 
   /** Takes {@code call} if this replica holds its key, or will unless a head put is rejected. */
   boolean acceptIfHolding(Call call) {
-    HeldKey held = heldKeys.get(call.getKey());
+    HeldKey held = heldKeyIndex.findKey(call);
     if (held != null) {
       held.execute(call);
       return true;
@@ -256,6 +234,7 @@ public final class Owner {
 
   void addHeldKey(HeldKey held) {
     heldKeys.put(held.getKey(), held);
+    heldKeyIndex.addKey(held);
     timers.updateKey(held);
     handoffs.considerKey(held);
   }
@@ -263,6 +242,7 @@ public final class Owner {
   /** Moves a key whose release is saved to custody. */
   void removeHeldKey(HeldKey held) {
     heldKeys.remove(held.getKey());
+    heldKeyIndex.removeKey(held);
     timers.updateKey(held);
     checkpointer.removeKey(held);
     custody.addKey(held.getListing());

@@ -63,6 +63,9 @@ public final class Router {
   private List<Call> delayedCalls = new ArrayList<>();
   private @Nullable Owner owner;
 
+  /** No pending call has a deadline or an overdue forward before this time. */
+  private long nextScanNanos;
+
   private boolean sweepScheduled;
   private boolean accepting = true;
   private boolean hasAdmittedCall;
@@ -71,6 +74,7 @@ public final class Router {
       Scheduler scheduler, Membership membership, OwnershipSettings settings, Metrics metrics) {
     this.scheduler = scheduler;
     clock = scheduler::getEventNanos;
+    nextScanNanos = scheduler.getNanos();
     this.membership = membership;
     outbox = new PeerOutbox(scheduler, this::sendMessage);
     pending = new PendingCalls(settings.maxPendingRequests());
@@ -179,6 +183,7 @@ public final class Router {
     } else {
       hasAdmittedCall = true;
       scheduleSweep();
+      scanNoLaterThan(call.deadlineNanos);
       arrivedCalls.add(call);
       if (arrivedCalls.size() == Prefetcher.GROUP_SIZE) {
         routeArrivedCalls();
@@ -269,6 +274,7 @@ public final class Router {
     call.location = Location.FORWARDED;
     call.targetLogId = logId;
     call.sentNanos = scheduler.getEventNanos();
+    scanNoLaterThan(call.sentNanos + UNRESPONSIVE_NANOS);
     call.unresolvedCount++;
     forwardCount.increment();
     long timeoutMillis = NANOSECONDS.toMillis(Math.max(0, call.deadlineNanos - call.sentNanos));
@@ -424,12 +430,7 @@ public final class Router {
     }
     long nowNanos = scheduler.getNanos();
     Set<Long> unresponsiveLogIds = new LinkedHashSet<>();
-    for (Call call :
-        pending.selectCalls(
-            call ->
-                (nowNanos - call.deadlineNanos >= 0 && !call.isAnswered())
-                    || (call.location == Location.FORWARDED
-                        && nowNanos - call.sentNanos > UNRESPONSIVE_NANOS))) {
+    for (Call call : selectOverdueCalls(nowNanos)) {
       if (nowNanos - call.deadlineNanos >= 0) {
         timeoutCount.increment();
         expireCall(call, Refusals.TIMEOUT, false);
@@ -445,5 +446,32 @@ public final class Router {
     unresponsiveLogIds.forEach(membership::reportUnresponsive);
     sweepScheduled = false;
     scheduleSweep();
+  }
+
+  private void scanNoLaterThan(long nanos) {
+    if (nanos - nextScanNanos < 0) {
+      nextScanNanos = nanos;
+    }
+  }
+
+  /** Visits the calls only if one may be overdue, since each visit misses the cache. */
+  private List<Call> selectOverdueCalls(long nowNanos) {
+    if (nowNanos - nextScanNanos < 0) {
+      return List.of();
+    }
+    nextScanNanos = nowNanos + Long.MAX_VALUE / 2;
+    return pending.selectCalls(
+        call -> {
+          if (call.isAnswered()) {
+            return false;
+          }
+          long silenceNanos = call.sentNanos + UNRESPONSIVE_NANOS + 1;
+          long dueNanos =
+              call.location == Location.FORWARDED && silenceNanos - call.deadlineNanos < 0
+                  ? silenceNanos
+                  : call.deadlineNanos;
+          scanNoLaterThan(dueNanos);
+          return nowNanos - dueNanos >= 0;
+        });
   }
 }

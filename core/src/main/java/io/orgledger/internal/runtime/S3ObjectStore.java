@@ -311,7 +311,10 @@ final class S3ObjectStore implements ObjectStore {
     context.runOnContext(
         unused ->
             Future.succeededFuture(requestFactory)
-                .map(factory -> signer.signRequest(factory.get().build(), body::newInput))
+                .map(
+                    factory ->
+                        signer.signRequest(
+                            factory.get().build(), body.isEmpty() ? null : body::newInput))
                 .compose(
                     signed ->
                         new S3Exchange(context, client, addresses)

@@ -28,9 +28,11 @@ final class EventBatch implements WriteListener<Empty> {
   /**
    * A chunk costs a system call and a wake-up of the client, and the results of a batch come from
    * many commits. An event loop under load therefore collects them for a millisecond per this many
-   * unanswered events, which is 64 ms at its limit. The last result never waits.
+   * unanswered events. The last result never waits.
    */
   private static final int EVENTS_PER_CHUNK_DELAY_MILLI = 256;
+
+  private static final int MAX_CHUNK_DELAY_MILLIS = 64;
 
   private static final int TYPICAL_IDENTITY_BYTES = 72;
   private static final int TYPICAL_RESULT_BYTES = 128;
@@ -125,7 +127,10 @@ final class EventBatch implements WriteListener<Empty> {
       exchange.sendResponse(200, NDJSON, takeUnsentLines());
     } else if (unsentCount == 1) {
       // Results of one commit arrive in one task, so even without a delay they share a chunk.
-      int delayMillis = exchange.getEventBudget().getEventCount() / EVENTS_PER_CHUNK_DELAY_MILLI;
+      int delayMillis =
+          Math.min(
+              MAX_CHUNK_DELAY_MILLIS,
+              exchange.getEventBudget().getEventCount() / EVENTS_PER_CHUNK_DELAY_MILLI);
       Object unused = exchange.getEventLoop().schedule(this::flushLines, delayMillis, MILLISECONDS);
     }
   }

@@ -8,7 +8,7 @@ package io.orgledger.server.http;
  */
 public final class EventBudget {
   /** About a quarter second of one protocol thread's work. */
-  private static final int MAX_EVENT_COUNT = 16_384;
+  private static final int MAX_EVENT_COUNT = 32_768;
 
   /** Keeps the events of all replicas below the owners' limit of one request per 16 KB of heap. */
   private static final int HEAP_BYTES_PER_EVENT = 40 << 10;
