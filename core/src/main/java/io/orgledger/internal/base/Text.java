@@ -30,6 +30,16 @@ public final class Text {
 
   /** Returns the UTF-8 length of well-formed {@code text}. */
   public static int countBytes(String parameter, String text) {
+    int length = getUtf8Length(text);
+    if (length < 0) {
+      throw new IllegalArgumentException(
+          parameter + " has an unpaired surrogate at index " + ~length);
+    }
+    return length;
+  }
+
+  /** Returns the UTF-8 length, or {@code ~index} for an unpaired surrogate at {@code index}. */
+  public static int getUtf8Length(String text) {
     int byteCount = text.length();
     for (int index = 0; index < text.length(); index++) {
       char unit = text.charAt(index);
@@ -39,8 +49,7 @@ public final class Text {
       byteCount += unit < 0x800 ? 1 : 2;
       if (Character.isSurrogate(unit)) {
         if (!Character.isSupplementaryCodePoint(text.codePointAt(index))) {
-          throw new IllegalArgumentException(
-              parameter + " has an unpaired surrogate at index " + index);
+          return ~index;
         }
         index++;
       }

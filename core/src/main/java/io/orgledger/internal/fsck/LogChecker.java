@@ -114,7 +114,7 @@ final class LogChecker {
           }
           Root root;
           try {
-            root = LogReader.decodeRoot(logId, found.body());
+            root = ObjectFormat.decodeRoot(logId, found.body());
           } catch (CorruptObjectException e) {
             run.reportCorruption(name, e);
             onDamaged.run();

@@ -1,8 +1,6 @@
 package io.orgledger.internal.log;
 
-import com.google.protobuf.ByteString;
 import io.orgledger.internal.proto.Delta;
-import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.proto.RunReference;
 import io.orgledger.internal.store.CorruptObjectException;
@@ -128,19 +126,10 @@ public final class LogReader {
         });
   }
 
-  public static Root decodeRoot(long logId, ByteString body) throws CorruptObjectException {
-    String name = ObjectNames.getRootName(logId);
-    Root root = ObjectFormat.ROOT.decode(name, body, Root.parser());
-    if (root.getLogId() != logId || root.getState() == LogState.UNRECOGNIZED) {
-      throw new CorruptObjectException(name, "has another log id or an unknown state");
-    }
-    return root;
-  }
-
   private void readIndexes(Found rootObject, Consumer<Result> callback) {
     Root root;
     try {
-      root = decodeRoot(logId, rootObject.body());
+      root = ObjectFormat.decodeRoot(logId, rootObject.body());
     } catch (CorruptObjectException e) {
       callback.accept(new Unreadable(String.valueOf(e.getMessage())));
       return;

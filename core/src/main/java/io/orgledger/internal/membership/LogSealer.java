@@ -132,14 +132,9 @@ final class LogSealer {
     if (object == null) {
       return new Open(Root.newBuilder().setLogId(logId).build(), null);
     }
-    String name = ObjectNames.getRootName(logId);
     Root root;
     try {
-      root = ObjectFormat.ROOT.decode(name, object.body(), Root.parser());
-      if (root.getLogId() != logId || root.getState() == LogState.UNRECOGNIZED) {
-        throw new CorruptObjectException(
-            name, "has log id " + formatLogId(root.getLogId()) + ", state " + root.getStateValue());
-      }
+      root = ObjectFormat.decodeRoot(logId, object.body());
     } catch (CorruptObjectException e) {
       context.metrics.getCounter("unreadable_roots_total").increment();
       LOGGER.error(

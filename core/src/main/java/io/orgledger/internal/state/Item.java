@@ -7,6 +7,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
+import io.orgledger.internal.base.Text;
 import io.orgledger.internal.base.WireBuffer;
 import io.orgledger.internal.proto.PageReference;
 import io.orgledger.internal.store.CorruptObjectException;
@@ -53,7 +54,7 @@ record Item(String name, int nameBytes, Kind kind, ByteString payload) {
 
   /** Returns a tombstone if {@code value} is null. */
   static Item ofValue(String name, @Nullable ByteString value) {
-    int nameBytes = EntryNames.getUtf8Length(name);
+    int nameBytes = Text.getUtf8Length(name);
     return value == null
         ? new Item(name, nameBytes, Kind.TOMBSTONE, ByteString.EMPTY)
         : new Item(name, nameBytes, Kind.VALUE, value);
@@ -119,7 +120,7 @@ record Item(String name, int nameBytes, Kind kind, ByteString payload) {
     Kind kind = Kind.parseCode(descriptor & ((1 << KIND_BITS) - 1));
     ByteString payload =
         UnsafeByteOperations.unsafeWrap(input.readRawBytes(descriptor >>> KIND_BITS));
-    return new Item(name, EntryNames.getUtf8Length(name), kind, payload);
+    return new Item(name, Text.getUtf8Length(name), kind, payload);
   }
 
   /** Reads the values and tombstones of a delta. */

@@ -1,6 +1,7 @@
 package io.orgledger.internal.state;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.Text;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +32,7 @@ final class SizeLimits {
     }
     long addedBytes = 0;
     for (Mutation mutation : mutations) {
-      int nameBytes = EntryNames.getUtf8Length(mutation.name());
+      int nameBytes = Text.getUtf8Length(mutation.name());
       if (nameBytes < 0) {
         return "an entry name has an unpaired surrogate";
       }

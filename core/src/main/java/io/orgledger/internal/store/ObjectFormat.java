@@ -6,6 +6,8 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.orgledger.internal.base.WireBuffer;
+import io.orgledger.internal.proto.LogState;
+import io.orgledger.internal.proto.Root;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -64,6 +66,21 @@ public enum ObjectFormat {
     CRC32C checksum = new CRC32C();
     checksum.update(output.getArray(), checkedStart, output.getLength() - checkedStart);
     ByteBuffer.wrap(output.getArray()).putInt(start, (int) checksum.getValue());
+  }
+
+  /** Verifies and parses the root of {@code logId}. */
+  public static Root decodeRoot(long logId, ByteString frame) throws CorruptObjectException {
+    String name = ObjectNames.getRootName(logId);
+    Root root = ROOT.decode(name, frame, Root.parser());
+    if (root.getLogId() != logId || root.getState() == LogState.UNRECOGNIZED) {
+      throw new CorruptObjectException(
+          name,
+          "has log id "
+              + ObjectNames.formatLogId(root.getLogId())
+              + ", state "
+              + root.getStateValue());
+    }
+    return root;
   }
 
   /** Verifies and parses {@code frame}; {@code objectName} appears in error messages. */
