@@ -3,6 +3,7 @@ package io.orgledger.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.membership.Member;
+import io.orgledger.internal.membership.RecentJoins;
 import io.orgledger.internal.membership.View;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.runtime.ClientProtocol;
@@ -36,6 +37,7 @@ final class Router {
   private final CallTable calls;
   private final List<String> seeds;
   private final MemberCache memberCache = new MemberCache();
+  private final RecentJoins recentJoins;
   private final Map<String, ReplicaLink> linksByAddress = new HashMap<>();
   private Set<String> joinedAddresses = Set.of();
   private Set<String> sealedAddresses = Set.of();
@@ -52,6 +54,7 @@ final class Router {
     this.transport = transport;
     this.calls = calls;
     this.seeds = List.copyOf(seeds);
+    recentJoins = new RecentJoins(loop);
   }
 
   void dispatchCalls(List<Call> newCalls) {
@@ -101,6 +104,7 @@ final class Router {
 
   void mergeView(List<Member> members) {
     view = memberCache.mergeMembers(members, loop.getNanos());
+    recentJoins.onViewChanged(view, 0);
     viewFingerprint = ClientProtocol.computeFingerprint(view);
     joinedAddresses = new HashSet<>();
     view.getCandidates().forEach(member -> joinedAddresses.add(member.address()));
@@ -180,7 +184,12 @@ final class Router {
     Member member =
         getRoutingView().findPreferredOwner(useOwner ? call.keyHash : loop.getRandom().nextLong());
     if (member != null) {
-      return getLink(member.address());
+      Member previousOwner =
+          call.failureCount == 0 ? recentJoins.findPreviousOwner(call.keyHash, member) : null;
+      return getLink(
+          previousOwner != null && !isSuspect(previousOwner.address())
+              ? previousOwner.address()
+              : member.address());
     }
     for (int offset = 0; offset < seeds.size(); offset++) {
       ReplicaLink link = getLink(seeds.get((call.failureCount + offset) % seeds.size()));

@@ -16,18 +16,17 @@ import java.util.Map;
 final class HandoffCredits {
   private static final int MAX_CREDITS = 256;
 
-  /** A drain has a timeout, so its keys move this much faster than others at any load. */
-  private static final double DRAIN_COST = 0.4;
-
   private static final int MAX_QUEUED_PROPOSALS = 8192;
   private static final long CREDIT_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
   private final Owner owner;
   private final Map<String, QueuedProposal> drainProposals = new LinkedHashMap<>();
   private final Map<String, QueuedProposal> joinProposals = new LinkedHashMap<>();
-  private final Map<String, Long> grantNanosByKey = new LinkedHashMap<>();
+  private final Map<String, Credit> creditsByKey = new LinkedHashMap<>();
 
   private record QueuedProposal(long holderLogId, Proposal proposal) {}
+
+  private record Credit(long holderLogId, long grantNanos) {}
 
   HandoffCredits(Owner owner) {
     this.owner = owner;
@@ -46,32 +45,42 @@ final class HandoffCredits {
     String key = proposal.getKey();
     return !owner.isDraining()
         && owner.findHeldKey(key) == null
-        && !grantNanosByKey.containsKey(key)
+        && !creditsByKey.containsKey(key)
         && (proposal.getDraining()
             || owner.getPreferredLogId(View.hashText(key)) == owner.getLogId());
+  }
+
+  /** Returns the log that has proposed the key and so probably holds it, or 0. */
+  long findProposer(String key) {
+    Credit credit = creditsByKey.get(key);
+    if (credit != null) {
+      return credit.holderLogId();
+    }
+    QueuedProposal queued = drainProposals.getOrDefault(key, joinProposals.get(key));
+    return queued == null ? 0 : queued.holderLogId();
   }
 
   void returnCredit(String key) {
     drainProposals.remove(key);
     joinProposals.remove(key);
-    grantNanosByKey.remove(key);
+    creditsByKey.remove(key);
     grantCredits();
   }
 
   void expireCredits() {
     long nowNanos = owner.getNanos();
-    grantNanosByKey.values().removeIf(grantNanos -> nowNanos - grantNanos > CREDIT_TIMEOUT_NANOS);
+    creditsByKey.values().removeIf(credit -> nowNanos - credit.grantNanos() > CREDIT_TIMEOUT_NANOS);
   }
 
   void grantCredits() {
-    grantCredits(drainProposals, DRAIN_COST);
-    grantCredits(joinProposals, 1);
+    grantCredits(drainProposals, MovePacer.Cause.DRAIN);
+    grantCredits(joinProposals, MovePacer.Cause.JOIN);
   }
 
-  private void grantCredits(Map<String, QueuedProposal> queue, double cost) {
-    while (grantNanosByKey.size() < MAX_CREDITS
+  private void grantCredits(Map<String, QueuedProposal> queue, MovePacer.Cause cause) {
+    while (creditsByKey.size() < MAX_CREDITS
         && !queue.isEmpty()
-        && owner.pacer.tryAcquirePermit(cost)) {
+        && owner.pacer.tryAcquirePermit(cause)) {
       Iterator<QueuedProposal> iterator = queue.values().iterator();
       QueuedProposal queued = iterator.next();
       iterator.remove();
@@ -83,7 +92,7 @@ final class HandoffCredits {
 
   private void grantCredit(QueuedProposal queued) {
     String key = queued.proposal().getKey();
-    grantNanosByKey.put(key, owner.getNanos());
+    creditsByKey.put(key, new Credit(queued.holderLogId(), owner.getNanos()));
     owner
         .context
         .stateStore()

@@ -20,7 +20,11 @@ final class HandoffSender {
   private static final long PROPOSAL_INTERVAL_NANOS = MILLISECONDS.toNanos(1000);
   private static final int MAX_INTERVAL_DOUBLINGS = 3;
 
+  /** With N members a holder waits up to N times this long, so a joiner meets 50 a second. */
+  private static final long JOIN_SPREAD_NANOS = MILLISECONDS.toNanos(20);
+
   private final Owner owner;
+  private final DrainSchedule<Move> drainSchedule;
   private final Map<String, Move> moves = new LinkedHashMap<>();
   private View previousView = View.EMPTY;
 
@@ -29,21 +33,33 @@ final class HandoffSender {
     final long successorLogId;
     long nextProposalNanos;
     int proposalCount;
+    boolean awaitsDrainTurn;
 
-    Move(HeldKey held, long successorLogId, long nowNanos) {
+    Move(HeldKey held, long successorLogId, long firstProposalNanos) {
       this.held = held;
       this.successorLogId = successorLogId;
-      nextProposalNanos = nowNanos;
+      nextProposalNanos = firstProposalNanos;
     }
   }
 
   HandoffSender(Owner owner) {
     this.owner = owner;
+    drainSchedule = new DrainSchedule<>(owner::schedule, this::startDrainMove);
   }
 
-  /** Has every move proposed again at once, now with the priority of a drain. */
+  /** Proposes every key, at an even pace and with the priority of a drain. */
   void startDrain() {
     moves.clear();
+    owner.getHeldKeys().forEach(this::considerKey);
+    moves.values().forEach(move -> move.awaitsDrainTurn = true);
+    drainSchedule.start(moves.values(), move -> move.successorLogId);
+  }
+
+  private void startDrainMove(Move move) {
+    move.awaitsDrainTurn = false;
+    if (moves.get(move.held.getKey()) == move) {
+      proposeMove(move, owner.getNanos());
+    }
   }
 
   void onViewChanged() {
@@ -69,8 +85,16 @@ final class HandoffSender {
     }
     Move move = moves.get(held.getKey());
     if (move == null || move.successorLogId != preferredLogId) {
-      moves.put(held.getKey(), new Move(held, preferredLogId, owner.getNanos()));
+      moves.put(
+          held.getKey(), new Move(held, preferredLogId, getFirstProposalNanos(preferredLogId)));
     }
+  }
+
+  /** The delay is the same for all keys of one successor, which then share a message. */
+  private long getFirstProposalNanos(long successorLogId) {
+    int position =
+        Math.floorMod(owner.getLogId() ^ successorLogId, owner.getView().getCandidates().size());
+    return owner.getNanos() + (owner.isDraining() ? 0 : position * JOIN_SPREAD_NANOS);
   }
 
   void runTick() {
@@ -80,7 +104,7 @@ final class HandoffSender {
     long nowNanos = owner.getNanos();
     moves.values().stream()
         .limit(MAX_PROPOSED_KEYS)
-        .filter(move -> nowNanos - move.nextProposalNanos >= 0)
+        .filter(move -> !move.awaitsDrainTurn && nowNanos - move.nextProposalNanos >= 0)
         .forEach(move -> proposeMove(move, nowNanos));
   }
 

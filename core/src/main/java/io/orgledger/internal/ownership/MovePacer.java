@@ -1,5 +1,6 @@
 package io.orgledger.internal.ownership;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
@@ -16,11 +17,28 @@ final class MovePacer {
   private static final long IDLE_SAMPLE_NANOS = MILLISECONDS.toNanos(100);
   private static final long BUSY_SAMPLE_NANOS = MILLISECONDS.toNanos(10);
   private static final long ADJUSTMENT_NANOS = MILLISECONDS.toNanos(100);
-  private static final double TOLERATED_LAG_NANOS = MILLISECONDS.toNanos(4);
+
   private static final double IDLE_LAG_WEIGHT = 0.05;
 
   /** Sampling stays frequent for this long without a move, since moves come in waves. */
   private static final int MAX_UNUSED_SAMPLES = 20;
+
+  /** Why a key moves, which decides how much of the CPU its takeover may claim. */
+  enum Cause {
+    /** Has no deadline, and runs on a JVM that is still compiling. */
+    JOIN(1, MICROSECONDS.toNanos(1500)),
+    RECOVERY(1, MILLISECONDS.toNanos(4)),
+    /** Has a timeout, so its keys move 2.5 times as fast as others at any load. */
+    DRAIN(0.4, MILLISECONDS.toNanos(4));
+
+    final double cost;
+    final long toleratedLagNanos;
+
+    Cause(double cost, long toleratedLagNanos) {
+      this.cost = cost;
+      this.toleratedLagNanos = toleratedLagNanos;
+    }
+  }
 
   private final Owner owner;
   private final Runnable onPermits;
@@ -29,6 +47,7 @@ final class MovePacer {
   private double idleLagNanos;
   private long periodLagNanos;
   private long periodNanos;
+  private long periodToleratedLagNanos = Cause.JOIN.toleratedLagNanos;
   private int periodSampleCount;
   private int idleSampleCount = MAX_UNUSED_SAMPLES;
   private boolean exhausted;
@@ -44,13 +63,14 @@ final class MovePacer {
     scheduleSample(false);
   }
 
-  /** Admits one takeover; {@code cost} is 1, or less for one that has a deadline. */
-  boolean tryAcquirePermit(double cost) {
-    if (permits < cost) {
+  /** Admits one takeover. */
+  boolean tryAcquirePermit(Cause cause) {
+    periodToleratedLagNanos = Math.max(periodToleratedLagNanos, cause.toleratedLagNanos);
+    if (permits < cause.cost) {
       exhausted = true;
       return false;
     }
-    permits -= cost;
+    permits -= cause.cost;
     return true;
   }
 
@@ -84,7 +104,7 @@ final class MovePacer {
     periodSampleCount++;
     if (periodNanos >= ADJUSTMENT_NANOS) {
       boolean lagging =
-          periodLagNanos > periodSampleCount * (TOLERATED_LAG_NANOS + 2 * idleLagNanos);
+          periodLagNanos > periodSampleCount * (periodToleratedLagNanos + 2 * idleLagNanos);
       if (lagging) {
         keysPerSecond *= DECREASE_FACTOR;
       } else if (exhausted) {
@@ -92,6 +112,7 @@ final class MovePacer {
       }
       keysPerSecond = Math.max(MIN_KEYS_PER_SECOND, Math.min(MAX_KEYS_PER_SECOND, keysPerSecond));
       periodNanos = 0;
+      periodToleratedLagNanos = Cause.JOIN.toleratedLagNanos;
       periodLagNanos = 0;
       periodSampleCount = 0;
     }

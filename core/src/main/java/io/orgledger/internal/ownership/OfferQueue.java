@@ -100,7 +100,7 @@ final class OfferQueue {
     while (runningCount < BACKGROUND_CONCURRENCY
         && !backgroundOffers.isEmpty()
         && !owner.takeoverSlots.isCongested()
-        && owner.pacer.tryAcquirePermit(1)) {
+        && owner.pacer.tryAcquirePermit(MovePacer.Cause.RECOVERY)) {
       startFirstTakeover(backgroundOffers);
     }
   }

@@ -3,6 +3,7 @@ package io.orgledger.internal.ownership;
 import io.orgledger.internal.log.LogReaderCache;
 import io.orgledger.internal.log.LogWriter;
 import io.orgledger.internal.membership.Member;
+import io.orgledger.internal.membership.RecentJoins;
 import io.orgledger.internal.membership.View;
 import io.orgledger.internal.proto.Acquired;
 import io.orgledger.internal.proto.OwnershipMessage;
@@ -201,7 +202,16 @@ public final class Owner {
 
   /** Takes over the key of {@code call}, or forwards the call if the key has a live holder. */
   void resolveHolder(Call call) {
-    getOrCreateTakeover(call.getKey()).addCall(call);
+    // A proposal names the holder, which saves a head read. If it is stale, the call comes back.
+    Member proposer =
+        call.attempt == 0 && !takeovers.containsKey(call.getKey())
+            ? getView().findMember(credits.findProposer(call.getKey()))
+            : null;
+    if (proposer != null && proposer.isLive()) {
+      context.router().forwardCall(call, proposer.logId(), true);
+    } else {
+      getOrCreateTakeover(call.getKey()).addCall(call);
+    }
   }
 
   /**

@@ -1,20 +1,18 @@
-package io.orgledger.internal.ownership;
+package io.orgledger.internal.membership;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.membership.Member;
-import io.orgledger.internal.membership.View;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Guesses the holder of a key whose preferred owner has just joined. Sending requests there first
- * lets the joiner's load grow with the keys that it has taken, and spares it a head read for each
- * of the others while its JVM is cold. A wrong guess costs one hop.
+ * lets the joiner's load grow with the keys that it has taken, and spares it a forward over a new
+ * connection for each of the others while its JVM is cold. A wrong guess costs one hop.
  */
-final class RecentJoins {
+public final class RecentJoins {
   private static final long RECENT_NANOS = SECONDS.toNanos(20);
 
   private final Scheduler scheduler;
@@ -22,11 +20,12 @@ final class RecentJoins {
   private View view = View.EMPTY;
   private View olderMembers = View.EMPTY;
 
-  RecentJoins(Scheduler scheduler) {
+  public RecentJoins(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 
-  void onViewChanged(View newView, long selfLogId) {
+  /** Notes the new members; {@code selfLogId} is 0 for a client. */
+  public void onViewChanged(View newView, long selfLogId) {
     int earlierJoinCount = joinNanosByLogId.size();
     for (Member member : newView.getCandidates()) {
       // The members of a replica's first view were there before it.
@@ -54,7 +53,7 @@ final class RecentJoins {
   }
 
   /** Returns the key's owner without the recent joins, or null if {@code preferred} is not one. */
-  @Nullable Member findPreviousOwner(long keyHash, Member preferred) {
+  public @Nullable Member findPreviousOwner(long keyHash, Member preferred) {
     return !joinNanosByLogId.isEmpty() && joinNanosByLogId.containsKey(preferred.logId())
         ? olderMembers.findPreferredOwner(keyHash)
         : null;

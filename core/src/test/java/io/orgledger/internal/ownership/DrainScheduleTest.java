@@ -1,0 +1,49 @@
+package io.orgledger.internal.ownership;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class DrainScheduleTest {
+  private final Queue<Runnable> timers = new ArrayDeque<>();
+  private final List<Integer> startedMoves = new ArrayList<>();
+  private long elapsedNanos;
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 1, 0, 0",
+    "30, 2, 0, 2",
+    "300, 5, 180, 5",
+    "5000, 5, 2940, 5",
+    "5000, 399, 2940, 27",
+    "50000, 15, 2980, 15"
+  })
+  void startsEveryMoveOnceAndAddressesSuccessorsGradually(
+      int moveCount, int successorCount, long expectedMillis, int expectedEarlySuccessorCount) {
+    List<Integer> moves = IntStream.range(0, moveCount).boxed().toList();
+    var schedule =
+        new DrainSchedule<Integer>(
+            (delayNanos, task) -> {
+              elapsedNanos += delayNanos;
+              timers.add(task);
+            },
+            startedMoves::add);
+
+    schedule.start(moves, move -> move % successorCount);
+    while (!timers.isEmpty()) {
+      timers.remove().run();
+    }
+
+    assertThat(startedMoves.stream().sorted().toList()).isEqualTo(moves);
+    assertThat(elapsedNanos).isEqualTo(MILLISECONDS.toNanos(expectedMillis));
+    assertThat(startedMoves.stream().limit(340).map(move -> move % successorCount).distinct())
+        .hasSize(expectedEarlySuccessorCount);
+  }
+}
