@@ -15,7 +15,7 @@ import java.util.function.Function;
  */
 public record StoreAddress(
     StoreLocation location, Function<String, Map<String, String>> environment) {
-  /** Returns the {@code --store} and {@code --endpoint} flags. */
+  /** Returns the flags with which a child process reaches the store. */
   public List<String> toFlags() {
     List<String> flags = new ArrayList<>();
     for (StoreLocation.Shard shard : location.getShards()) {
@@ -23,6 +23,13 @@ public record StoreAddress(
       if (shard.endpoint() != null) {
         flags.addAll(List.of("--endpoint", shard.endpoint().toString()));
       }
+    }
+    if (location.getTrustedCertificates() != null) {
+      flags.addAll(List.of("--store-ca", location.getTrustedCertificates().toString()));
+    }
+    boolean isPathStyleByDefault = !getEndpoints().isEmpty();
+    if (location.isPathStyle() != isPathStyleByDefault) {
+      flags.addAll(List.of("--path-style", Boolean.toString(location.isPathStyle())));
     }
     return flags;
   }
