@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
-# Times the commands that read a fleet or its bucket, three times each, on three local replicas with
-# the s3-standard latencies. The times include the start of the command's JVM.
+# Times the commands that read a fleet or its bucket, three times each, on local replicas with the
+# s3-standard latencies. The listings run on imported keys, and again once replicas hold them.
+# The times include the start of the command's JVM.
 #
-#   benchmarks/commands.sh KEY_COUNT [KEY_SIZE_SCALE]
+#   benchmarks/commands.sh KEY_COUNT [KEY_SIZE_SCALE [REPLICA_COUNT]]
 set -euo pipefail
 
 root=$(cd "$(dirname "$0")/.." && pwd)
@@ -12,7 +13,7 @@ export AWS_ACCESS_KEY_ID=local AWS_SECRET_ACCESS_KEY=local AWS_REGION=us-east-1
 export AWS_EC2_METADATA_DISABLED=true
 
 cluster_output=$(mktemp)
-"$launcher" cluster --latency s3-standard >"$cluster_output" &
+"$launcher" cluster --replicas "${3:-3}" --latency s3-standard >"$cluster_output" &
 cluster_pid=$!
 trap 'kill "$cluster_pid"; wait; rm "$cluster_output"' EXIT
 until grep -q 'is ready' "$cluster_output"; do
@@ -41,3 +42,9 @@ time_command 'get --entries' get org-2 --entries "${store_flags[@]}"
 time_command orgs orgs --url "$url"
 time_command jobs jobs --url "$url"
 time_command fsck fsck "${store_flags[@]}"
+
+urls=$(awk '$1 ~ /^replica-/ { print $2 }' "$cluster_output" | paste -s -d ,)
+"$launcher" bench "${store_flags[@]}" --replica-url "$urls" --no-preload --keys "$key_count" \
+  --distribution uniform --warm-up 1s --duration 5s >&2
+time_command 'orgs, held keys' orgs --url "$url"
+time_command 'jobs, held keys' jobs --url "$url"

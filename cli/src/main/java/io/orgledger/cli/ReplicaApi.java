@@ -71,7 +71,8 @@ final class ReplicaApi {
   void readPages(String path, String filter, PageHandler handler)
       throws IOException, InterruptedException {
     for (String cursor = ""; cursor != null; ) {
-      JsonNode page = getJson(path + "?limit=1000&cursor=" + cursor + filter);
+      // Only the fleet listings use scan_limit, and those of release 0.1.0 fall back to limit.
+      JsonNode page = getJson(path + "?limit=1000&scan_limit=20000&cursor=" + cursor + filter);
       handler.handlePage(page);
       cursor = page.path("next_cursor").textValue();
     }

@@ -63,6 +63,7 @@ public final class OrgledgerClient implements AutoCloseable {
     loop.execute(router::runTick);
   }
 
+  /** Returns a builder with the default settings. */
   public static Builder newBuilder() {
     return new Builder();
   }

@@ -84,6 +84,19 @@ public interface Replica extends AutoCloseable {
   <I, R> CompletableFuture<QueryResult<R>> query(
       String key, Query<I, R> query, I input, Duration timeout);
 
+  /**
+   * Runs a query of a scan over many keys. It sees every write saved before the call, moves no key,
+   * and leaves the caches of live requests alone.
+   *
+   * <p>The key's preferred owner runs it, on its own state or else on the stored one. If that gives
+   * no answer within 3 seconds, this replica reads the key as {@link StoreReader#query} does, and
+   * the future can fail in the same ways.
+   *
+   * @throws IllegalArgumentException if {@code key} is empty, too long, or not well-formed Unicode
+   */
+  <I, R> CompletableFuture<QueryResult<R>> queryWithoutTakeover(
+      String key, Query<I, R> query, I input);
+
   /** Asks the holder of {@code key} for its name, round and diagnostics. */
   CompletableFuture<QueryResult<KeyExplanation>> explain(String key);
 

@@ -67,30 +67,37 @@ public final class StoreLocation {
     return newBuilder().addUrl(url).build();
   }
 
+  /** Returns a builder without a bucket. */
   public static Builder newBuilder() {
     return new Builder();
   }
 
+  /** Returns the shards, in the order that places objects on them. */
   public List<Shard> getShards() {
     return shards;
   }
 
+  /** Returns the region, or null for that of the standard AWS settings. */
   public @Nullable String getRegion() {
     return region;
   }
 
+  /** Returns the credentials, or null for those of the standard AWS settings. */
   public @Nullable AwsCredentialsProvider getCredentialsProvider() {
     return credentialsProvider;
   }
 
+  /** Returns the PEM file of the endpoints' authorities, or null for the JVM's trust store. */
   public @Nullable Path getTrustedCertificates() {
     return trustedCertificates;
   }
 
+  /** Returns whether requests name the bucket in the path, and not in the host. */
   public boolean isPathStyle() {
     return pathStyle;
   }
 
+  /** Returns whether credentials may come from EC2 instance metadata. */
   public boolean isInstanceMetadataEnabled() {
     return instanceMetadataEnabled;
   }
@@ -199,6 +206,9 @@ public final class StoreLocation {
       return this;
     }
 
+    /**
+     * Returns the location, or throws if it has no bucket or its settings contradict each other.
+     */
     public StoreLocation build() {
       int urlCount = buckets.size();
       int endpointCount = endpoints.size();

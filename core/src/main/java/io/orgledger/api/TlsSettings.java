@@ -18,6 +18,7 @@ public record TlsSettings(
     @Nullable Path privateKey,
     @Nullable Path trustedCertificates,
     @Nullable String serverName) {
+  /** Validates that the files are readable, and that a certificate has its key. */
   public TlsSettings {
     if ((certificateChain == null) != (privateKey == null)) {
       throw new IllegalArgumentException("certificateChain and privateKey must be set together");
@@ -37,10 +38,12 @@ public record TlsSettings(
     return new TlsSettings(null, null, null, null);
   }
 
+  /** Returns a copy that trusts the authorities in the PEM file {@code path}. */
   public TlsSettings withTrustedCertificates(Path path) {
     return new TlsSettings(certificateChain, privateKey, path, serverName);
   }
 
+  /** Returns a copy that requires {@code name} in every replica's certificate. */
   public TlsSettings withServerName(String name) {
     return new TlsSettings(certificateChain, privateKey, trustedCertificates, name);
   }

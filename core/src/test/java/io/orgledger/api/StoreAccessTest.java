@@ -56,6 +56,17 @@ class StoreAccessTest {
   }
 
   @Test
+  void queriesHeldImportedAndAbsentKeysWithoutTakeover() {
+    importKey("imported", content -> content.add("sum", 5));
+    save(replica, "held", ADD, 7L);
+
+    assertThat(List.of("imported", "held", "absent"))
+        .extracting(key -> replica.queryWithoutTakeover(key, SUM, Empty.INSTANCE).join().value())
+        .containsExactly(5L, 7L, 0L);
+    assertThat(replica.getRecentHandoffs().join()).extracting(Handoff::key).containsExactly("held");
+  }
+
+  @Test
   void leavesKeyWithOtherWritesUnchanged() {
     save(replica, "acme", ADD, 1L);
 

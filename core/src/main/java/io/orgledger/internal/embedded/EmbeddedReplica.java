@@ -39,6 +39,9 @@ public final class EmbeddedReplica implements Replica {
   /** Longer timeouts are shortened to this, so that deadlines in nanoseconds cannot overflow. */
   private static final Duration MAX_TIMEOUT = Duration.ofDays(365);
 
+  /** Exceeds the time to seal a paused replica, after which the request goes to its successor. */
+  private static final Duration NO_TAKEOVER_TIMEOUT = Duration.ofSeconds(3);
+
   private final ReplicaSettings settings;
   private final Environment environment;
   private final Executor callbackExecutor;
@@ -142,6 +145,20 @@ public final class EmbeddedReplica implements Replica {
         Messages.encodeQuery(key, query, input),
         timeout,
         response -> Messages.decodeQueryResult(response, query.getResultCodec()));
+  }
+
+  @Override
+  public <I, R> CompletableFuture<QueryResult<R>> queryWithoutTakeover(
+      String key, Query<I, R> query, I input) {
+    return submitOne(
+            Messages.encodeQuery(key, query, input).toBuilder().setNoTakeover(true).build(),
+            NO_TAKEOVER_TIMEOUT,
+            response -> Messages.decodeQueryResult(response, query.getResultCodec()))
+        .thenCompose(
+            result ->
+                result.status() == QueryResult.Status.UNAVAILABLE
+                    ? getStoreReader().query(key, query, input)
+                    : CompletableFuture.completedFuture(result));
   }
 
   @Override

@@ -82,6 +82,10 @@ final class Call {
     return request.getKind() == Request.Kind.KIND_WRITE;
   }
 
+  boolean isNoTakeoverRead() {
+    return request.getNoTakeover() && request.getKind() == Request.Kind.KIND_QUERY;
+  }
+
   boolean isAnswered() {
     return location == Location.ANSWERED || location == Location.EXPIRED;
   }

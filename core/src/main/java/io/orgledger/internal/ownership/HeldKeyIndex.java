@@ -102,6 +102,6 @@ final class HeldKeyIndex {
   }
 
   private int getBucket(long keyHash) {
-    return (int) (keyHash * multiplier >>> Integer.SIZE) & (buckets.length - 1);
+    return (int) ((keyHash * multiplier) >>> Integer.SIZE) & (buckets.length - 1);
   }
 }

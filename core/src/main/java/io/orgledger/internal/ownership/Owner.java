@@ -50,6 +50,7 @@ public final class Owner {
   final MovePacer pacer;
   final RecordLookups lookups;
   final Recoverer recoverer;
+  private final NoTakeoverReads noTakeoverReads;
   private final Member self;
   private final Map<String, HeldKey> heldKeys = new LinkedHashMap<>();
   private final HeldKeyIndex heldKeyIndex;
@@ -78,6 +79,7 @@ public final class Owner {
     custody = new Custody(this);
     takeoverSlots = new TakeoverSlots(this);
     recoverer = new Recoverer(this);
+    noTakeoverReads = new NoTakeoverReads(this);
     lookups = new RecordLookups(this);
     pacer =
         new MovePacer(
@@ -188,6 +190,12 @@ public final class Owner {
   /** Takes {@code call} if this replica holds its key, or will unless a head put is rejected. */
   boolean acceptIfHolding(Call call) {
     HeldKey held = heldKeyIndex.findKey(call);
+    if (call.isNoTakeoverRead()) {
+      if (held != null) {
+        noTakeoverReads.addCall(call);
+      }
+      return held != null;
+    }
     if (held != null) {
       held.execute(call);
       return true;
@@ -202,6 +210,10 @@ public final class Owner {
 
   /** Takes over the key of {@code call}, or forwards the call if the key has a live holder. */
   void resolveHolder(Call call) {
+    if (call.isNoTakeoverRead()) {
+      noTakeoverReads.addCall(call);
+      return;
+    }
     // A proposal names the holder, which saves a head read. If it is stale, the call comes back.
     Member proposer =
         call.attempt == 0 && !takeovers.containsKey(call.getKey())

@@ -17,6 +17,9 @@ final class Refusals {
       createUnavailable("cut_off", "the replica is cut off from its peers; retry on another");
   static final Response STOPPED = createUnavailable("stopped", "the replica is stopping");
 
+  static final Response STORE_READ_FAILED =
+      createUnavailable("store_read_failed", "an object of the key is absent or damaged");
+
   private Refusals() {}
 
   static Response createCorrupt(String reason) {

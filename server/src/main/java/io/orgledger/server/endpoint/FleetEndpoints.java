@@ -2,14 +2,14 @@ package io.orgledger.server.endpoint;
 
 import io.orgledger.api.Empty;
 import io.orgledger.api.ErrorCodes;
-import io.orgledger.api.KeyPage;
+import io.orgledger.api.MemberInfo;
 import io.orgledger.api.Query;
 import io.orgledger.api.QueryResult;
 import io.orgledger.api.Replica;
-import io.orgledger.api.StoreReader;
 import io.orgledger.ledger.Organizations;
 import io.orgledger.ledger.proto.Page;
 import io.orgledger.ledger.proto.PageRequest;
+import io.orgledger.server.endpoint.FleetScan.OrgRead;
 import io.orgledger.server.endpoint.Paging.Filter;
 import io.orgledger.server.endpoint.Paging.Listing;
 import io.orgledger.server.http.Exchange;
@@ -19,23 +19,23 @@ import io.orgledger.server.http.Router;
 import io.orgledger.server.json.UsageJson;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Listings over all organizations. They read the store, not the owners, so they move no key and
- * still show an overdue job whose owner does not answer.
+ * Listings over all organizations. They move no key, and read the store where an owner does not
+ * answer, so they still show its overdue jobs.
  */
 final class FleetEndpoints {
   private static final int MAX_ITEMS_PER_ORG = 100;
   private static final int MAX_CONCURRENT_SCANS = 8;
+  private static final int MAX_SCAN_LIMIT = 20_000;
+  private static final int PENDING_READS_PER_MEMBER = 128;
+  private static final int MAX_PENDING_READS = 2_048;
 
   private final Replica replica;
   private final Semaphore scanPermits = new Semaphore(MAX_CONCURRENT_SCANS);
-
-  /** The answer of one organization; null if it could not be read. */
-  private record OrgRead<R>(String org, @Nullable QueryResult<R> result) {}
 
   FleetEndpoints(Replica replica) {
     this.replica = replica;
@@ -107,53 +107,47 @@ final class FleetEndpoints {
       I input,
       BiConsumer<JsonWriter, List<OrgRead<R>>> putMembers) {
     OperationsEndpoints.requireReady(replica);
-    StoreReader reader = replica.getStoreReader();
     String cursor = Paging.getCursor(exchange);
-    int limit = Paging.getLimit(exchange);
+    int limit =
+        exchange.getPositiveParameter("scan_limit", Paging.getLimit(exchange), MAX_SCAN_LIMIT);
     if (!scanPermits.tryAcquire()) {
       throw new Problem(
           429,
           ErrorCodes.UNAVAILABLE,
           "a replica runs at most " + MAX_CONCURRENT_SCANS + " fleet listings at once");
     }
-    CompletableFuture<KeyPage> listed;
-    try {
-      listed = reader.listKeys(cursor, limit);
-    } catch (IllegalArgumentException malformedCursor) {
-      listed = CompletableFuture.failedFuture(Paging.newCursorError());
-    }
+    Executor eventLoop = exchange.getEventLoop();
     CompletableFuture<JsonWriter> answer =
-        listed.thenCompose(
-            page ->
-                readOrgs(reader, page.keys(), query, input)
-                    .thenApplyAsync(
-                        reads -> {
-                          JsonWriter json = new JsonWriter().beginObject();
-                          putMembers.accept(json, reads);
-                          Paging.putNextCursor(json, page.nextCursor());
-                          return json.endObject();
-                        },
-                        exchange.getEventLoop()));
+        replica
+            .getMembers()
+            .thenComposeAsync(
+                members -> {
+                  int memberCount =
+                      (int)
+                          members.stream()
+                              .filter(member -> member.state() == MemberInfo.State.JOINED)
+                              .count();
+                  return new FleetScan<>(
+                          replica, query, input, eventLoop, () -> computePendingLimit(memberCount))
+                      .start(cursor, limit);
+                },
+                eventLoop)
+            .thenApply(
+                page -> {
+                  JsonWriter json = new JsonWriter().beginObject();
+                  putMembers.accept(json, page.reads());
+                  Paging.putNextCursor(json, page.nextCursor());
+                  return json.endObject();
+                });
     exchange.awaitResult(
         answer.whenComplete((json, failure) -> scanPermits.release()),
         json -> exchange.sendJson(200, json));
   }
 
-  private static <I, R> CompletableFuture<List<OrgRead<R>>> readOrgs(
-      StoreReader reader, List<String> orgs, Query<I, R> query, I input) {
-    List<CompletableFuture<OrgRead<R>>> reads =
-        orgs.stream()
-            .map(
-                org ->
-                    reader
-                        .query(org, query, input)
-                        .handle(
-                            (result, failure) ->
-                                new OrgRead<>(
-                                    org,
-                                    failure == null && result.value() != null ? result : null)))
-            .toList();
-    return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
-        .thenApply(unused -> reads.stream().map(CompletableFuture::join).toList());
+  /** Returns one scan's share of the reads that this replica may have pending. */
+  private int computePendingLimit(int memberCount) {
+    int scanCount = Math.max(1, MAX_CONCURRENT_SCANS - scanPermits.availablePermits());
+    return Math.min(MAX_PENDING_READS, PENDING_READS_PER_MEMBER * Math.max(1, memberCount))
+        / scanCount;
   }
 }

@@ -110,12 +110,16 @@ final class LedgerLoad {
         random.nextInt(20) == 0
             ? "\"cron\": \"* * * * *\""
             : "\"run_at\": \"%s\"".formatted(Collections.min(List.of(runTime, lastRunTime)));
-    int quantity = usesWebhooks && random.nextBoolean() ? 0 : random.nextInt(1, MAX_AMOUNT);
+    int actionIndex = random.nextInt(usesWebhooks ? 3 : 2);
+    int quantity = actionIndex == 0 ? random.nextInt(1, MAX_AMOUNT) : 0;
     String action =
-        quantity == 0
-            ? "\"type\": \"webhook\""
-            : "\"type\": \"event\", \"meter\": \"%s\", \"quantity\": %d"
-                .formatted(names.getJobMeter(), quantity);
+        switch (actionIndex) {
+          case 0 ->
+              "\"type\": \"event\", \"meter\": \"%s\", \"quantity\": %d"
+                  .formatted(names.getJobMeter(), quantity);
+          case 1 -> "\"type\": \"invoice\", \"currency\": \"USD\", \"collect\": " + usesWebhooks;
+          default -> "\"type\": \"webhook\"";
+        };
     return client.sendWrite(
         new Request(
             createTemplate(Kind.JOB, keyIndex).setAmount(quantity).build(),

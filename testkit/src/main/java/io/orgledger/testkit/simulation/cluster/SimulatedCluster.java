@@ -163,6 +163,11 @@ public final class SimulatedCluster {
         replica, "read", application.encodeRead(key), timeout, model.startRead(key));
   }
 
+  public Call submitNoTakeoverRead(SimulatedReplica replica, String key, Duration timeout) {
+    Request request = application.encodeRead(key).toBuilder().setNoTakeover(true).build();
+    return submitRequest(replica, "read without takeover", request, timeout, model.startRead(key));
+  }
+
   public Call submitStoreRead(String key) {
     Consumer<Response> damageCheck =
         response ->

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +84,8 @@ final class LivenessCheck {
     waitUntilResolved(() -> findReplica(replica -> !replica.isReady(), "not ready"), WRITE_TIMEOUT);
     waitForJobs();
     checkWrites(keysWithJobs);
-    checkReads();
+    checkReads(cluster::submitStoreRead);
+    checkReads(key -> cluster.submitRead(sampleReplica(), key, WRITE_TIMEOUT));
     for (String key : keys) {
       check(
           hasLargeClockJumps || !cluster.getModel().hasPendingJobs(key),
@@ -94,6 +96,8 @@ final class LivenessCheck {
     GarbageCheck garbage = new GarbageCheck(cluster);
     waitUntilResolved(garbage::findLogGarbage, CLEANUP_TIMEOUT);
     waitUntilResolved(() -> garbage.findPageGarbage(keys), CLEANUP_TIMEOUT);
+    // Last, since a checkpoint during such a read may fail it, and the caller then reads the store.
+    checkReads(key -> cluster.submitNoTakeoverRead(sampleReplica(), key, WRITE_TIMEOUT));
   }
 
   /** Polls {@code findProblem}, which returns null once there is none. */
@@ -168,11 +172,10 @@ final class LivenessCheck {
     calls.forEach(call -> check(call.isAcknowledged(), "promise 5: %s", call));
   }
 
-  private void checkReads() {
+  private void checkReads(Function<String, Call> sender) {
     List<Call> calls = new ArrayList<>();
     for (String key : keys) {
-      calls.add(cluster.submitStoreRead(key));
-      calls.add(cluster.submitRead(sampleReplica(), key, WRITE_TIMEOUT));
+      calls.add(sender.apply(key));
       waitIfBatchIsFull(calls);
     }
     waitForResponses(calls);

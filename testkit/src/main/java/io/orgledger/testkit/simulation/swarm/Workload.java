@@ -32,6 +32,7 @@ final class Workload {
   private final int maxValueBytes;
   private final double readShare;
   private final double storeReadShare;
+  private final double noTakeoverShare;
   private final double replayShare;
   private final double timestampShare;
   private final boolean hasReadOnlyReplicas;
@@ -64,6 +65,7 @@ final class Workload {
     readShare = sampler.sampleElement(List.of(0.0, 0.1, 0.3, 0.6));
     storeReadShare = sampler.sampleElement(List.of(0.02, 0.1, 0.3));
     hasReadOnlyReplicas = readShare > 0 && sampler.sampleBoolean(0.6);
+    noTakeoverShare = sampler.sampleElement(List.of(0.0, 0.0, 0.3, 0.8));
     replayShare = sampler.sampleElement(List.of(0.0, 0.05, 0.3));
     timestampShare = sampler.sampleElement(List.of(0.0, 0.5, 1.0));
   }
@@ -107,7 +109,7 @@ final class Workload {
     if (sampler.sampleBoolean(storeReadShare) || replicas.isEmpty()) {
       cluster.submitStoreRead(key);
     } else if (sampler.sampleBoolean(readShare)) {
-      cluster.submitRead(sampler.sampleElement(replicas), key, sampleTimeout());
+      sendRead(sampler.sampleElement(replicas), key);
     } else if (!pastWrites.isEmpty() && sampler.sampleBoolean(replayShare)) {
       int age = sampler.sampleMagnitude(1, pastWrites.size());
       sendAttempt(pastWrites.get(pastWrites.size() - age), 1);
@@ -128,7 +130,15 @@ final class Workload {
                         && cluster.getAudit().getHead(key).getLogId() != replica.getLogId())
             .toList();
     if (!lostKeys.isEmpty()) {
-      cluster.submitRead(replica, sampler.sampleElement(lostKeys), sampleTimeout());
+      sendRead(replica, sampler.sampleElement(lostKeys));
+    }
+  }
+
+  private void sendRead(SimulatedReplica replica, String key) {
+    if (sampler.sampleBoolean(noTakeoverShare)) {
+      cluster.submitNoTakeoverRead(replica, key, sampleTimeout());
+    } else {
+      cluster.submitRead(replica, key, sampleTimeout());
     }
   }
 
