@@ -9,6 +9,7 @@ import io.orgledger.internal.execution.Messages;
 import io.orgledger.ledger.Ledger;
 import io.orgledger.ledger.proto.Delivery;
 import io.orgledger.ledger.proto.PageRequest;
+import io.orgledger.ledger.proto.WorkStatus;
 import io.orgledger.ledger.storage.PagedScan;
 import io.orgledger.ledger.webhook.Deliveries;
 import io.orgledger.testkit.check.Findings;
@@ -30,6 +31,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** The ledger's part of one seed: its load during the faults, and the check of its history. */
 public final class LedgerRun {
@@ -93,7 +95,7 @@ public final class LedgerRun {
     long settledMillis =
         hasLargeClockJumps ? SimulatedWorld.START_WALL_MILLIS : world.getWallMillis();
     if (hasLargeClockJumps) {
-      retryPostponedDeliveries();
+      retryDeliveries(delivery -> delivery.getNextAttemptAtMillis() > world.getWallMillis());
     }
     waitForWork(settledMillis)
         .forEach(state -> history.add(HistoryRecord.newBuilder().setFinalState(state).build()));
@@ -121,16 +123,19 @@ public final class LedgerRun {
   }
 
   /** Does what an operator would for the webhooks that a wrong clock has parked or postponed. */
-  private void retryPostponedDeliveries() {
+  private void retryDeliveries(Predicate<Delivery> filter) {
     PageRequest request = PageRequest.newBuilder().setLimit(PagedScan.MAX_LIMIT).build();
     for (int keyIndex = 0; keyIndex < workload.getKeyCount(); keyIndex++) {
       String key = KeySpace.getKey(keyIndex);
       for (Delivery delivery :
           inspector.runQuery(key, Deliveries.LIST, request).requireValue().getDeliveriesList()) {
-        if (!delivery.hasNextAttemptAtMillis()
-            || delivery.getNextAttemptAtMillis() > world.getWallMillis()) {
+        if (filter.test(delivery)) {
           Write<Delivery> write =
-              Write.of(key, RequestId.of(delivery.getId()), Deliveries.RETRY, delivery.getId());
+              Write.of(
+                  key,
+                  RequestId.of("retry-" + world.getNanos()),
+                  Deliveries.RETRY,
+                  delivery.getId());
           Call call =
               cluster.submitRequest(
                   cluster.getLiveReplicas().get(0),
@@ -144,12 +149,16 @@ public final class LedgerRun {
     }
   }
 
-  /** Sends no request, and returns all states at an instant at which none has pending work. */
+  /** Returns all states at an instant at which none has pending work. */
   private List<FinalState> waitForWork(long settledMillis) {
     long startNanos = world.getNanos();
     long[] versions = new long[workload.getKeyCount()];
     long[] progressNanos = new long[versions.length];
     while (true) {
+      if (hasLargeClockJumps) {
+        // A webhook whose first attempt seems days old is parked when it next becomes due.
+        retryDeliveries(delivery -> delivery.getStatus() == WorkStatus.WORK_STATUS_PARKED);
+      }
       List<FinalState> states = new ArrayList<>();
       boolean isPending = false;
       for (int keyIndex = 0; keyIndex < versions.length; keyIndex++) {
