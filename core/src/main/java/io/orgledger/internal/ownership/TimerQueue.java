@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -58,6 +59,10 @@ final class TimerQueue {
   private final Map<HeldKey, Long> backlog = new LinkedHashMap<>();
 
   private int loadingCount;
+
+  /** The latest wall time that an overdue key got as its position in the queue. */
+  private long latestOverdueMillis;
+
   private long wakeNumber;
   private long wakeMillis = Long.MAX_VALUE;
 
@@ -86,6 +91,7 @@ final class TimerQueue {
     if (dueMillis == 0 || dueMillis > nowMillis) {
       moveKey(held, dueMillis);
     } else if (held.queuedDueMillis == 0 || held.queuedDueMillis > nowMillis) {
+      latestOverdueMillis = Math.max(latestOverdueMillis, nowMillis);
       moveKey(held, nowMillis);
     }
   }
@@ -123,6 +129,11 @@ final class TimerQueue {
 
   private void runTurn() {
     long nowMillis = getWallMillis();
+    if (nowMillis < latestOverdueMillis) {
+      // The wall clock has moved back, and would delay the overdue keys by as much.
+      latestOverdueMillis = nowMillis;
+      List.copyOf(queue).forEach(this::updateKey);
+    }
     for (int count = fireBacklog();
         count < MAX_FIRINGS_PER_TURN
             && loadingCount < MAX_LOADING_KEYS

@@ -52,6 +52,21 @@ class TimerScenarioTest {
     assertThat(countPending(keys)).isZero();
   }
 
+  @Test
+  void firesTimerThatWasQueuedAsOverdueBeforeClockMovedBack() {
+    scenario.saveWrite(
+        replica, scenario.cluster.createWrite("key", Action.Kind.SET_TIMER, 0, 5_000, false));
+    replica.getProcess().jumpClock(Duration.ofHours(4));
+    // The write finds the timer overdue. The clock is corrected before the next turn.
+    scenario.cluster.submitWrite(
+        replica,
+        scenario.cluster.createWrite("key", Action.Kind.SET_TIMER, 1, -4 * HOUR_MILLIS, false),
+        Scenario.TIMEOUT);
+    scenario.world.runFor(Duration.ofMillis(1));
+    replica.getProcess().jumpClock(Duration.ofHours(-4));
+    scenario.waitUntil(() -> countPending(List.of("key")) == 0);
+  }
+
   /** Sets a timer on each key, about an hour ahead and {@code gapMillis} after the previous one. */
   private List<String> setTimers(int keyCount, int gapMillis) {
     List<String> keys = IntStream.range(0, keyCount).mapToObj(index -> "key-" + index).toList();
