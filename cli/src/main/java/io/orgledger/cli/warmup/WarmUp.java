@@ -32,7 +32,7 @@ public final class WarmUp implements AutoCloseable {
   /** The amount of work. */
   public enum Size {
     /** Passes the compile thresholds that the launcher sets on one core, and no more. */
-    SHORT(40, 150, 4),
+    SHORT(40, 120, 10),
 
     /** Also passes the JVM's default thresholds, and opens more connections. */
     LONG(300, 1200, 32);
@@ -52,6 +52,8 @@ public final class WarmUp implements AutoCloseable {
 
   /** Runs the warm-up. A failure is only logged, since a cold replica is slower but correct. */
   public static void run(Size size) {
+    LOG.info(
+        "warming up: the replicas warm-up-1 and warm-up-2 are temporary, on a store in memory");
     WarmUp warmUp = new WarmUp();
     try {
       warmUp.exercisePaths(size);

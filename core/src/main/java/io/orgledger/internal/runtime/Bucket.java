@@ -30,7 +30,7 @@ public final class Bucket {
     }
     if (writable) {
       // The probe comes first, since the cluster object relies on both conditions.
-      shards.forEach(BlockingShard::probeConditions);
+      Futures.runConcurrently(0, shards.size(), index -> shards.get(index).probeConditions());
     }
     ClusterLayout layout = new ClusterLayout(shards);
     record = writable ? layout.createOrReadLayout() : layout.readLayout();

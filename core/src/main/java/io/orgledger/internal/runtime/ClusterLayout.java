@@ -76,15 +76,17 @@ final class ClusterLayout {
   }
 
   private ClusterRecord verifyLaterShards(ClusterRecord first) {
-    for (int index = 1; index < shards.size(); index++) {
-      StoredRecord stored = shards.get(index).readRecord();
-      if (stored == null) {
-        throw newLayoutFailure(index, "has no cluster object");
-      }
-      checkPosition(index, stored.record());
-      checkMembership(index, stored.record().getShardId() == first.getLaterShardIds(index - 1));
-    }
+    Futures.runConcurrently(1, shards.size(), index -> verifyShard(index, first));
     return first;
+  }
+
+  private void verifyShard(int index, ClusterRecord first) {
+    StoredRecord stored = shards.get(index).readRecord();
+    if (stored == null) {
+      throw newLayoutFailure(index, "has no cluster object");
+    }
+    checkPosition(index, stored.record());
+    checkMembership(index, stored.record().getShardId() == first.getLaterShardIds(index - 1));
   }
 
   private ClusterRecord.Builder newRecord(long clusterId, int index) {

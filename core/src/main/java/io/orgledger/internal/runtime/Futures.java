@@ -2,9 +2,13 @@ package io.orgledger.internal.runtime;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /** Blocking waits for start-up and shutdown, which run on the application's thread. */
 final class Futures {
@@ -19,6 +23,34 @@ final class Futures {
       String message = "cannot " + action + ": " + describeError(cause);
       throw new UncheckedIOException(message, new IOException(message, cause));
     }
+  }
+
+  /**
+   * Runs a blocking task for each index of the range, the first on this thread and each other on
+   * its own. Throws the failure with the lowest index.
+   */
+  static void runConcurrently(int startIndex, int endIndex, IntConsumer task) {
+    List<CompletableFuture<Void>> laterTasks =
+        IntStream.range(startIndex + 1, endIndex)
+            .mapToObj(
+                index ->
+                    CompletableFuture.runAsync(
+                        () -> task.accept(index), Futures::startDaemonThread))
+            .toList();
+    if (startIndex < endIndex) {
+      task.accept(startIndex);
+    }
+    try {
+      laterTasks.forEach(CompletableFuture::join);
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  private static void startDaemonThread(Runnable task) {
+    Thread thread = new Thread(task, "orgledger-start");
+    thread.setDaemon(true);
+    thread.start();
   }
 
   /** Includes the cause, since Vert.x reports every failed TLS handshake with the same message. */
