@@ -48,6 +48,9 @@ public final class ProxyNetwork implements LocalCluster.Routing, AutoCloseable {
   private final Map<String, Long> pidsByName = new ConcurrentHashMap<>();
   private final AtomicBoolean isScanQueued = new AtomicBoolean();
 
+  /** A socket that its replica has closed is no longer in {@code /proc}, but must stay blocked. */
+  private final Map<TcpProxy.Connection, String> sourcesByConnection = new HashMap<>();
+
   /** Null if no link is cut. */
   private volatile @Nullable BiPredicate<String, String> isCut;
 
@@ -157,13 +160,16 @@ public final class ProxyNetwork implements LocalCluster.Routing, AutoCloseable {
     }
     synchronized (this) {
       onScanned.run();
+      sourcesByConnection.keySet().retainAll(routesByConnection.keySet());
       BiPredicate<String, String> predicate = isCut;
       routesByConnection.forEach(
           (connection, route) -> {
             String source =
                 route.isToStore()
                     ? route.name()
-                    : owners.findOwner(connection.sourcePort, connection.proxyPort);
+                    : sourcesByConnection.computeIfAbsent(
+                        connection,
+                        unused -> owners.findOwner(connection.sourcePort, connection.proxyPort));
             String destination = route.isToStore() ? STORE : route.name();
             connection.setBlocked(
                 predicate != null && source != null && predicate.test(source, destination));
