@@ -150,12 +150,26 @@ final class IdPageFilter implements Page {
     return index;
   }
 
+  private int getBucket(long sortKey) {
+    return (int) ((sortKey - firstKey) / bucketWidth);
+  }
+
+  /** Reads the memory that {@link #findCandidate} needs, with no branch that depends on it. */
+  int prefetchCandidate(long sortKey) {
+    int bucket = getBucket(Math.max(firstKey, Math.min(sortKey, lastKey)));
+    int offset = bucket % BUCKETS_PER_SAMPLE;
+    // A bucket has one id on average, and so two bits.
+    int bit = bucketStarts[bucket / BUCKETS_PER_SAMPLE] + 2 * offset;
+    return (int) bucketBits[Math.min(bit / Long.SIZE, bucketBits.length - 1)]
+        + fingerprints[Math.min(bit - bucket, fingerprints.length - 1)];
+  }
+
   /** Returns the first index, at least {@code minIndex}, that may have {@code sortKey}, or -1. */
   int findCandidate(long sortKey, int minIndex) {
     if (sortKey < firstKey || sortKey > lastKey) {
       return -1;
     }
-    int bucket = (int) ((sortKey - firstKey) / bucketWidth);
+    int bucket = getBucket(sortKey);
     int bit = skipBuckets(bucketStarts[bucket / BUCKETS_PER_SAMPLE], bucket % BUCKETS_PER_SAMPLE);
     for (; (bucketBits[bit / Long.SIZE] >>> (bit % Long.SIZE) & 1) != 0; bit++) {
       int index = bit - bucket;

@@ -1,5 +1,6 @@
 package io.orgledger.internal.state;
 
+import io.orgledger.internal.base.Prefetcher;
 import io.orgledger.internal.proto.IdRun;
 import java.util.Arrays;
 import java.util.List;
@@ -53,11 +54,25 @@ final class RecentIdRuns {
 
   /** Returns true only if the filters of all recent runs are at hand and none has the key. */
   boolean excludes(long sortKey) {
-    for (int run = 0; run + 1 < pageStarts.length; run++) {
+    if (getRunCount() == 0) {
+      return true;
+    }
+    var runFilters = new IdPageFilter[getRunCount()];
+    for (int run = 0; run < runFilters.length; run++) {
       PageCache.Handle handle = filters[findPage(run, sortKey)];
-      if (handle == null
-          || !(handle.usePage() instanceof IdPageFilter filter)
-          || filter.findCandidate(sortKey, 0) >= 0) {
+      if (handle == null || !(handle.usePage() instanceof IdPageFilter filter)) {
+        return false;
+      }
+      runFilters[run] = filter;
+    }
+    // A hot key has about 20 runs, whose cache misses overlap only in a loop without branches.
+    int sum = 0;
+    for (IdPageFilter filter : runFilters) {
+      sum += filter.prefetchCandidate(sortKey);
+    }
+    Prefetcher.consumeValue(sum);
+    for (IdPageFilter filter : runFilters) {
+      if (filter.findCandidate(sortKey, 0) >= 0) {
         return false;
       }
     }
