@@ -23,7 +23,8 @@ final class RejoinGate {
   private final long ackCountAtFence;
   private boolean checkInProgress;
   private boolean othersAreDead;
-  private boolean cutOff;
+  private boolean othersAreAlive;
+  private boolean reached;
 
   /**
    * Creates the gate of one fence.
@@ -38,14 +39,14 @@ final class RejoinGate {
     directory = parts.directory();
     challenge = parts.challenge();
     this.winnerLogId = winnerLogId;
-    cutOff = winnerLogId != 0;
+    othersAreAlive = winnerLogId != 0;
     earliestTick = context.tick + backoffTicks;
     ackCountAtFence = links.getAckCount();
   }
 
-  /** Returns whether the members that this replica would forward to do not answer. */
+  /** Returns whether the members that this replica would forward to run, and do not answer it. */
   boolean isCutOff() {
-    return cutOff;
+    return othersAreAlive && !reached;
   }
 
   /** Runs once per tick. Returns whether the replica may rejoin now. */
@@ -54,16 +55,15 @@ final class RejoinGate {
     for (Member peer : overlay.getPeers()) {
       links.monitor(links.getLink(peer), PING_INTERVAL_TICKS, /* isNeighbor= */ false);
     }
-    boolean reached = false;
+    reached = false;
     for (Member member : selectTargets()) {
       Link link = links.getLink(member);
       links.monitor(link, PING_INTERVAL_TICKS, /* isNeighbor= */ false);
       reached |=
           link.lastAckNumber > ackCountAtFence
               && context.getTicksSince(link.lastAckTick) <= PeerLinks.RECENT_ACK_TICKS;
-      cutOff |= link.getSilentTicks(context.tick) >= context.sealWaitTicks;
     }
-    cutOff &= !reached;
+
     if (context.tick < earliestTick) {
       return false;
     }
@@ -122,6 +122,7 @@ final class RejoinGate {
           if (status.equals(baseline)) {
             compareBaselines(baselines);
           } else {
+            othersAreAlive = true;
             checkInProgress = false;
           }
         });

@@ -10,6 +10,7 @@ import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.store.ObjectStore.Accepted;
 import io.orgledger.internal.store.ObjectStore.Rejected;
 import io.orgledger.testkit.simulation.HeldRequest;
+import io.orgledger.testkit.simulation.cluster.SimulatedCluster.ClientWrite;
 import io.orgledger.testkit.simulation.model.Action.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -79,7 +80,8 @@ class FencingScenarioTest {
     scenario.saveWrites(a, 1);
     long logId = a.getLogId();
     HeldRequest commit = scenario.store.holdNext(Scenario.matchCommits(a));
-    Call lateWrite = scenario.submitWrite(a);
+    ClientWrite write = scenario.createWrite(KEY);
+    Call lateWrite = scenario.cluster.submitWrite(a, write, TIMEOUT);
     scenario.waitUntil(commit::isCaptured);
     scenario.isolateReplica(a);
     List<Object> results = new ArrayList<>();
@@ -98,7 +100,11 @@ class FencingScenarioTest {
     assertThat(scenario.readStoredVersion(KEY))
         .isEqualTo(results.get(0) instanceof Accepted ? 12 : 11);
     scenario.healAll();
-    assertThat(scenario.waitForResponse(lateWrite)).matches(Call::isAcknowledged);
+    // Once the replica knows that it is cut off, it leaves the retry to the caller.
+    assertThat(scenario.waitForResponse(lateWrite))
+        .matches(call -> call.isAcknowledged() || call.getStatus() == Status.STATUS_UNKNOWN);
+    scenario.waitUntil(a::isReady);
+    scenario.saveWrite(a, write);
     assertThat(scenario.readStoredVersion(KEY)).isEqualTo(12);
   }
 
@@ -119,7 +125,7 @@ class FencingScenarioTest {
     assertThat(scenario.readStoredVersion(KEY)).isEqualTo(keyExists ? 6 : 5);
   }
 
-  /** Until a replica has been busy for 2 s it gets 1.5 s more, in case its JVM is still cold. */
+  /** Until 2 s after its first request a replica gets 1.5 s more, in case its JVM is still cold. */
   @ParameterizedTest
   @CsvSource({"5, 3500", "100, 2000"})
   void resumesWritesWhileHolderIsStopped(int earlierWriteCount, int maxLatencyMillis) {
@@ -154,7 +160,10 @@ class FencingScenarioTest {
   void servesNoStaleReadFromIsolatedHolder() {
     scenario.saveWrites(a, 1);
     scenario.isolateReplica(a);
+    // A holder that had noticed its isolation would refuse the reads without running them.
+    a.getProcess().pause();
     scenario.saveWrites(b, 1);
+    a.getProcess().resume();
     assertThat(a.holdsKey(KEY)).isTrue();
 
     Call isolatedRead = scenario.cluster.submitRead(a, KEY, Duration.ofSeconds(1));
