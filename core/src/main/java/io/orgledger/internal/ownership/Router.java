@@ -43,6 +43,9 @@ public final class Router {
   /** Later resends wait longer, since a slow peer is more likely than repeated loss. */
   private static final int MAX_RESEND_FACTOR = 2;
 
+  /** Deadlines are compared by their difference, which must not overflow. */
+  private static final long MAX_TIMEOUT_MILLIS = Integer.MAX_VALUE;
+
   private final Scheduler scheduler;
   private final LongSupplier clock;
   private final Membership membership;
@@ -105,7 +108,8 @@ public final class Router {
       handleAnswer(answer, nowNanos);
     }
     for (Forward forward : message.getForwardsList()) {
-      long deadlineNanos = nowNanos + MILLISECONDS.toNanos(forward.getTimeoutMillis());
+      long timeoutMillis = Math.max(0, Math.min(MAX_TIMEOUT_MILLIS, forward.getTimeoutMillis()));
+      long deadlineNanos = nowNanos + MILLISECONDS.toNanos(timeoutMillis);
       admitCall(new Call(forward.getRequest(), deadlineNanos, null, senderLogId, forward));
     }
   }
