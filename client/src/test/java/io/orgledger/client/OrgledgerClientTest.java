@@ -221,7 +221,14 @@ class OrgledgerClientTest {
     String laggingKey = findKey(lagging);
     draining.view = newView;
 
-    waitUntilRoutedTo(client, key, joined);
+    // First attempts go to the owner without the recent joiner, and retries to the joiner.
+    waitUntilRoutedTo(client, key, lagging);
+    Response unavailable = Messages.createError(STATUS_UNAVAILABLE, "unavailable", "");
+    lagging.handler =
+        (request, callback) ->
+            callback.accept(
+                request.getKey().equals(key) ? unavailable : lagging.createSuccess(request));
+    assertThat(submitWrite(client, key, LONG_TIMEOUT).round()).isEqualTo(joined.member.logId());
     for (int index = 0; index < 20; index++) {
       submitWrite(client, laggingKey, LONG_TIMEOUT);
       Thread.sleep(10);

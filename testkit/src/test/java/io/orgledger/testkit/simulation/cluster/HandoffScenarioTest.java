@@ -50,6 +50,27 @@ class HandoffScenarioTest {
   }
 
   @Test
+  void forwardsRequestsForProposedKeysWithoutReadingTheirHeads() {
+    SimulatedReplica a = scenario.startReplica("a");
+    SimulatedReplica b = scenario.startReplica("b");
+    List<String> keys = Scenario.findKeys("a", "b").limit(1000).toList();
+    saveWriteToEachKey(a, keys);
+    a.drain(Duration.ofSeconds(20));
+    scenario.world.runFor(Duration.ofSeconds(1));
+    assertThat(keys).anyMatch(a::holdsKey).anyMatch(b::holdsKey);
+    int[] headReadCount = {0};
+    scenario.store.setFaultSelector(
+        request -> {
+          headReadCount[0] += request.isGet(ObjectNames.HEAD_PREFIX) ? 1 : 0;
+          return StoreFault.NONE;
+        });
+
+    saveWriteToEachKey(b, keys);
+
+    assertThat(headReadCount[0]).isZero();
+  }
+
+  @Test
   void recoversManyKeysFromThrottledStoreWithoutDelayingOthers() {
     SimulatedReplica a = scenario.startReplica("a");
     SimulatedReplica b = scenario.startReplica("b");
@@ -155,6 +176,15 @@ class HandoffScenarioTest {
   }
 
   /** Writes to 200 keys for 3 s, and waits for the responses. */
+  private void saveWriteToEachKey(SimulatedReplica replica, List<String> keys) {
+    List<Call> writes =
+        keys.stream()
+            .map(key -> cluster.submitWrite(replica, scenario.createWrite(key), TIMEOUT))
+            .toList();
+    writes.forEach(scenario::waitForResponse);
+    assertThat(writes).allMatch(Call::isAcknowledged);
+  }
+
   private void submitLoad(List<SimulatedReplica> replicas, List<Call> writes) {
     for (int count = 0; count < 600; count++) {
       SimulatedReplica replica = replicas.get(count % replicas.size());
