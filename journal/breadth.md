@@ -19,7 +19,7 @@ Each figure is a median of three or five calls; the builds ran alternately. Neit
 path. A first miss still loads one leaf, so a short scan costs what it did. Longer scans in the listing would
 have been simpler, but 64 values of 8 MiB do not fit the heap. `prefetch` loads no value pages for that reason.
 
-The worst remaining gap is `orgs` and `jobs`, at 650 organizations a second. I left the reader's concurrency of
+The worst remaining gap was `orgs` and `jobs`, at 650 organizations a second (since changed: fleet-listings.md). I left the reader's concurrency of
 16 alone, because each read may hold a key's pages in a serving replica's heap, and I had not measured that.
 
 ## A time limit per timer turn did not help

@@ -1,0 +1,42 @@
+# Pacing a job that is due on every key
+
+## Problem
+
+With a job due on all 80,000 keys, write p99 was 309 to 440 ms on a shared machine, against a target of 300. The jobs
+finished in under 5 s of the 60 s allowed.
+
+A profile of a one-core replica during the burst had no hot spot. Firing took 15% of the samples, encoding runs 10%, and
+signing puts 12%, mostly in SHA-256. The cost is the 2,000 firings a second themselves, five times the live load, with the
+log traffic that follows. That is why an earlier time limit per turn gained nothing (breadth.md).
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| A lower fixed rate | 500 jobs a second on each replica must stay within 1 s, and a crash needs 5 s |
+| A rate that follows the protocol thread's lag, as for handoffs | The thread is not late while other processes lose the cores, and a rate without a deadline does not bound lateness |
+| A rate of backlog divided by 20 s for all timers | Any steady rate above the minimum builds up 20 s of lateness |
+
+These were rejected by argument. The choice is two queues. Up to 128 due keys fire at the old rate, so steady jobs and
+the keys of a crash, which arrive with their takeovers, are as prompt as before. The excess goes to a backlog of 3
+firings per 10 ms turn, or what it takes to finish in 30 s. A job that is due later does not wait behind it.
+
+## Measurements
+
+Before and after ran alternately. Times are milliseconds.
+
+| Case | Figure | Before | After |
+| --- | --- | --- | --- |
+| All at once, 16 replicas, a machine with no other job | Write p99 during the jobs | 240, 162, 160 | 140, 142, 142 |
+| | Write p99 of the whole 22 s | 175, 144, 145 | 139, 142, 141 |
+| | Lateness p99 | 3,551, 2,896, 2,984 | 16,957, 17,089, 17,007 |
+| All at once, 3 one-core replicas, shared machine | Write p99 during the jobs | 201, 232, 197 | 152, 157, 153 |
+| | Lateness p99 | 3,183, 3,084, 3,361 | 16,974, 17,678, 17,236 |
+| 8,000 jobs a second and a crash, 16 replicas, no other job | Lateness p99 of the moved keys | 603, 476, 599 | 581, 539, 560 |
+| | Lateness p99 of all keys | 111, 25, 50 | 41, 32, 39 |
+
+The old code met the target on the quiet machine, so most of the reported miss came from the shared cores. The worst of
+its three runs was also the one that waited longest for the host's CPUs. The period "during the jobs" is now five times
+as long, which by itself lowers a percentile; the row for the whole run is free of that.
+
+Keys that each have many missed runs, as after a long stop of the fleet, can still fire 2,000 times a second.
