@@ -69,6 +69,9 @@ final class ResourceMonitor implements AutoCloseable {
     timer.awaitTermination(
         period.durationSeconds() + period.warmUpSeconds() + 60, TimeUnit.SECONDS);
     scrapeReplicas(deployment.getReplicaUrls(), period.startEpochSecond()).join();
+    // A slow scrape from the start of the period must not change usage while it is serialized.
+    scrapers.shutdown();
+    scrapers.awaitTermination(1, TimeUnit.MINUTES);
     return usage;
   }
 
