@@ -31,8 +31,8 @@ duration=10s
 
 case $name in
   single | single-uniform) flags=("${three_replicas[@]}" --saturate 4000) ;;
-  batch | batch-uniform) flags=("${three_replicas[@]}" --saturate 30000 --batch 100) ;;
-  client | client-uniform) flags=("${three_replicas[@]}" --saturate 30000 --interface client) ;;
+  batch | batch-uniform) flags=("${three_replicas[@]}" --saturate 60000 --batch 100) ;;
+  client | client-uniform) flags=("${three_replicas[@]}" --saturate 60000 --interface client) ;;
   steady) flags=("${sixteen_replicas[@]}" --rate 150000 --batch 100) ;;
   saturation) flags=("${saturated_sixteen[@]}" --saturate 400000 --batch 100) ;;
   client-saturation) flags=("${saturated_sixteen[@]}" --saturate 400000 --interface client) ;;
