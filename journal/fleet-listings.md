@@ -40,3 +40,8 @@ With 8 replicas and 60,000 small keys, `orgs` took 7.0 and 7.4 s on imported key
 
 Listings in a loop changed write p99 from 150 to 158 ms there, and from 140 to 144 ms on three one-core replicas with
 15,000 keys, one run each.
+
+## `resume --all`
+
+Its 128 writes at a time each wait for a takeover, which now bounded it. It sends 64 for each member, up to 512. With 8
+replicas, 10,000 imported organizations took 10.9 and 8.5 s, against 16.7 and 15.8 s, run alternately at a load of 33.

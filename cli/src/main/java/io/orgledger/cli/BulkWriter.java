@@ -2,6 +2,7 @@ package io.orgledger.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.Collections;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -9,21 +10,31 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Posts many commands with bounded concurrency. A failure is printed, and the others continue. */
 final class BulkWriter implements AutoCloseable {
-  private static final int CONCURRENCY = 128;
+  /** A command on a cold organization waits for a takeover, so the rate follows the concurrency. */
+  private static final int CONCURRENCY_PER_MEMBER = 64;
+
+  private static final int MIN_CONCURRENCY = 128;
+  private static final int MAX_CONCURRENCY = 512;
   private static final int PROGRESS_INTERVAL = 10_000;
 
   private final ReplicaApi api;
   private final PrintWriter err;
   private final ExecutorService executor = Executors.newCachedThreadPool();
-  private final Semaphore permits = new Semaphore(CONCURRENCY);
+  private final int concurrency;
+  private final Semaphore permits;
   private final AtomicLong successCount = new AtomicLong();
   private final AtomicLong failureCount = new AtomicLong();
 
   record Outcome(long successCount, long failureCount) {}
 
-  BulkWriter(ReplicaApi api, PrintWriter err) {
+  BulkWriter(ReplicaApi api, PrintWriter err) throws IOException, InterruptedException {
     this.api = api;
     this.err = err;
+    int memberCount =
+        Collections.frequency(api.getJson("/v1/members").findValuesAsText("state"), "joined");
+    concurrency =
+        Math.max(MIN_CONCURRENCY, Math.min(MAX_CONCURRENCY, CONCURRENCY_PER_MEMBER * memberCount));
+    permits = new Semaphore(concurrency);
   }
 
   void submitCommand(String path) throws InterruptedException {
@@ -47,8 +58,8 @@ final class BulkWriter implements AutoCloseable {
 
   /** Waits for all submitted commands. */
   Outcome awaitOutcome() throws InterruptedException {
-    permits.acquire(CONCURRENCY);
-    permits.release(CONCURRENCY);
+    permits.acquire(concurrency);
+    permits.release(concurrency);
     return new Outcome(successCount.get(), failureCount.get());
   }
 
