@@ -59,6 +59,8 @@ spec:
             - name: ORGLEDGER_API_TOKEN
               valueFrom: {secretKeyRef: {name: orgledger, key: api-token}}
             - {name: AWS_REGION, value: us-east-1}
+            # The pod sees all cores of its node but requests one, which the optimizing compiler would use up.
+            - {name: JAVA_OPTS, value: "-XX:MaxRAMPercentage=50 -XX:TieredStopAtLevel=1"}
           ports:
             - {name: peer, containerPort: 7000}
             - {name: http, containerPort: 8080}

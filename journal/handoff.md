@@ -37,6 +37,33 @@ The guess that only one-core replicas need it was wrong. It stays off by default
 - **First-tier compiler on one core.** The launcher selects it when one CPU is available. It also cut
   the start from about 3.3 s to 2.4 s.
 
+The default has since become a short warm-up; see [warm-up.md](warm-up.md).
+
+## Pacing the drain
+
+Successors paced their credits, but each for itself. With 27 or more of them, 5,000 keys left in about a second, the draining
+core saturated, and writes waited behind the releases. With the Java client, peers also have no connections to each other
+until a drain or a join opens hundreds at once.
+
+To reproduce that on one shared machine, 199 replicas ran in one JVM, and one more ran on a core that a busy loop shared with it. It
+held 5,000 keys and got 375 writes/s from the Java client, so every write is to a moving key.
+
+| Build | Drain p99, ms | SIGTERM to exit, s | Slowest write in the join's first second, ms | Join p99, ms |
+| --- | --- | --- | --- | --- |
+| Short warm-up only | 1,631 | 2.9 | 237 | 252 |
+| Also: drain over 3 s, proposals spread after a join, less lag tolerated in a join, forwards to the proposer | 190 (profiled) | 4.3 | 516 (profiled) | 445 (profiled) |
+| Also: the client uses the previous owner, two runs | 201; 285 (profiled) | 4.0; 4.7 | 106; 146 | 316; 154 |
+
+The second row's changes were measured only together. The drain's gain is clear. The join's figures are within the noise, except
+that its first second no longer depends on opening a connection per request.
+
+- **Even pace, not a window.** A bound on keys in flight would let one slow successor block the others. A late step does not
+  catch up, so a slow core misses the 5 s for the exit before it misses the latency.
+- **16 keys per successor and turn.** In a large fleet that opens connections evenly, and in a small one all successors work in parallel.
+- **Forward to the proposer.** A join that outlasted the 20 s of "previous owner first" paid a head read per request, about as much
+  CPU as a takeover.
+- **Still open.** With three to five successors, of which one has just started, a drain took up to 7 s.
+
 ## Wrong guesses
 
 - That the store's round trips would decide the headline figure. They add up to about 220 ms.

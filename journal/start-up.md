@@ -23,3 +23,6 @@ No other collector was measured.
 
 Staleness is a checksum of the sources' contents, so a copied checkout does not rebuild on a machine without a
 Maven repository. Each build has its own directory, because overwriting a jar breaks the replicas that have it open.
+
+The shards of a store are probed in parallel. In sequence each cost five round trips, about 0.16 s on the `s3-standard` model by
+calculation. [warm-up.md](warm-up.md) has the later experiments with the start.

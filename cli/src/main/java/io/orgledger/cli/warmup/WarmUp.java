@@ -31,8 +31,8 @@ public final class WarmUp implements AutoCloseable {
 
   /** The amount of work. */
   public enum Size {
-    /** Passes the compile thresholds that the launcher sets on one core, and no more. */
-    SHORT(40, 120, 10),
+    /** Links every path, and passes the request thresholds that the launcher sets on one core. */
+    SHORT(12, 56, 6),
 
     /** Also passes the JVM's default thresholds, and opens more connections. */
     LONG(300, 1200, 32);
