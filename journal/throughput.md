@@ -91,9 +91,96 @@ Now a replica whose forward was refused or took 500 ms limits that key to its sh
 connection holds 512 KB. With both, one run on the shared machine cleared the backlog in 35 s, with
 a peak heap of 226 MB and pauses of at most 37 ms. The two were not measured separately.
 
+## Second pass: the protocol thread
+
+### Bound
+
+At c8b9795, with uniform HTTP batches, the protocol thread had 47% of a replica's samples and was
+busy 82 to 88% of the time. Three such threads must spend at most 6 us on a write to reach 500,000
+writes/s, and about 5 us under Zipf. They spent 8. The least work on that thread is about 2 us: 1 us for
+the command, and a dozen cache misses that overlap. Nearly half of its samples were in loads that miss the
+cache, on the keys' states and on requests that another core had just written. The store received 640 to
+930 bytes per write, against 230 for one root record and one run record with its index entry.
+
+**All figures below are from a shared machine** unless marked. The generator's code did not change, so its
+CPU per HTTP write shows the contention: 1.9 us in the one quiet minute, 3.0 to 5.8 us otherwise, and 3.0 to 4.5
+on the dedicated virtual machine, whose host has other tenants. Times differ by that factor between runs of
+the same code, so the table gives bytes and shares of the profile, which vary less.
+
+### Each change by itself
+
+Uniform HTTP batches, default JVM options, one or two runs of each commit.
+
+| Change | Own effect | Replicas' us per write |
+| --- | --- | --- |
+| Start | | 17.6, 19.5 |
+| Write records straight to a buffer; a spill copies the root's records | Root encoding 7.3% to 4.9% of the profile; run encoding 8.8% to 6.4% | 13.9, 13.5 with the next two |
+| Store a key's listing only when it changes | G1 refinement 6.3% to 0.6%: each commit had dirtied a card for every key | |
+| Merge a young run only with three times its bytes | 844 and 927 bytes per write to 614 and 620 | |
+| Forwards in an array, the event's time for deadlines, JSON as bytes, fewer chunks under load | Clock reads 2.0% to 1.4%; result formatting 5.5% to 4.5%; chunks 4.5% to 3.2% | 13.5 with the next one |
+| Prefetch one level of references per loop | None: 8.7% before and 9.6% after, of which half was the lookup of the key | |
+| A root waits up to 25 ms for a large spill | 576 to 397 bytes per write | 13.6, during a build |
+| Find keys by the call's hash; skip the deadline sweep; prefetch other threads' requests | The lookup fell from 10% of the protocol thread to 4%; the sweep's 1.5% is gone | Not measured alone |
+| Prefetch the filters of a key's id runs together | `StateBenchmark hot 8000000`: 3.8 and 3.5 us to 3.1 and 3.0 | |
+
+### Together
+
+Every run on the dedicated machine, with default JVM options unless marked, 30 s of warm-up and 10 s
+measured. They are single runs, not alternated with the start. "Steal" is the time for which the virtual
+CPUs waited for the host during the whole run.
+
+| Case | Commit | Outstanding | Writes/s | Per CPU-second | Steal, s |
+| --- | --- | --- | --- | --- | --- |
+| `batch` | bc9434c | 30,000 | 396,000 | 64,300 | 19 |
+| `batch`, beside another run | dc4ebe3 | 30,000 | 386,000; 401,000 with huge pages | 64,400; 66,700 | 12 |
+| `batch` | dc4ebe3 | 30,000 | 496,000 | 78,000 | 0.4 |
+| `batch` | dc4ebe3 | 90,000 | 301,000; 563,000 with huge pages | 50,600; 86,000 | 7; 0.3 |
+| `batch-uniform` | bc9434c | 30,000 | 372,000; 475,000 with huge pages | 62,400; 72,800 | 23; 0.1 |
+| `batch-uniform`, beside another run | dc4ebe3 | 30,000 | 347,000; 269,000 with huge pages | 55,900; 43,900 | 5 |
+| `batch-uniform` | dc4ebe3 | 90,000 | 465,000; 474,000 with huge pages | 66,300; 68,200 | 0.4; 0.3 |
+| `client-uniform` | bc9434c | 30,000 | 464,000 | 79,400 | 7 |
+| `client-uniform` | dc4ebe3 | 90,000 | 504,000 | 81,900 | 0.3 |
+| `saturation` | bc9434c | 200,000 | 776,000 | 39,700 | 59 |
+| `saturation` | dc4ebe3 | 400,000 | 1,043,000; 1,244,000 with huge pages | 46,800; 56,100 | 43; 12 |
+| `client-saturation` | bc9434c | 200,000 | 952,000 | 76,800 | 3 |
+| `client-saturation` | dc4ebe3 | 400,000 | 1,348,000 | 87,100 | 3 |
+
+The uniform runs without steal reached 550,000 to 636,000 writes/s before their checkpoints began. With
+90,000 outstanding, HTTP threads refuse some batches, so the cases use 60,000, which was not measured here.
+Huge pages mostly coincided with less steal, and gained 2% in the one clean pair. The launcher is unchanged.
+
+### One key for five minutes
+
+At dc4ebe3 on the shared machine at a load of 30 to 80, with 6 replicas of 512 MB, all 15 million writes to
+the key were saved and verified. The owner's heap stayed at 120 to 200 MB after collections, and it wrote 866
+heads and 2,030 pages. For four minutes the p99 of all writes was 350 to 600 ms in most 10 s periods.
+Then the owner fell behind, and retries filled the last minute: the heap reached 385 MB, and the p99 of the
+run was 10.9 s for the key and 664 ms for its neighbors. In that minute 38% of the protocol thread went into the id
+filters, which led to their prefetch. The margin is small by construction: a 512 MB heap admits 16,000
+pending writes of one key, and 50,000 a second at 225 ms are 11,000.
+
+
+### What failed or was wrong
+
+- The 16-replica runs were bound by their closed loop, not by CPU: 200,000 outstanding writes at 210 ms
+  are 950,000 a second, and the Java client's run used 19 of 32 cores. They now have 400,000 outstanding,
+  and an HTTP thread admits 32,768 events. Part of their gain is this change of the measurement.
+- A run of 20 s of warm-up and 10 s ended before the log reached its 128 MB limit. The faster code reaches
+  it after about 25 s, and then checkpoints 2,900 keys a second, which costs 10 to 20% of the rate. The
+  cases now warm up for 30 s, so that fast runs include this cost.
+- The AWS SDK's signer takes 9 to 16% of a one-core replica, nearly half of it in SHA-256, which C1 does not
+  replace by an intrinsic. It stays, since no replacement could be tested against S3. A request without a
+  body now skips the payload's hash; that gain was not measured.
+
+### The ConcurrentModificationException of `bench`
+
+Its stack trace was lost. Reading every iteration in the load generator, the client and the verifier
+found no way to raise it, and two retry storms of 60 s (150,000 writes/s to one key on 128 MB heaps,
+through HTTP and through the client) did not. One race was found and closed: a slow scrape of a replica's
+counters could change the usage maps while `--result-file` serialized them. It may not have been the cause.
+
 ## Not tried
 
-- Spilling a root's records as they are, and pacing merges by bytes. Runs and the bytes to the store are
-  about a quarter of the profile. Slower merges mean more runs for a successor to read after a crash.
-- One flat array for a key's hot fields, which would also shorten the prefetch (8 to 9% of the profile).
+- Encoding spills and merges on another thread. They are about 15% of the protocol thread.
+- One flat array for a key's hot fields, which would also shorten the prefetch (a fifth of that thread).
 - Several logs and protocol threads in one process. More replicas on the machine do the same today.
