@@ -29,7 +29,6 @@ public record LoadRun(
     long durationSeconds,
     @Nullable Instant startTime,
     boolean writesEveryKey) {
-  private static final int SWEEP_CONCURRENCY = 1_024;
   private static final int PROGRESS_INTERVAL_SECONDS = 5;
 
   /** Work that needs the times of the measured period, and runs beside the warm-up load. */
@@ -47,7 +46,7 @@ public record LoadRun(
       throws IOException, InterruptedException {
     if (writesEveryKey) {
       progress.accept("Writing to every key, so that each is held");
-      generator.writeEveryKey(SWEEP_CONCURRENCY).join();
+      generator.writeEveryKey().join();
     }
     MeasuredPeriod period = MeasuredPeriod.startAt(startTime, durationSeconds, warmUpSeconds);
     progress.accept(
@@ -73,7 +72,7 @@ public record LoadRun(
     // Finds the keys that moved without traffic. On a given cluster the faults are not known.
     if (writesEveryKey && (!timeline.faults().isEmpty() || deployment.getLocalCluster() == null)) {
       progress.accept("Writing to every key again");
-      generator.writeEveryKey(SWEEP_CONCURRENCY).join();
+      generator.writeEveryKey().join();
     }
     return new RunResult(
         workload.seed(),

@@ -54,7 +54,6 @@ public record ChaosRun(
   private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(2);
 
   private static final int SETTLE_POLL_MILLIS = 1_000;
-  private static final int SWEEP_CONCURRENCY = 256;
 
   /** Writes {@code recorder-PARTITION.history} in {@code directory}. */
   public void execute(
@@ -72,7 +71,7 @@ public record ChaosRun(
       var usage = new UsageRecorder(history, load);
       try (var generator = new LoadGenerator(load, transports, usage)) {
         progress.accept("Writing to every key, so that each is held");
-        generator.writeEveryKey(SWEEP_CONCURRENCY).join();
+        generator.writeEveryKey().join();
         MeasuredPeriod period = choosePeriod();
         history.writeRecord(HistoryRecord.newBuilder().setHeader(createHeader(deployment, period)));
         progress.accept("Recording for " + duration.toSeconds() + " s, seed " + workload.seed());
@@ -154,7 +153,7 @@ public record ChaosRun(
     generator.stopArrivals();
     usageLoad.join();
     progress.accept("Writing to every key, 10 s after the last fault");
-    generator.writeEveryKey(SWEEP_CONCURRENCY).join();
+    generator.writeEveryKey().join();
     history.writeRecord(
         HistoryRecord.newBuilder()
             .setStablePeriod(

@@ -14,6 +14,11 @@ import java.util.function.Supplier;
 
 /** Runs phases of load, one at a time, on a set of single-threaded workers. */
 public final class LoadGenerator implements AutoCloseable {
+  private static final int MAX_SWEEP_WINDOW = 1_024;
+
+  /** The window collects at the slowest store shard, whose requests time out if it is larger. */
+  private static final int TOTAL_SWEEP_WINDOW = 5_120;
+
   private final LoadSettings settings;
   private final KeyTable keyTable;
   private final EventLoopGroup eventLoops;
@@ -38,6 +43,12 @@ public final class LoadGenerator implements AutoCloseable {
 
   public LoadSettings getSettings() {
     return settings;
+  }
+
+  /** Writes once to every key, with a share of the window that all partitions have together. */
+  public CompletableFuture<Void> writeEveryKey() {
+    int share = TOTAL_SWEEP_WINDOW / getSettings().keys().partitionCount();
+    return writeEveryKey(Math.max(1, Math.min(MAX_SWEEP_WINDOW, share)));
   }
 
   /** Writes one event to each key of the partition, which makes every key held. */
