@@ -36,7 +36,11 @@ case $name in
   steady) flags=("${sixteen_replicas[@]}" --rate 150000 --batch 100) ;;
   saturation) flags=("${saturated_sixteen[@]}" --saturate 400000 --batch 100) ;;
   client-saturation) flags=("${saturated_sixteen[@]}" --saturate 400000 --interface client) ;;
-  hot-key) flags=("${sixteen_replicas[@]}" --rate 6000 --hot-key-rate 50000 --batch 100) duration=5m ;;
+  hot-key)
+    flags=("${sixteen_replicas[@]}" --rate 6000 --hot-key-rate 50000 --batch 100)
+    # Cold JVMs fall behind this rate, and take up to 60 s to clear that backlog.
+    warm_up=90s duration=5m
+    ;;
   peak) flags=("${pinned_sixteen[@]}" --saturate 400000) ;;
   overload)
     # The scenario multiplies the rate by four.
