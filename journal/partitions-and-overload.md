@@ -28,6 +28,25 @@ each shows one change by itself, except that the early census is in all three pe
 - **A barely used replica** asked for 1.5 s more until it had been busy for 20 ticks, which could take hours. Now that
   ends 2 s after its first request. One that has never had a request still takes 3 s, and holds no keys.
 
+## Real processes
+
+`benchmarks/failover.sh CASE` at commit c736e89: 16 replicas, 80,000 keys at 5% of full size, 6,000 HTTP writes/s, one run
+each on a 32-core virtual machine that ran nothing else. Its host was busy; the last column is how long the virtual
+CPUs waited for it in total. No write failed, every total was right, and exactly the faulty replicas were sealed.
+
+| Case | Seal | First-second p99, target 2 s | Longest write to any key | Wait for the host |
+| --- | --- | --- | --- | --- |
+| `partition` | 1.26 s | **2.24 s** | 2.44 s | 1,293 s |
+| `partition-peers` | 0.91 s | 1.48 s | 1.66 s | 560 s |
+| `partition-split` | 0.88 to 0.98 s | 1.67 s | 1.80 s | 3 s |
+| `partition-store` | 1.31 s | 1.62 s | 1.65 s | 231 s |
+| The same with 2 replicas | 1.36 and 1.46 s | **2.13 s** | 2.18 s | 502 s |
+| `pause` | 1.25 s | 1.63 s | 1.68 s | 102 s |
+
+The seals came when the simulator predicts. In the two misses the takeovers then took 0.7 and 1.0 s, against 0.3 to 0.4 s
+for `pause` and `partition-store`. The wait for the host is the likely cause; neither run was profiled or repeated. Before
+a cut-off replica refused requests, the longest write in `partition-peers` took 10.2 s, in a smaller run on a shared machine.
+
 ## Seals under overload
 
 Five replica processes, 8,000 writes/s to 10,000 cold keys, and one replica on a core with nine busy loops. Three
@@ -61,6 +80,10 @@ those 30 were sealed, and the first-second p99 was 5.4 s.
   its keys for more than 15 s in 4 of 20 seeds. They now count only for a member that answers pings.
 - **Ranking only the new members after a view change** compared log ids at first. The simulator renames members to make
   views differ, and failed 11 of 272 seeds.
+- **Refusing at every fenced replica with silent peers** broke a fencing test: if those peers are paused or dead, this
+  replica is the one that will serve. It now refuses only after it has seen their roots advance.
+- **The proxy leaked across a cut.** It unblocked a connection once the sender had closed it, and the late acks let the
+  losing side of a one-way partition rejoin and be sealed a second time.
 
 ## Open
 
