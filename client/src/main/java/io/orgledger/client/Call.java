@@ -31,6 +31,7 @@ final class Call {
   /** The attempt whose failure causes a retry. Earlier attempts can still bring a result. */
   long currentAttemptId = NO_ATTEMPT;
 
+  long firstAttemptNanos;
   int failureCount;
   boolean completed;
 
@@ -52,7 +53,10 @@ final class Call {
     return (long) requestBytes + OVERHEAD_BYTES;
   }
 
-  void startAttempt(long attemptId) {
+  void startAttempt(long attemptId, long nowNanos) {
+    if (failureCount == 0 && openAttemptCount == 0) {
+      firstAttemptNanos = nowNanos;
+    }
     currentAttemptId = attemptId;
     openAttemptCount++;
   }

@@ -67,6 +67,7 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
   private long unansweredBytes;
   private int silentTickCount;
   private boolean pingPending;
+  private boolean silent;
   private boolean denied;
   private boolean removed;
   private long reportedFingerprint;
@@ -82,6 +83,11 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
 
   boolean isSuspect() {
     return state == State.SUSPECT;
+  }
+
+  /** Returns whether the replica stopped answering, and may still run. */
+  boolean isSilent() {
+    return silent;
   }
 
   /** Returns whether the last connection failed because of the token. */
@@ -111,7 +117,7 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
       return;
     }
     long attemptId = router.allocateAttemptId();
-    call.startAttempt(attemptId);
+    call.startAttempt(attemptId, nowNanos);
     callsByAttemptId.put(attemptId, call);
     long remainingNanos = call.deadlineNanos - nowNanos;
     long timeoutNanos = Math.max(remainingNanos / 2, remainingNanos - RESPONSE_MARGIN_NANOS);
@@ -159,6 +165,7 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
           && silentTickCount >= SILENCE_TICK_COUNT + unansweredBytes / BYTES_PER_TICK
           && (silentTickCount >= LONG_SILENCE_TICK_COUNT || router.mayDivertCalls())) {
         router.recordProblem(address + " does not answer");
+        silent = true;
         transitionTo(State.SUSPECT);
       }
     }
@@ -189,6 +196,7 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
     silentTickCount = 0;
     unansweredBytes = 0;
     pingPending = false;
+    silent = false;
     denied = false;
     reportedFingerprint = frame.getViewFingerprint();
     if (frame.hasView()) {
@@ -209,6 +217,7 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
     }
     connection = null;
     silentTickCount = 0;
+    silent &= cause != CloseCause.REFUSED;
     denied = cause == CloseCause.DENIED;
     String problem = "connection to " + address + " failed: " + reason;
     router.recordProblem(problem);

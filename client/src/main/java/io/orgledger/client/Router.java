@@ -1,5 +1,6 @@
 package io.orgledger.client;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.membership.Member;
@@ -29,6 +30,10 @@ final class Router {
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(4);
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(250);
 
+  /** A call that is older than this is retried together with others, in one frame per replica. */
+  private static final long SLOW_CALL_NANOS = MILLISECONDS.toNanos(1000);
+
+  private static final int BYPASS_COUNT = 16;
   private static final int MIN_DIVERTED_REPLICAS = 2;
   private static final int REPLICAS_PER_DIVERTED = 100;
 
@@ -44,6 +49,7 @@ final class Router {
   private View view = View.EMPTY;
   private @Nullable View routingView;
   private List<Call> unroutedCalls = new ArrayList<>();
+  private List<Call> slowCalls = new ArrayList<>();
   private long viewFingerprint;
   private long lastAttemptId = Call.NO_ATTEMPT;
   private boolean viewRequestedThisTick;
@@ -82,12 +88,29 @@ final class Router {
       calls.completeCall(call, response);
     } else if (call.currentAttemptId == attemptId) {
       call.currentAttemptId = Call.NO_ATTEMPT;
-      long limitNanos =
-          Math.min(MAX_BACKOFF_NANOS, MIN_BACKOFF_NANOS << Math.min(call.failureCount++, 16));
+      scheduleRetry(call);
+    }
+  }
+
+  private void scheduleRetry(Call call) {
+    long limitNanos =
+        Math.min(MAX_BACKOFF_NANOS, MIN_BACKOFF_NANOS << Math.min(call.failureCount++, 16));
+    if (loop.getNanos() - call.firstAttemptNanos < SLOW_CALL_NANOS) {
       loop.schedule(
           loop.getRandom().nextLong(limitNanos / 2, limitNanos),
           () -> dispatchCalls(List.of(call)));
+      return;
     }
+    if (slowCalls.isEmpty()) {
+      loop.schedule(
+          MAX_BACKOFF_NANOS,
+          () -> {
+            List<Call> dueCalls = slowCalls;
+            slowCalls = new ArrayList<>();
+            dispatchCalls(dueCalls);
+          });
+    }
+    slowCalls.add(call);
   }
 
   long allocateAttemptId() {
@@ -181,8 +204,7 @@ final class Router {
   private @Nullable ReplicaLink selectLink(Call call) {
     // Every second failure tries a random replica, since the owner may be the one that is cut off.
     boolean useOwner = call.failureCount == 0 || call.failureCount % 2 == 1;
-    Member member =
-        getRoutingView().findPreferredOwner(useOwner ? call.keyHash : loop.getRandom().nextLong());
+    Member member = getRoutingView().findPreferredOwner(selectRoutingHash(call, useOwner));
     if (member != null) {
       Member previousOwner =
           call.failureCount == 0 ? recentJoins.findPreviousOwner(call.keyHash, member) : null;
@@ -198,6 +220,23 @@ final class Router {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns the hash whose winner gets the attempt. In a large fleet, attempts that bypass a slow
+   * owner pass through a few fixed replicas: if all replicas forwarded to it and probed it, it
+   * would never recover (journal/scale.md).
+   */
+  private long selectRoutingHash(Call call, boolean useOwner) {
+    boolean hasSuspects = getRoutingView().getCandidates().size() < view.getCandidates().size();
+    if (view.isLarge() && (!useOwner || hasSuspects)) {
+      Member owner = requireNonNull(view.findPreferredOwner(call.keyHash));
+      ReplicaLink link = linksByAddress.get(owner.address());
+      if (!useOwner || (link != null && link.isSilent())) {
+        return owner.logId() + Math.floorMod(call.keyHash + call.failureCount, BYPASS_COUNT);
+      }
+    }
+    return useOwner ? call.keyHash : loop.getRandom().nextLong();
   }
 
   private View getRoutingView() {

@@ -94,8 +94,11 @@ public interface Replica extends AutoCloseable {
    *
    * @throws IllegalArgumentException if {@code key} is empty, too long, or not well-formed Unicode
    */
-  <I, R> CompletableFuture<QueryResult<R>> queryWithoutTakeover(
-      String key, Query<I, R> query, I input);
+  default <I, R> CompletableFuture<QueryResult<R>> queryWithoutTakeover(
+      String key, Query<I, R> query, I input) {
+    // Only implementations outside this library, such as test doubles, use this body.
+    return query(key, query, input);
+  }
 
   /** Asks the holder of {@code key} for its name, round and diagnostics. */
   CompletableFuture<QueryResult<KeyExplanation>> explain(String key);

@@ -196,7 +196,9 @@ final class PeerLinks {
       }
     } else if (silentTicks >= RELAY_SEARCH_TICKS
         && context.getTicksSince(link.lastRelaySearchTick) >= retryTicks) {
-      searchRelays(link);
+      boolean hasManyProbers =
+          !isNeighbor && context.table.getRing().size() > View.LARGE_FLEET_SIZE;
+      searchRelays(link, hasManyProbers ? 1 : RELAYS_PER_SEARCH);
     }
   }
 
@@ -309,6 +311,10 @@ final class PeerLinks {
 
   /** Pings {@code link} through the next few members that answer directly. */
   void searchRelays(Link link) {
+    searchRelays(link, RELAYS_PER_SEARCH);
+  }
+
+  private void searchRelays(Link link, int relayCount) {
     link.lastRelaySearchTick = context.tick;
     if (relayCandidatesTick != context.tick) {
       relayCandidatesTick = context.tick;
@@ -321,7 +327,7 @@ final class PeerLinks {
       }
     }
     Set<String> relays = new LinkedHashSet<>(List.of(lastWorkingRelay));
-    for (int count = 0; count < Math.min(RELAYS_PER_SEARCH, relayCandidates.size()); count++) {
+    for (int count = 0; count < Math.min(relayCount, relayCandidates.size()); count++) {
       relays.add(relayCandidates.get(Math.floorMod(link.relayCursor++, relayCandidates.size())));
     }
     for (String relay : relays) {

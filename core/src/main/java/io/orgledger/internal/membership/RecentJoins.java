@@ -15,8 +15,14 @@ import org.jspecify.annotations.Nullable;
 public final class RecentJoins {
   private static final long RECENT_NANOS = SECONDS.toNanos(20);
 
+  /** A join takes longer in a large fleet, where the joiner talks to every member. */
+  private static final long LARGE_FLEET_RECENT_NANOS = SECONDS.toNanos(60);
+
+  /** In a large fleet, more joins than one per this many members are a cold start. */
+  private static final int MIN_MEMBERS_PER_JOIN = 8;
+
   private final Scheduler scheduler;
-  private final Map<Long, Long> joinNanosByLogId = new LinkedHashMap<>();
+  private final Map<Long, Long> expiryNanosByLogId = new LinkedHashMap<>();
   private View view = View.EMPTY;
   private View olderMembers = View.EMPTY;
 
@@ -26,35 +32,41 @@ public final class RecentJoins {
 
   /** Notes the new members; {@code selfLogId} is 0 for a client. */
   public void onViewChanged(View newView, long selfLogId) {
-    int earlierJoinCount = joinNanosByLogId.size();
+    int earlierJoinCount = expiryNanosByLogId.size();
+    long recentNanos = newView.isLarge() ? LARGE_FLEET_RECENT_NANOS : RECENT_NANOS;
     for (Member member : newView.getCandidates()) {
       // The members of a replica's first view were there before it.
       boolean isOlder = view == View.EMPTY && member.logId() != selfLogId;
       if (view.findMember(member.logId()) == null && !isOlder) {
-        joinNanosByLogId.put(member.logId(), scheduler.getNanos());
+        expiryNanosByLogId.put(member.logId(), scheduler.getNanos() + recentNanos);
       }
     }
-    if (joinNanosByLogId.size() > earlierJoinCount) {
-      scheduler.schedule(RECENT_NANOS, this::expireJoins);
+    if (expiryNanosByLogId.size() > earlierJoinCount) {
+      scheduler.schedule(recentNanos, this::expireJoins);
     }
     view = newView;
     expireJoins();
   }
 
   private void expireJoins() {
-    joinNanosByLogId.values().removeIf(nanos -> scheduler.getNanos() - nanos >= RECENT_NANOS);
+    expiryNanosByLogId.values().removeIf(nanos -> scheduler.getNanos() - nanos >= 0);
+    if (view.isLarge()
+        && expiryNanosByLogId.size() * MIN_MEMBERS_PER_JOIN > view.getCandidates().size()) {
+      // The few older members hold no keys yet, and could not forward the whole load.
+      expiryNanosByLogId.clear();
+    }
     olderMembers =
-        joinNanosByLogId.isEmpty()
+        expiryNanosByLogId.isEmpty()
             ? view
             : new View(
                 view.getCandidates().stream()
-                    .filter(member -> !joinNanosByLogId.containsKey(member.logId()))
+                    .filter(member -> !expiryNanosByLogId.containsKey(member.logId()))
                     .toList());
   }
 
   /** Returns the key's owner without the recent joins, or null if {@code preferred} is not one. */
   public @Nullable Member findPreviousOwner(long keyHash, Member preferred) {
-    return !joinNanosByLogId.isEmpty() && joinNanosByLogId.containsKey(preferred.logId())
+    return !expiryNanosByLogId.isEmpty() && expiryNanosByLogId.containsKey(preferred.logId())
         ? olderMembers.findPreferredOwner(keyHash)
         : null;
   }

@@ -18,6 +18,9 @@ public final class View {
           .thenComparing(Comparator.comparingLong(Member::generation).reversed())
           .thenComparingLong(Member::logId);
 
+  /** Above this many members, one replica cannot answer all others at once. */
+  public static final int LARGE_FLEET_SIZE = 64;
+
   public static final View EMPTY = new View(List.of());
 
   private final List<Member> members;
@@ -45,6 +48,10 @@ public final class View {
   /** Returns the joined members, which are the ones that keys are placed on. */
   public List<Member> getCandidates() {
     return candidates;
+  }
+
+  public boolean isLarge() {
+    return candidates.size() > LARGE_FLEET_SIZE;
   }
 
   public @Nullable Member findMember(long logId) {
