@@ -159,6 +159,14 @@ run was 10.9 s for the key and 664 ms for its neighbors. In that minute 38% of t
 filters, which led to their prefetch. The margin is small by construction: a 512 MB heap admits 16,000
 pending writes of one key, and 50,000 a second at 225 ms are 11,000.
 
+Two runs with the prefetch (b95550a, a load of 5 to 30) did not fall behind. After 30 s of warm-up the cold
+JVMs' backlog lasted another 30 s, and the p99 was 4.3 s for the key and 713 ms for its neighbors. After 90 s,
+which the case now uses, it was 354 ms and 149 ms, with a peak heap of 275 MB. About 5% of the attempts in that
+run were refused and retried.
+
+The same build on 6 replicas and 12 shared cores had a p99 of 148 ms at 56,000 writes/s. Offered 640,000
+writes/s on 6 cores, it saved 347,000, refused at a p99 of 98 ms, and recovered in 1 s without a seal.
+
 
 ### What failed or was wrong
 
