@@ -3,7 +3,7 @@
 ## Problem
 
 With default settings the handoff p99 was 0.5 to 1.2 s. The optional warm-up fixed that, but took 5 s on one core, and a
-start may take 3 s. All figures here are from a shared machine with a load average of 13 to 50, on which the same start
+start may take 3 s. Except for the [result](#result), the figures are from a shared machine with a load average of 13 to 50, on which the same start
 varied by a third.
 
 A profile of a cold joiner on one core, in its first two seconds under 375 writes/s: the core was full, 39% of it in the
@@ -35,6 +35,29 @@ is the larger of `handoff` and `bracketed_handoff`. The last three rows include 
 
 The lower thresholds shorten the next drain rather than the latency: the joiner has CPU left to accept its keys.
 With four replicas that see two cores each, 56 requests gave a handoff p99 of 228 ms, and 500 gave 283 ms.
+
+## Result
+
+16 replicas on one core each of an otherwise idle 32-core machine, default settings, 80,000 keys at 1% of their size, and 6,000 HTTP
+writes/s. Each commit ran three times, alternately, with five or six restarts a run. No write failed or was refused, no
+replica was sealed, and all totals were exact. The later commit also has the paced drain and unrelated changes.
+
+| Figure | Target | `d71b57a` | `56e92c2` |
+| --- | --- | --- | --- |
+| Handoff p99, ms | 300 | 655; 528; 487 | 189; 181; 191 |
+| Fleet p99.99, ms | 500 | 1,278; 848; 918 | 264; 287; 266 |
+| Start to `/readyz`, s | 3 | 1.2 to 1.7 | 1.9 to 2.7 |
+| SIGTERM to exit, s | 5 | 1.6 to 5.4 | 3.4 to 3.8 |
+
+```sh
+./orgledger bench --replicas 16 --keys 80000 --key-size-scale 0.01 --rate 6000 --distribution uniform \
+  --scenario rolling-restart --warm-up 6s --fault-after 1s --duration 26s \
+  --replica-cpus 0:1:2:3:4:5:6:7:8:9:10:11:12:13:14:15 --store-cpus 16-25 --generator-cpus 26-31
+```
+
+The Java client and new names were measured only on the shared machine, once each, with 120 requests of warm-up. With the client and
+six replicas, the handoff p99 was 186 ms and the p99.99 285 ms. With new names and five replicas they were 307 and 418 ms, starts took
+up to 4.6 s, and drains up to 7.3 s.
 
 ## What did not help
 
