@@ -58,6 +58,10 @@ public final class LogReader {
     return READER_BYTES + (image == null ? 0 : image.getMemoryBytes());
   }
 
+  boolean isRefreshing() {
+    return refreshing;
+  }
+
   boolean hasSealedImage() {
     return image != null && !image.isOpen();
   }

@@ -35,6 +35,10 @@ public final class LogReaderCache {
     return reader != null && reader.hasSealedImage();
   }
 
+  public long countLoadingLogs() {
+    return readers.values().stream().filter(LogReader::isRefreshing).count();
+  }
+
   public void clear() {
     readers.clear();
   }

@@ -32,6 +32,12 @@ final class LogRecovery {
   private static final long FAILURE_PAUSE_NANOS = SECONDS.toNanos(5);
   private static final int MAX_OUTSTANDING_OFFERS = 512;
 
+  /** A batch costs one read of each run, so it waits for this much of the window to be free. */
+  private static final int MIN_FREE_OFFERS = 64;
+
+  /** The successor queues an offer, so repeating one that is not urgent only covers its loss. */
+  private static final int MAX_TIMEOUT_DOUBLINGS = 2;
+
   private final Owner owner;
   private final long logId;
   private final LogReader reader;
@@ -44,10 +50,12 @@ final class LogRecovery {
           Comparator.comparingLong(KeyListing::nextDueMillis).thenComparing(KeyListing::key));
   private final Map<String, Outstanding> outstandingOffers = new LinkedHashMap<>();
   private @Nullable LogImage image;
+  private View offeredView = View.EMPTY;
   private long lastBatchNanos;
   private boolean busy;
 
-  private record Outstanding(KeyListing listing, long successorLogId, long sentNanos) {}
+  private record Outstanding(
+      KeyListing listing, long successorLogId, long sentNanos, int repeatCount) {}
 
   LogRecovery(Owner owner, long logId) {
     this.owner = owner;
@@ -65,6 +73,7 @@ final class LogRecovery {
     } else if (waitingKeys.isEmpty() && outstandingOffers.isEmpty()) {
       retireLog(image);
     } else {
+      repeatOffers();
       offerBatch(selectBatch());
     }
   }
@@ -108,17 +117,32 @@ final class LogRecovery {
     runTick();
   }
 
+  /** Repeats offers without records, since scattered keys would need most of the log again. */
+  private void repeatOffers() {
+    long nowNanos = owner.getNanos();
+    boolean viewChanged = !owner.getView().equals(offeredView);
+    offeredView = owner.getView();
+    List<KeyListing> repeated = new ArrayList<>();
+    for (Map.Entry<String, Outstanding> entry : outstandingOffers.entrySet()) {
+      Outstanding offer = entry.getValue();
+      KeyListing listing = offer.listing();
+      int doublings = isUrgent(listing) ? 0 : Math.min(offer.repeatCount(), MAX_TIMEOUT_DOUBLINGS);
+      if (nowNanos - offer.sentNanos() >= OFFER_TIMEOUT_NANOS << doublings
+          || (viewChanged && offer.successorLogId() != getSuccessorLogId(listing))) {
+        entry.setValue(
+            new Outstanding(
+                listing, getSuccessorLogId(listing), nowNanos, offer.repeatCount() + 1));
+        repeated.add(listing);
+      }
+    }
+    sendOffers(repeated, null);
+  }
+
   private List<KeyListing> selectBatch() {
     long nowNanos = owner.getNanos();
     List<KeyListing> batch = new ArrayList<>();
-    for (Outstanding offer : outstandingOffers.values()) {
-      if (nowNanos - offer.sentNanos() >= OFFER_TIMEOUT_NANOS
-          || offer.successorLogId() != getSuccessorLogId(offer.listing())) {
-        batch.add(offer.listing());
-      }
-    }
     // Urgent keys have a window of their own, so that stalled offers cannot hold them back.
-    int limit = batch.size() + 2 * MAX_OUTSTANDING_OFFERS - outstandingOffers.size();
+    int limit = 2 * MAX_OUTSTANDING_OFFERS - outstandingOffers.size();
     while (batch.size() < limit
         && !keysWithTimers.isEmpty()
         && isUrgent(keysWithTimers.element())) {
@@ -133,7 +157,7 @@ final class LogRecovery {
     if (allowance > 0) {
       lastBatchNanos = nowNanos;
     }
-    if (owner.stability.isSettled()) {
+    if (owner.stability.isSettled() && limit - MAX_OUTSTANDING_OFFERS >= MIN_FREE_OFFERS) {
       limit = (int) Math.min(limit - MAX_OUTSTANDING_OFFERS, batch.size() + allowance);
       while (batch.size() < limit && !waitingKeys.isEmpty()) {
         KeyListing listing = waitingKeys.values().iterator().next();
@@ -147,7 +171,7 @@ final class LogRecovery {
   private void offerBatch(List<KeyListing> batch) {
     for (KeyListing listing : batch) {
       outstandingOffers.put(
-          listing.key(), new Outstanding(listing, getSuccessorLogId(listing), owner.getNanos()));
+          listing.key(), new Outstanding(listing, getSuccessorLogId(listing), owner.getNanos(), 0));
     }
     readLog(batch, records -> sendOffers(batch, records));
   }

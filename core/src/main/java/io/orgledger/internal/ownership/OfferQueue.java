@@ -38,10 +38,19 @@ final class OfferQueue {
     } else {
       Map<String, Offer> queue = offer.getUrgent() ? urgentOffers : backgroundOffers;
       if (queue.size() < MAX_QUEUED_OFFERS) {
-        queue.put(key, offer);
+        queue.merge(key, offer, OfferQueue::selectOffer);
         startTakeovers();
       }
     }
+  }
+
+  /** A repeated offer may lack the records that the queued one has. */
+  private static Offer selectOffer(Offer queued, Offer received) {
+    boolean isRepeat =
+        queued.getLogId() == received.getLogId()
+            && queued.getRound() == received.getRound()
+            && queued.getCustodianLogId() == received.getCustodianLogId();
+    return isRepeat && queued.getHasRecords() ? queued : received;
   }
 
   /** Returns whether this log has the offered round or a later one, and so needs no takeover. */

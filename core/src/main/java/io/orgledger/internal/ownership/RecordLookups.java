@@ -25,6 +25,9 @@ final class RecordLookups {
   private static final long RESEND_NANOS = MILLISECONDS.toNanos(1000);
   private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(3000);
 
+  /** A slow replica sees all its lookups time out, and has no heap for the indexes of all logs. */
+  private static final int MAX_LOADING_LOGS = 2;
+
   private final Owner owner;
   private final Map<Long, Lookup> lookupsById = new LinkedHashMap<>();
   private final Metrics.Counter lookupCount;
@@ -85,7 +88,9 @@ final class RecordLookups {
   void runTick() {
     long nowNanos = owner.getNanos();
     for (Lookup lookup : List.copyOf(lookupsById.values())) {
-      if (nowNanos - lookup.startNanos >= TIMEOUT_NANOS) {
+      if (nowNanos - lookup.startNanos >= TIMEOUT_NANOS
+          && (owner.logReaders.hasSealedImage(lookup.getLogId())
+              || owner.logReaders.countLoadingLogs() < MAX_LOADING_LOGS)) {
         lookupsById.remove(lookup.id);
         failLookup(lookup);
       } else if (owner.getPreferredLogId(lookup.getLogId()) != lookup.recovererLogId

@@ -18,6 +18,9 @@ final class Recoverer {
 
   private static final int MAX_RANK = 2;
 
+  /** The delay grows by one step per this many sealed logs, which all recover more slowly. */
+  private static final int LOGS_PER_DELAY_STEP = 16;
+
   private final Owner owner;
   private final Map<Long, LogRecovery> recoveries = new LinkedHashMap<>();
   private Map<Long, Long> sealedNanosByLogId = new LinkedHashMap<>();
@@ -62,11 +65,12 @@ final class Recoverer {
     if (owner.isDraining()) {
       return;
     }
+    long delayNanos = RANK_DELAY_NANOS * (1 + getSealedLogCount() / LOGS_PER_DELAY_STEP);
     sealedNanosByLogId.forEach(
         (logId, sealedNanos) -> {
           if (!recoveries.containsKey(logId)) {
             int rank = owner.getView().getRank(logId, owner.getName());
-            if (rank <= MAX_RANK && owner.getNanos() - sealedNanos >= rank * RANK_DELAY_NANOS) {
+            if (rank <= MAX_RANK && owner.getNanos() - sealedNanos >= rank * delayNanos) {
               LogRecovery recovery = new LogRecovery(owner, logId);
               recoveries.put(logId, recovery);
               recovery.runTick();
