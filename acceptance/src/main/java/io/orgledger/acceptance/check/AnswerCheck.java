@@ -29,7 +29,7 @@ record AnswerCheck(Findings findings) {
     switch (call.getKind()) {
       case FAULT, WEBHOOK -> {}
       case FSCK -> checkFsck(call);
-      case READ_READINESS, LIST_ORGS, EXPORT -> checkAvailability(call);
+      case READ_READINESS, LIST_ORGS, SCAN_ORGS, EXPORT -> checkAvailability(call);
       default -> {
         checkFormat(call);
         checkAvailability(call);

@@ -19,6 +19,8 @@ public enum Kind {
   LIST_DELIVERIES("GET", "/v1/orgs/{org}/deliveries"),
   READ_OWNER("GET", "/v1/orgs/{org}/owner"),
   LIST_ORGS("GET", "/v1/orgs?limit=16"),
+  /** Above 1,000, a page needs several pages of the store's listing. */
+  SCAN_ORGS("GET", "/v1/orgs?scan_limit=1100"),
   READ_READINESS("GET", "/readyz"),
   /** {@code orgledger get}. The status is 200 for exit code 0. */
   STORE_USAGE,
@@ -26,7 +28,7 @@ public enum Kind {
   STORE_ENTRIES,
   /** One organization of {@code orgledger export}, which has a version and no round. */
   EXPORT,
-  /** One organization of a {@link #LIST_ORGS} page, which the replica has read from the store. */
+  /** One organization of a {@link #LIST_ORGS} or {@link #SCAN_ORGS} listing. */
   LISTED_ORG,
   /** {@code orgledger fsck}. */
   FSCK,

@@ -131,7 +131,9 @@ final class ApiClient {
             .replace("{org}", encodeText(request.org()))
             .replace("{target}", encodeText(request.target()));
     path += (path.contains("?") ? "&" : "?") + "timeout_ms=" + timeoutMillis;
-    if ((kind == Kind.LIST_INVOICES || kind == Kind.LIST_ORGS) && !request.target().isEmpty()) {
+    boolean isPaged =
+        kind == Kind.LIST_INVOICES || kind == Kind.LIST_ORGS || kind == Kind.SCAN_ORGS;
+    if (isPaged && !request.target().isEmpty()) {
       path += "&cursor=" + encodeText(request.target());
     }
     HttpRequest.Builder builder =

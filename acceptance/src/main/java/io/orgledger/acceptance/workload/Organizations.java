@@ -1,5 +1,6 @@
 package io.orgledger.acceptance.workload;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -31,6 +32,13 @@ final class Organizations {
   /** These get jobs once, and no traffic afterwards. */
   Set<String> getJobOrgs() {
     return jobOrgs;
+  }
+
+  Set<String> collectAll() {
+    Set<String> orgs = new HashSet<>(jobOrgs);
+    orgs.addAll(active);
+    orgs.addAll(dormant);
+    return orgs;
   }
 
   String createJobOrg() {

@@ -1,6 +1,5 @@
 package io.orgledger.acceptance.workload;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.acceptance.history.Call;
 import io.orgledger.acceptance.history.Json;
 import io.orgledger.acceptance.history.Kind;
@@ -81,7 +80,10 @@ public final class Session {
     }
     Random storeRandom = new Random(random.nextLong());
     startLoop(() -> readRandomStoreObject(storeRandom), 0);
-    startLoop(this::listOrgs, 100);
+    // A listing needs no start of a JVM, so its intervals are much shorter than those of a command.
+    FleetListings listings = new FleetListings(retryingClient, recorder, () -> isLoadRunning);
+    startLoop(() -> listings.listOrgs(Kind.LIST_ORGS, Set.copyOf(organizations.getActive())), 100);
+    startLoop(() -> listings.listOrgs(Kind.SCAN_ORGS, organizations.collectAll()), 1000);
     printProgress("load started");
   }
 
@@ -178,22 +180,6 @@ public final class Session {
       case 2, 3, 4 -> store.readEntries(organizations.pickActive(storeRandom));
       default -> store.readUsage(organizations.pickActive(storeRandom));
     }
-  }
-
-  /** A listing reads the store without the start of a JVM, so its intervals are much tighter. */
-  private void listOrgs() {
-    String cursor = "";
-    do {
-      Call page = retryingClient.sendRequest(Request.ofRead(Kind.LIST_ORGS, "", cursor));
-      for (JsonNode position : page.response().path("orgs")) {
-        String org = Json.getText(position, "org");
-        if (organizations.getActive().contains(org)) {
-          recorder.recordCall(
-              Request.ofRead(Kind.LISTED_ORG, org), page.startMicros(), page.status(), position);
-        }
-      }
-      cursor = page.response().path("next_cursor").asText("");
-    } while (isLoadRunning && !cursor.isEmpty());
   }
 
   private void waitForReadiness() {

@@ -56,6 +56,8 @@ final class CheckerTest {
         inResponse(ROUND_ORDER, "not to decrease", "usage", "/round", "3"),
         inResponse(ONE_OWNER_PER_ROUND, "one holder", "second owner", "/replica", "'r2'"),
         inResponse(STORE_READS, "include every version", "export", "/version", "0"),
+        inResponse(STORE_READS, "include every version", "listed org", "/version", "0"),
+        inResponse(ANSWER_FORMAT, "documented", "listed org", "/round", "null"),
         inResponse(STORE_READS, "include every version", "store read", "/version", "4"),
         new Defect(
             STORE_READS, "definitive", history -> failStep(history, "store read", Phase.FINAL)),

@@ -104,6 +104,7 @@ final class SampleHistory {
         "transaction above max", TRANSACTION, ADD, "condition_failed", formatPosition(3, 5));
     addRead("store read", STORE_USAGE, USAGE + "," + formatPosition(3, 5));
     addRead("export", EXPORT, "'version':5");
+    addRead("listed org", Kind.LISTED_ORG, formatPosition(3, 5));
     addRead("owner read", READ_USAGE, USAGE + "," + formatPosition(3, 5));
     phase = Phase.PROBE;
     addRead("first probe", READ_OWNER, "'replica':'r2'," + formatPosition(3, 5));
