@@ -6,6 +6,7 @@ import io.orgledger.api.Query;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Write;
 import io.orgledger.internal.execution.Messages;
+import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.ledger.Ledger;
 import io.orgledger.ledger.proto.Delivery;
 import io.orgledger.ledger.proto.PageRequest;
@@ -29,8 +30,10 @@ import io.orgledger.testkit.simulation.model.Violation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** The ledger's part of one seed: its load during the faults, and the check of its history. */
@@ -50,6 +53,7 @@ public final class LedgerRun {
   private final SimulatedWorld world;
   private final boolean hasLargeClockJumps;
   private final List<HistoryRecord> history = new ArrayList<>();
+  private final Set<String> unparkedDeliveryIds = new HashSet<>();
   private final StoreInspector inspector;
   private final SimulatedReceiver receiver;
   private final RecordingClient client;
@@ -130,6 +134,11 @@ public final class LedgerRun {
       for (Delivery delivery :
           inspector.runQuery(key, Deliveries.LIST, request).requireValue().getDeliveriesList()) {
         if (filter.test(delivery)) {
+          Violation.check(
+              !unparkedDeliveryIds.contains(delivery.getId()),
+              "ledger: key=%s: delivery %s is parked again after its retry",
+              key,
+              delivery.getId());
           Write<Delivery> write =
               Write.of(
                   key,
@@ -142,11 +151,20 @@ public final class LedgerRun {
                   "retry",
                   Messages.encodeWrite(write),
                   RETRY_TIMEOUT,
-                  response -> {});
+                  response -> {
+                    // Only the retry of a parked delivery restarts its period of attempts.
+                    if (isParked(delivery) && response.getStatus() == Status.STATUS_SAVED) {
+                      unparkedDeliveryIds.add(delivery.getId());
+                    }
+                  });
           world.waitUntil(call::isDone, RETRY_TIMEOUT.multipliedBy(2));
         }
       }
     }
+  }
+
+  private static boolean isParked(Delivery delivery) {
+    return delivery.getStatus() == WorkStatus.WORK_STATUS_PARKED;
   }
 
   /** Returns all states at an instant at which none has pending work. */
@@ -157,7 +175,7 @@ public final class LedgerRun {
     while (true) {
       if (hasLargeClockJumps) {
         // A webhook whose first attempt seems days old is parked when it next becomes due.
-        retryDeliveries(delivery -> delivery.getStatus() == WorkStatus.WORK_STATUS_PARKED);
+        retryDeliveries(LedgerRun::isParked);
       }
       List<FinalState> states = new ArrayList<>();
       boolean isPending = false;
