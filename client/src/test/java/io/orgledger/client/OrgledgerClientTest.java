@@ -184,6 +184,30 @@ class OrgledgerClientTest {
   }
 
   @Test
+  void bypassesASilentReplicaOfALargeFleetThroughFewReplicas() throws Exception {
+    OrgledgerClient client = startCluster(View.LARGE_FLEET_SIZE + 1);
+    ScriptedReplica owner = replicas.get(0);
+    Semaphore resumed = new Semaphore(0);
+    owner.loop.execute(resumed::acquireUninterruptibly);
+    try {
+      var results =
+          IntStream.range(0, 10_000)
+              .mapToObj(index -> "org-" + index)
+              .filter(key -> findOwnerId(key) == owner.member.logId())
+              .map(key -> client.submit(createWrite(key), LONG_TIMEOUT))
+              .toList();
+
+      // A scripted replica answers with its log id as the round.
+      assertThat(results).hasSizeGreaterThan(100);
+      assertThat(results.stream().map(result -> result.join().round()).distinct())
+          .hasSizeBetween(2, 24)
+          .doesNotContain(owner.member.logId());
+    } finally {
+      resumed.release();
+    }
+  }
+
+  @Test
   void ignoresARejectionWhileASilentReplicaHasTheWrite() throws Exception {
     OrgledgerClient client = startCluster(2);
     ScriptedReplica owner = replicas.get(0);
