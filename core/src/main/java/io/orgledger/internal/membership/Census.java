@@ -44,6 +44,11 @@ final class Census {
     return isComplete() && context.getTicksSince(lastGrowthTick) >= SETTLE_TICKS;
   }
 
+  /** Returns whether the count can be low only because members are unreachable, not by sampling. */
+  boolean isUnbiased() {
+    return context.table.getRing().size() - 1 <= SAMPLE_SIZE || isSettled();
+  }
+
   /** Asks all members from the next update on. */
   void includeAllMembers() {
     if (!isComplete()) {

@@ -126,7 +126,9 @@ final class PartitionRule {
           && silentTicks >= Math.max(minSilentTicks, overlaps ? OVERLAP_YIELD_TICKS : 0)) {
         winner = rival.link;
       }
-      if (!overlaps && isConfirmed()) {
+      // A sample loses to the full count of one slow member. Reporting that would spread to every
+      // replica, and all would probe it.
+      if (!overlaps && isConfirmed() && ownCensus.isUnbiased()) {
         expectedWinner = rival.link;
       }
     }
