@@ -5,6 +5,7 @@
 #
 #   REPLICAS, KEYS, RATE  the size of the run (16 replicas, 80,000 keys, 6,000 writes/s)
 #   KEY_SIZE_SCALE        the default of 1 preloads 16 GB; with --data-dir DIR, only once
+#   DURATION              overrides the measured period of the case
 #   REPORT_FILE           keeps the JSON report
 set -euo pipefail
 
@@ -14,24 +15,24 @@ fleet=(--replicas "${REPLICAS:-16}" --keys "${KEYS:-80000}" --rate "${RATE:-6000
   --key-size-scale "${KEY_SIZE_SCALE:-1}" --distribution uniform --warm-up 15s
   --replica-java-option=-XX:ActiveProcessorCount=2)
 fault=("${fleet[@]}" --fault-after 5s)
-deploy=("${fault[@]}" --duration 45s)
+deploy=("${fault[@]}" --duration "${DURATION:-45s}")
 
 case ${1:-} in
-  steady) flags=("${fleet[@]}" --duration 30s) ;;
+  steady) flags=("${fleet[@]}" --duration "${DURATION:-30s}") ;;
   rolling-restart | rolling-replace) flags=("${deploy[@]}" --scenario "$1") ;;
   delayed-views)
     flags=("${deploy[@]}" --scenario rolling-restart --replica-flag=--max-view-delay-ms=5000)
     ;;
-  kill | kill-third) flags=("${fault[@]}" --scenario "$1" --duration 25s) ;;
+  kill | kill-third) flags=("${fault[@]}" --scenario "$1" --duration "${DURATION:-25s}") ;;
   pause | partition | partition-peers | partition-store | partition-split)
-    flags=("${fault[@]}" --scenario "$1" --fault-duration 10s --duration 25s)
+    flags=("${fault[@]}" --scenario "$1" --fault-duration 10s --duration "${DURATION:-25s}")
     ;;
-  jobs) flags=("${fault[@]}" --job-window 40s --duration 50s) ;;
-  jobs-kill) flags=("${fault[@]}" --job-window 10s --scenario kill --duration 25s) ;;
-  jobs-at-once) flags=("${fault[@]}" --job-window 0 --duration 25s) ;;
+  jobs) flags=("${fault[@]}" --job-window 40s --duration "${DURATION:-50s}") ;;
+  jobs-kill) flags=("${fault[@]}" --job-window 10s --scenario kill --duration "${DURATION:-25s}") ;;
+  jobs-at-once) flags=("${fault[@]}" --job-window 0 --duration "${DURATION:-25s}") ;;
   cold-key)
     flags=(--keys 400 --key-sizes extremes --cold --distribution sweep --rate 12 --reads 0
-      --duplicates 0 --warm-up 5s --duration 25s)
+      --duplicates 0 --warm-up 5s --duration "${DURATION:-25s}")
     ;;
   *)
     echo "CASE must be steady, rolling-restart, rolling-replace, delayed-views, kill, kill-third," \

@@ -59,7 +59,7 @@ Faults, Zipf, `s3-standard`, `--rate 1125`:
 
 Commit `d7070df` and the tag ran alternately on an idle 32-core machine, each under its own `bench`: 16 replicas,
 80,000 keys at 5% of the default sizes, 6,000 writes/s on uniform keys, `s3-standard`. All totals were exact.
-[The failover page](../docs/performance-failover.md) has the commands and limits. The baseline ran one rolling restart
+The commands and limits are in `git show 8c14a69:docs/performance-failover.md`. The baseline ran one rolling restart
 and one kill, so its fault figures have no range. The shared log ran three of each.
 
 | Figure | Baseline | Shared log, median (range) | Target |

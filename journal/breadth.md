@@ -1,6 +1,6 @@
 # Features at ten times their size, and a review of replaced checks
 
-The machine was shared, at load averages of 16 to 88. docs/performance-features.md has the current figures.
+The machine was shared, at load averages of 16 to 88. docs/performance.md and performance-features.md have the current figures.
 
 ## Cold reads paid one round trip per page
 
