@@ -54,6 +54,8 @@ final class Call {
   int unitCount;
 
   @Nullable PagePins pins;
+
+  @Nullable EarlyConfirmation confirmation;
   @Nullable Call previous;
   @Nullable Call next;
 

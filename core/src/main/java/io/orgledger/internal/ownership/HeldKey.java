@@ -175,6 +175,9 @@ final class HeldKey {
       complete(completed, call, lastUseNanos);
     } else {
       call.pins = pins;
+      if (!call.isWrite() && findConfirmation(call) == null) {
+        call.confirmation = new EarlyConfirmation(listing, owner.log);
+      }
       loadPages(state, pins, failure -> resumeCall(call, failure));
     }
   }
@@ -209,8 +212,19 @@ final class HeldKey {
       router.completeCall(call, Refusals.OVERLOADED);
     } else {
       long version = listing.getVersion();
-      owner.log.confirmOpen(() -> listing.whenSaved(version, answer));
+      EarlyConfirmation confirmation = findConfirmation(call);
+      if (confirmation != null) {
+        confirmation.whenConfirmed(() -> listing.whenSaved(version, answer));
+      } else {
+        owner.log.confirmOpen(() -> listing.whenSaved(version, answer));
+      }
     }
+  }
+
+  /** A confirmation says nothing about another round, which a rerouted call may have reached. */
+  private @Nullable EarlyConfirmation findConfirmation(@Nullable Call call) {
+    EarlyConfirmation confirmation = call == null ? null : call.confirmation;
+    return confirmation != null && confirmation.isFor(listing) ? confirmation : null;
   }
 
   /** A duplicate repeats the first answer, which an earlier round may have given. */
