@@ -48,3 +48,10 @@ p99 167 ms and $0.439.
   least 4 writes.
 - The checkpointer summed all keys' log sizes ten times a second. With 5,000 keys that scan was visible
   in a one-core profile. The sum is now kept incrementally.
+
+## Reads that load pages
+
+With full-size keys the owner read p99 was 158 ms, against 137 ms for writes: 1,793 reads made 1,090 page GETs, and
+each read asked for its confirmation only afterwards. Small keys had hidden this. Rule 7 needs a request that began
+after the read arrived, so the confirmation now starts with the first page miss. Three runs gave 137, 138 and 138 ms;
+the old figure is from one run on another machine of the same type.

@@ -39,10 +39,46 @@ Each run changed two or three things, so their separate gains are not known.
 - That the fence counter's zero meant no fences. Two simultaneous clean-ups had each removed one of the
   two places that counted them.
 
+## Second series
+
+The same load per replica. The large runs had default settings, and 38 two-core emulators.
+
+| Run | Commit | Outcome |
+| --- | --- | --- |
+| 28 replicas | 96aa298 | A third killed: first-second p99 2.4 s. The worst handoffs were in the drain, not the join: 5,000 keys left in under 2 s and saturated the core |
+| 100 replicas | 38ea424 | A third killed: 3.9 s, and `check` passed. Survivors were 95% busy, the JVM getting 40% of the core |
+| 5, at 399 | fe6b14e | Steady p99 189 ms. A partition of three replicas stalled two others for 30 s and more. A third killed: 33 s; 16,261 failed writes; promise 5 violated |
+| 6, cold start | 8198365 | 269 logs were still not retired after 5 minutes, and at least two replicas ran out of heap. No load was measured |
+| 7, at 399 | dd408c3 | The partition stalled nobody. One replica stalled for 25 s in the deploy. A third killed: 21 s; 11,064 failed writes; promise 5 violated; one replica ran out of heap |
+| 8, about 975 | b9695d1 | Two or three replicas a core, 90% busy: p99 6.2 s, 43 seals in 40 s |
+
+Every total that was read back was right. Run 7 has the changes of 8198365 and dd408c3 together, so their separate
+gains are not known. The cold start of run 6 was not repeated.
+
+- **Clients spread the bypass.** Calls for a silent owner went to each key's next owner, so all replicas connected to
+  it, forwarded and probed. They now go through 16 replicas.
+- **Recoverers fed their own overload.** Every offer that timed out was read from the store again: one replica had
+  received 1.75 GB. After 30 and 60 s two more replicas joined in for each log. Repeated offers now have no records,
+  and the delay grows with the number of sealed logs.
+- **The fallback of a lookup was unbounded.** A slow replica sees all its lookups time out, and loaded the indexes of
+  all logs. That this filled the heap in run 6 is an inference.
+- **A sampled count spread to the whole fleet.** The stalled replica of run 7 had sent 564,000 membership messages;
+  all but one of the others had sent at most 71,000. Its peers count a sample of 32 members, lose to its full count,
+  and name it the winner of a partition; each receiver does the same. `LossyMemberTest` reproduces this with 400
+  simulated members: before b9695d1 all 400 were told, and it got 8,634 pings in 5 s; afterwards none, and 322. The
+  sample had been introduced to reduce messages. That this was the cause in run 7 is inferred from the counts.
+
+Wrong guess: that the bypass alone explained the stalls of run 5. Run 7 had one with as many messages.
+
+Several attempts produced nothing. Three store machines collapsed or were lost, and the sweep over all keys outlasted
+`--start-at` four times. A sweep window of 20,000 writes collected at the slowest shard until its requests timed out.
+
 ## Open
 
-- A replica that is too slow for its share, but still commits, keeps its keys. It should shed them.
-- After a mass failure each survivor reads the indexes of every dead log. Offers from recoverers are
-  paced too slowly to spare it that.
-- The handoff p99 of 2.7 s and the steady p99 of 332 ms at this scale are not explained by a profile.
-- 100 and 1,000 replicas were not run.
+- A replica that is too slow for its share, but still commits, keeps its keys. It should shed them or seal itself.
+  This is what violates promise 5.
+- Two replicas that rejoined 10 s after the loss of a third stayed saturated for 65 s, with the JVM at 17% of the core.
+  A rejoin should probably wait until the sealed logs are retired.
+- The heap of one slow replica grew from 240 to 510 MB in 90 s after that loss. There is no heap dump.
+- Store requests are 40% of a survivor's profile: 17% signing and 21% sending. A takeover on demand needs about four.
+- 1,000 replicas need more than 400 of these cores.
