@@ -212,11 +212,12 @@ final class HeldKey {
       router.completeCall(call, Refusals.OVERLOADED);
     } else {
       long version = listing.getVersion();
+      Runnable onOpen = () -> listing.whenSaved(version, answer);
       EarlyConfirmation confirmation = findConfirmation(call);
       if (confirmation != null) {
-        confirmation.whenConfirmed(() -> listing.whenSaved(version, answer));
+        confirmation.whenConfirmed(onOpen);
       } else {
-        owner.log.confirmOpen(() -> listing.whenSaved(version, answer));
+        owner.log.confirmOpen(onOpen);
       }
     }
   }
