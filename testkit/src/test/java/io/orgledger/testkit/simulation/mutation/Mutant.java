@@ -10,18 +10,21 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Edits of the production source that remove one rule; mutants.txt describes the syntax.
  *
  * @param expectedFailure matches the message of the check that must catch the mutant
+ * @param scenario the test that must fail, as {@code Class#method}; null if a seed must fail
  */
-record Mutant(String name, Pattern expectedFailure, List<Edit> edits) {
+record Mutant(String name, Pattern expectedFailure, @Nullable String scenario, List<Edit> edits) {
   private static final Path DEFINITIONS = Path.of("src/test/resources/mutants.txt");
   private static final Path CORE_ROOT = Path.of("../core/src/main/java/io/orgledger/internal");
   private static final Path LEDGER_ROOT = Path.of("../ledger/src/main/java/io/orgledger");
   private static final String LEDGER_PREFIX = "ledger/";
-  private static final Pattern HEADER = Pattern.compile("(\\S+)\\nexpect: (.+)\\n");
+  private static final Pattern HEADER =
+      Pattern.compile("(\\S+)\\nexpect: (.+)\\n(?:scenario: (.+)\\n)?");
   private static final Pattern EDIT =
       Pattern.compile("file: (.+)\\n((?:- .*\\n)+)((?:\\+ .*\\n)*)");
 
@@ -38,7 +41,8 @@ record Mutant(String name, Pattern expectedFailure, List<Edit> edits) {
                 .results()
                 .map(e -> new Edit(e.group(1), stripMarks(e.group(2)), stripMarks(e.group(3))))
                 .toList();
-        mutants.add(new Mutant(header.group(1), Pattern.compile(header.group(2)), edits));
+        mutants.add(
+            new Mutant(header.group(1), Pattern.compile(header.group(2)), header.group(3), edits));
       } else if (!section.isEmpty()) {
         throw new IOException(DEFINITIONS + " has a malformed section: " + section);
       }

@@ -1,8 +1,10 @@
 package io.orgledger.testkit.simulation.mutation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
+import io.orgledger.testkit.simulation.cluster.SimulatedCluster;
 import io.orgledger.testkit.simulation.swarm.Simulation;
 import java.io.IOException;
 import java.lang.reflect.Method;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /** Shows that the simulator fails, for the right reason, when a rule is removed from the code. */
 class MutationTest {
@@ -31,23 +34,45 @@ class MutationTest {
   @MethodSource("io.orgledger.testkit.simulation.mutation.Mutant#loadAll")
   @EnabledIfSystemProperty(named = "mutants", matches = "true")
   void catchesMutant(Mutant mutant) throws Exception {
-    Set<String> otherFailures = new TreeSet<>();
     try (var loader = MutantClassLoader.compileMutant(mutant, outputDirectory)) {
-      Method run =
-          loader.loadClass(Simulation.class.getName()).getMethod("run", long.class, Consumer.class);
-      for (long seed = 1; seed <= MAX_SEED; seed++) {
-        if (Simulation.runsLedger(seed) != mutant.needsLedger()) {
-          continue;
+      if (mutant.scenario() != null) {
+        expectScenarioFailure(mutant, mutant.scenario(), loader);
+      } else {
+        expectSeedFailure(mutant, loader);
+      }
+    }
+  }
+
+  private static void expectScenarioFailure(Mutant mutant, String scenario, ClassLoader loader)
+      throws ReflectiveOperationException {
+    String[] classAndMethod = scenario.split("#", 2);
+    Class<?> testClass =
+        loader.loadClass(SimulatedCluster.class.getPackageName() + "." + classAndMethod[0]);
+    Method method = testClass.getDeclaredMethod(classAndMethod[1]);
+    Object test = ReflectionSupport.newInstance(testClass);
+
+    assertThatThrownBy(() -> ReflectionSupport.invokeMethod(method, test))
+        .message()
+        .containsPattern(mutant.expectedFailure());
+  }
+
+  private static void expectSeedFailure(Mutant mutant, ClassLoader loader)
+      throws ReflectiveOperationException {
+    Set<String> otherFailures = new TreeSet<>();
+    Method run =
+        loader.loadClass(Simulation.class.getName()).getMethod("run", long.class, Consumer.class);
+    for (long seed = 1; seed <= MAX_SEED; seed++) {
+      if (Simulation.runsLedger(seed) != mutant.needsLedger()) {
+        continue;
+      }
+      Object result = run.invoke(null, seed, null);
+      if (result.getClass().getMethod("failure").invoke(result) instanceof Throwable failure) {
+        String message = String.valueOf(failure.getMessage());
+        if (mutant.expectedFailure().matcher(message).find()) {
+          System.out.printf("%s: caught by seed %d: %.120s%n", mutant, seed, message);
+          return;
         }
-        Object result = run.invoke(null, seed, null);
-        if (result.getClass().getMethod("failure").invoke(result) instanceof Throwable failure) {
-          String message = String.valueOf(failure.getMessage());
-          if (mutant.expectedFailure().matcher(message).find()) {
-            System.out.printf("%s: caught by seed %d: %.120s%n", mutant, seed, message);
-            return;
-          }
-          otherFailures.add(message.replaceAll("[0-9a-f]{16}|\\d{3,}|key-\\d+", "_"));
-        }
+        otherFailures.add(message.replaceAll("[0-9a-f]{16}|\\d{3,}|key-\\d+", "_"));
       }
     }
     fail(
