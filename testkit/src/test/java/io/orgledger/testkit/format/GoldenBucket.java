@@ -164,11 +164,16 @@ public final class GoldenBucket {
 
   Response submitRequest(SimulatedReplica replica, Request request) {
     List<Response> responses = new ArrayList<>();
-    replica
-        .getProcess()
-        .execute(() -> replica.getEngine().submit(request, TIMEOUT.toNanos(), responses::add));
+    startRequest(replica, request, TIMEOUT, responses::add);
     world.waitUntil(() -> !responses.isEmpty(), TIMEOUT.multipliedBy(2));
     return responses.get(0);
+  }
+
+  static void startRequest(
+      SimulatedReplica replica, Request request, Duration timeout, Consumer<Response> callback) {
+    replica
+        .getProcess()
+        .execute(() -> replica.getEngine().submit(request, timeout.toNanos(), callback));
   }
 
   void submitSteps(SimulatedReplica replica, int firstStep, int lastStep) {

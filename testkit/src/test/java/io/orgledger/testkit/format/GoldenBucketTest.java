@@ -31,9 +31,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every later release must pass these tests with the files of all earlier formats. */
 @ParameterizedClass
-@ValueSource(strings = {"format-1", GoldenBucketTest.RELEASE_FILE_NAME})
+@ValueSource(
+    strings = {GoldenBucketTest.OLDEST_FILE_NAME, "format-release-0.1.0", "format-release-7fee4aa"})
 class GoldenBucketTest {
-  static final String RELEASE_FILE_NAME = "format-release-0.1.0";
+  static final String OLDEST_FILE_NAME = "format-1";
 
   private final GoldenBucket bucket;
 
@@ -42,7 +43,7 @@ class GoldenBucketTest {
 
   GoldenBucketTest(String fileName) {
     bucket = GoldenBucket.load(fileName);
-    hasPastRounds = fileName.equals(RELEASE_FILE_NAME);
+    hasPastRounds = !fileName.equals(OLDEST_FILE_NAME);
   }
 
   private static String formatHex(byte[] bytes) {

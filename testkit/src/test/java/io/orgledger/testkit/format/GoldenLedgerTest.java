@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every later release must read the ledger's entries, timers and outbox as they were written. */
 @ParameterizedClass
-@ValueSource(strings = {GoldenLedger.FILE_NAME, "ledger-release-0.1.0"})
+@ValueSource(strings = {GoldenLedger.FILE_NAME, "ledger-release-0.1.0", "ledger-release-7fee4aa"})
 class GoldenLedgerTest {
   private final GoldenBucket bucket;
   private final SimulatedReplica replica;

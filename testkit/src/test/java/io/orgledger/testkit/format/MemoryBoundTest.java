@@ -103,13 +103,7 @@ class MemoryBoundTest {
     List<Response> responses = new ArrayList<>();
     for (int index = 0; index < valueCount; index++) {
       Request query = Messages.encodeQuery("org-" + index, Entries.GET, "large");
-      replica
-          .getProcess()
-          .execute(
-              () ->
-                  replica
-                      .getEngine()
-                      .submit(query, GoldenBucket.TIMEOUT.toNanos(), responses::add));
+      GoldenBucket.startRequest(replica, query, GoldenBucket.TIMEOUT, responses::add);
     }
 
     bucket.world.waitUntil(() -> getCount[0] > 0, GoldenBucket.TIMEOUT);

@@ -82,13 +82,7 @@ class PeerFuzzTest {
       Request write =
           Messages.encodeWrite(GoldenBucket.createWrite("key-" + index % 8, round * 100L + index));
       bucket.world.runFor(Duration.ofMillis(60));
-      replica
-          .getProcess()
-          .execute(
-              () ->
-                  replica
-                      .getEngine()
-                      .submit(write, Duration.ofSeconds(2).toNanos(), responses::add));
+      GoldenBucket.startRequest(replica, write, Duration.ofSeconds(2), responses::add);
     }
     bucket.world.waitUntil(() -> responses.size() == writeCount, GoldenBucket.TIMEOUT);
   }
