@@ -4,11 +4,13 @@ import static io.orgledger.server.metrics.PrometheusText.formatLabel;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.orgledger.api.Replica;
+import io.orgledger.api.StorePrices;
 import io.orgledger.server.http.Exchange;
 import io.orgledger.server.http.RequestBudget;
 import io.orgledger.server.http.Router;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import java.util.Map;
 
 /** Serves the library's metrics, together with the store's cost and those of HTTP and the JVM. */
@@ -16,9 +18,7 @@ public record MetricsPage(Replica replica, Router router, RequestBudget budget) 
   private static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
   private static final int MAX_BUSIEST_COUNT = 10;
 
-  /** The list prices of S3 Standard, in dollars per million requests. DELETE is free. */
-  private static final Map<String, Double> PRICES_BY_METHOD =
-      Map.of("PUT", 5.0, "LIST", 5.0, "GET", 0.4);
+  private static final List<String> BILLED_METHODS = List.of("PUT", "LIST", "GET");
 
   public void sendMetrics(Exchange exchange) {
     exchange.awaitResult(
@@ -55,9 +55,9 @@ public record MetricsPage(Replica replica, Router router, RequestBudget budget) 
   /** Returns the dollars that the store requests in {@code metrics} cost. */
   public static double computeStoreCost(Map<String, Long> metrics) {
     double dollars = 0;
-    for (Map.Entry<String, Double> price : PRICES_BY_METHOD.entrySet()) {
-      String series = "store_requests_total{" + formatLabel("method", price.getKey()) + "}";
-      dollars += metrics.getOrDefault(series, 0L) * price.getValue() / 1e6;
+    for (String method : BILLED_METHODS) {
+      String series = "store_requests_total{" + formatLabel("method", method) + "}";
+      dollars += metrics.getOrDefault(series, 0L) * StorePrices.getDollarsPerMillion(method) / 1e6;
     }
     return dollars;
   }

@@ -5,6 +5,7 @@ import static io.orgledger.testkit.load.EpochClock.NANOS_PER_SECOND;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.orgledger.api.StorePrices;
 import io.orgledger.testkit.bench.ResourceUsage.Group;
 import io.orgledger.testkit.bench.Timeline.Fault;
 import io.orgledger.testkit.bench.TotalsVerifier.Verification;
@@ -21,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** Computes the figures of a run as a JSON document. {@code docs/benchmarking.md} defines them. */
 public final class Report {
   private static final List<String> REQUEST_KINDS = List.of("PUT", "GET", "HEAD", "LIST", "DELETE");
-  private static final Map<String, Double> DOLLARS_PER_MILLION_REQUESTS =
-      Map.of("PUT", 5.0, "LIST", 5.0, "GET", 0.4, "HEAD", 0.4);
   private static final int RECOVERED_SECOND_COUNT = 3;
   private static final int RECOVERED_P99_FACTOR = 2;
 
@@ -162,8 +161,7 @@ public final class Report {
     byDirectory.forEach(root.putObject("store_by_directory")::put);
     double microdollars = 0;
     for (String kind : REQUEST_KINDS) {
-      microdollars +=
-          DOLLARS_PER_MILLION_REQUESTS.getOrDefault(kind, 0.0) * counts.getOrDefault(kind, 0L);
+      microdollars += StorePrices.getDollarsPerMillion(kind) * counts.getOrDefault(kind, 0L);
     }
     putRatio(store, "dollars_per_million_writes", microdollars, writeCount);
     long faultSecond = getFirstFaultSecond();

@@ -2,6 +2,7 @@ package io.orgledger.testkit.capacity;
 
 import static java.util.Objects.requireNonNull;
 
+import io.orgledger.api.StorePrices;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.membership.View;
@@ -26,8 +27,6 @@ import org.HdrHistogram.Histogram;
  * modeled, and keys start empty.
  */
 public final class CapacityModel {
-  private static final double DOLLARS_PER_MILLION_PUTS = 5;
-  private static final double DOLLARS_PER_MILLION_GETS = 0.4;
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(5);
 
@@ -98,7 +97,8 @@ public final class CapacityModel {
     figures.put("p99.99_ms", latency.getValueAtPercentile(99.99) / 1e3);
     figures.put(
         "dollars_per_million_writes",
-        (rate.puts * DOLLARS_PER_MILLION_PUTS + rate.gets * DOLLARS_PER_MILLION_GETS)
+        (rate.puts * StorePrices.getDollarsPerMillion("PUT")
+                + rate.gets * StorePrices.getDollarsPerMillion("GET"))
             / writesPerSecond);
     figures.put("puts_per_replica_second", rate.puts / replicaCount);
     figures.put("gets_per_replica_second", rate.gets / replicaCount);
