@@ -67,7 +67,10 @@ public final class Report {
         .put("seed", run.seed());
     root.putObject("writes")
         .put("acknowledged", writeCount)
-        .put("per_second", writeCount / (endSecond - startSecond));
+        .put("per_second", writeCount / (endSecond - startSecond))
+        .put("failed", getHistogram(Series.FAILED_WRITE, startSecond, endSecond).getTotalCount())
+        .put(
+            "failed_in_warm_up", getHistogram(Series.FAILED_WRITE, 0, startSecond).getTotalCount());
     ObjectNode counters = root.putObject("counters");
     for (Counter counter : Counter.values()) {
       counters.put(getFieldName(counter), run.measurements().getCount(counter));

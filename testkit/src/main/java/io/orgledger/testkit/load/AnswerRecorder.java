@@ -90,6 +90,7 @@ final class AnswerRecorder {
       handoffClassifier.addWrite(operation.keyIndex, scheduledNanos, nowNanos);
     } else {
       measurements.addCount(Counter.FAILED_WRITES, 1);
+      measurements.recordLatency(Series.FAILED_WRITE, scheduledNanos, latencyNanos);
       if (latencyNanos >= settings.retryTimeout().toNanos()) {
         // Its answers have no round, and omitting it would hide a handoff that never finished.
         measurements.recordLatency(Series.HANDOFF, scheduledNanos, latencyNanos);

@@ -6,6 +6,8 @@ public enum Series {
   WRITE,
   /** Acknowledged writes, by the time of the answer. */
   ACKNOWLEDGED,
+  /** Writes that ended without an acknowledgement. */
+  FAILED_WRITE,
   READ,
   /** Attempts that were answered {@code unavailable}, from the attempt's own send time. */
   REFUSAL,

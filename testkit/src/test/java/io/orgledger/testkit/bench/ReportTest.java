@@ -36,6 +36,8 @@ final class ReportTest {
     JsonNode report = Report.createReport(run, null, null);
 
     assertThat(report.at("/writes/per_second").asLong()).isEqualTo(200);
+    assertThat(report.at("/writes/failed").asLong()).isEqualTo(20);
+    assertThat(report.at("/writes/failed_in_warm_up").asLong()).isEqualTo(4);
     assertThat(report.at("/latency_ms/write/p50").asDouble()).isCloseTo(50, withinPercentage(1));
     assertThat(report.at("/latency_ms/write/p99").asDouble()).isCloseTo(700, withinPercentage(1));
     assertThat(report.at("/faults/0/first_second_ms/count").asLong()).isEqualTo(200);
@@ -86,6 +88,7 @@ final class ReportTest {
           measurements.recordLatency(series, nanos, latencyNanos);
         }
       }
+      measurements.recordLatency(Series.FAILED_WRITE, second * NANOS_PER_SECOND, latencyNanos);
       usage.addAmount(Group.STORE, "PUT", second, second == FAULT_SECOND ? 15 : 5);
     }
     usage.addAmount(Group.STORE, "GET", FAULT_SECOND, 50);
