@@ -294,6 +294,11 @@ public final class LogEngine implements Engine {
     }
 
     @Override
+    public long getTakeoverWaitNanos() {
+      return current == null ? 0 : current.owner().getTakeoverWaitNanos();
+    }
+
+    @Override
     public boolean hasReceivedRequest() {
       return router.hasAdmittedCall();
     }

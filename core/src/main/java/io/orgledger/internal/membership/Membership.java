@@ -67,6 +67,9 @@ public interface Membership {
     /** Returns the number of the replica's requests that the store has served or throttled. */
     long getStoreResponseCount();
 
+    /** Returns for how long the oldest takeover has waited for a slot; 0 if none waits. */
+    long getTakeoverWaitNanos();
+
     boolean hasReceivedRequest();
 
     /** Sets the value that later roots publish. */

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -125,10 +126,14 @@ final class MessageReceiver implements Network.Listener {
   private Ack.Builder buildAck(long targetLogId) {
     StoreHealth storeHealth = findStoreHealth.get();
 
-    return Ack.newBuilder()
-        .setWrongProcess(!isOwnLog(targetLogId))
-        .setCommitStalled(storeHealth != null && storeHealth.isCommitStalled())
-        .setStoreAnswering(storeHealth != null && storeHealth.isStoreAnswering())
+    Ack.Builder ack = Ack.newBuilder();
+    if (storeHealth != null) {
+      ack.setCommitStalled(storeHealth.isCommitStalled())
+          .setStoreAnswering(storeHealth.isStoreAnswering())
+          .setTakeoverWaitMillis(
+              (int) TimeUnit.NANOSECONDS.toMillis(storeHealth.getTakeoverWaitNanos()));
+    }
+    return ack.setWrongProcess(!isOwnLog(targetLogId))
         .setSealWaitExtensionMillis(localHealth.getSealWaitExtensionMillis())
         .setTableDigest(context.table.getDigest());
   }

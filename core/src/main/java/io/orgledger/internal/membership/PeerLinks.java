@@ -196,8 +196,7 @@ final class PeerLinks {
       }
     } else if (silentTicks >= RELAY_SEARCH_TICKS
         && context.getTicksSince(link.lastRelaySearchTick) >= retryTicks) {
-      boolean hasManyProbers =
-          !isNeighbor && context.table.getRing().size() > View.LARGE_FLEET_SIZE;
+      boolean hasManyProbers = !isNeighbor && context.isLargeFleet();
       searchRelays(link, hasManyProbers ? 1 : RELAYS_PER_SEARCH);
     }
   }
@@ -262,6 +261,7 @@ final class PeerLinks {
     }
     link.commitStalled = ack.getCommitStalled();
     link.storeAnswering = ack.getStoreAnswering();
+    link.takeoverWaitMillis = ack.hasTakeoverWaitMillis() ? ack.getTakeoverWaitMillis() : null;
     link.sealWaitExtensionTicks =
         context.toTicks(MILLISECONDS.toNanos(ack.getSealWaitExtensionMillis()));
     String route = ack.getRelayAddress();

@@ -12,6 +12,11 @@ import java.util.List;
  */
 final class RejoinGate {
 
+  /** More than one sealed log for this many live members is a mass recovery. */
+  private static final int MEMBERS_PER_SEALED_LOG = 16;
+
+  private static final int MAX_MASS_RECOVERY_TICKS = 1200;
+
   private final MembershipContext context;
   private final Overlay overlay;
   private final PeerLinks links;
@@ -64,7 +69,7 @@ final class RejoinGate {
               && context.getTicksSince(link.lastAckTick) <= PeerLinks.RECENT_ACK_TICKS;
     }
 
-    if (context.tick < earliestTick) {
+    if (context.tick < earliestTick || (reached && shouldAwaitRecovery())) {
       return false;
     }
     if (reached || othersAreDead) {
@@ -75,6 +80,21 @@ final class RejoinGate {
       directory.listMembers(() -> readBaselines(selectTargets().iterator(), new ArrayList<>()));
     }
     return false;
+  }
+
+  /**
+   * During a mass recovery the members have no capacity to hand keys back, so a replica that
+   * rejoined would take them on demand while it connects to the whole fleet.
+   */
+  private boolean shouldAwaitRecovery() {
+    if (!context.isLargeFleet() || context.getTicksSince(earliestTick) > MAX_MASS_RECOVERY_TICKS) {
+      return false;
+    }
+    long sealedCount =
+        context.table.getMembers().stream()
+            .filter(member -> member.state() == Member.State.SEALED)
+            .count();
+    return sealedCount * MEMBERS_PER_SEALED_LOG > context.table.getRing().size();
   }
 
   private List<Member> selectTargets() {

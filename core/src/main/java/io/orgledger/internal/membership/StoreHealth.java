@@ -47,6 +47,10 @@ final class StoreHealth {
     return healthyTickCount;
   }
 
+  long getTakeoverWaitNanos() {
+    return host.getTakeoverWaitNanos();
+  }
+
   boolean isCommitStalled() {
     return host.getCommitStallNanos() >= context.settings.suspicionTimeoutNanos();
   }

@@ -32,6 +32,16 @@ final class LogRecovery {
   private static final long FAILURE_PAUSE_NANOS = SECONDS.toNanos(5);
   private static final int MAX_OUTSTANDING_OFFERS = 512;
 
+  /**
+   * After a mass failure, requests reach most keys before a paced offer would. An offer that is
+   * already queued saves its takeover a lookup and the reads of the runs, and the successors pace
+   * themselves. So the window and the batches then grow with the fleet (journal/scale.md).
+   */
+  private static final int MASS_FAILURE_OFFERS_PER_SUCCESSOR = 64;
+
+  private static final long MASS_FAILURE_BATCH_PER_SUCCESSOR = 4L;
+  private static final int MAX_BATCH_SIZE = 1024;
+
   /** A batch costs one read of each run, so it waits for this much of the window to be free. */
   private static final int MIN_FREE_OFFERS = 64;
 
@@ -142,7 +152,9 @@ final class LogRecovery {
     long nowNanos = owner.getNanos();
     List<KeyListing> batch = new ArrayList<>();
     // Urgent keys have a window of their own, so that stalled offers cannot hold them back.
-    int limit = 2 * MAX_OUTSTANDING_OFFERS - outstandingOffers.size();
+    int limit =
+        Math.min(
+            MAX_BATCH_SIZE, getWindowSize() + MAX_OUTSTANDING_OFFERS - outstandingOffers.size());
     while (batch.size() < limit
         && !keysWithTimers.isEmpty()
         && isUrgent(keysWithTimers.element())) {
@@ -157,8 +169,11 @@ final class LogRecovery {
     if (allowance > 0) {
       lastBatchNanos = nowNanos;
     }
-    if (owner.stability.isSettled() && limit - MAX_OUTSTANDING_OFFERS >= MIN_FREE_OFFERS) {
-      limit = (int) Math.min(limit - MAX_OUTSTANDING_OFFERS, batch.size() + allowance);
+    allowance =
+        Math.max(allowance, MASS_FAILURE_BATCH_PER_SUCCESSOR * countMassFailureSuccessors());
+    int freeCount = getWindowSize() - outstandingOffers.size();
+    if (owner.stability.isSettled() && freeCount >= MIN_FREE_OFFERS) {
+      limit = (int) Math.min(Math.min(limit, freeCount), batch.size() + allowance);
       while (batch.size() < limit && !waitingKeys.isEmpty()) {
         KeyListing listing = waitingKeys.values().iterator().next();
         waitingKeys.remove(listing.key());
@@ -168,10 +183,26 @@ final class LogRecovery {
     return batch;
   }
 
+  private int getWindowSize() {
+    return Math.max(
+        MAX_OUTSTANDING_OFFERS, MASS_FAILURE_OFFERS_PER_SUCCESSOR * countMassFailureSuccessors());
+  }
+
+  /** Returns 0 unless many logs of a large fleet are sealed. */
+  private int countMassFailureSuccessors() {
+    return owner.recoverer.isMassFailure() && owner.getView().isLarge()
+        ? owner.getView().getCandidates().size()
+        : 0;
+  }
+
   private void offerBatch(List<KeyListing> batch) {
+    // Offers that are sent ahead stay queued for a long time, so they start with the longest
+    // timeout.
+    int repeatCount = countMassFailureSuccessors() > 0 ? MAX_TIMEOUT_DOUBLINGS : 0;
     for (KeyListing listing : batch) {
       outstandingOffers.put(
-          listing.key(), new Outstanding(listing, getSuccessorLogId(listing), owner.getNanos(), 0));
+          listing.key(),
+          new Outstanding(listing, getSuccessorLogId(listing), owner.getNanos(), repeatCount));
     }
     readLog(batch, records -> sendOffers(batch, records));
   }

@@ -16,12 +16,13 @@ final class OfferQueue {
   private static final int BACKGROUND_CONCURRENCY = 32;
 
   /** Beyond this, offers are dropped; their custodians repeat them. */
-  private static final int MAX_QUEUED_OFFERS = 4096;
+  private static final int MAX_QUEUED_OFFERS = 8192;
 
   private final Owner owner;
   private final Map<String, Offer> urgentOffers = new LinkedHashMap<>();
   private final Map<String, Offer> backgroundOffers = new LinkedHashMap<>();
   private int runningCount;
+  private long queuedBytes;
 
   OfferQueue(Owner owner) {
     this.owner = owner;
@@ -38,10 +39,27 @@ final class OfferQueue {
     } else {
       Map<String, Offer> queue = offer.getUrgent() ? urgentOffers : backgroundOffers;
       if (queue.size() < MAX_QUEUED_OFFERS) {
-        queue.merge(key, offer, OfferQueue::selectOffer);
+        enqueueOffer(queue, offer);
         startTakeovers();
       }
     }
+  }
+
+  private void enqueueOffer(Map<String, Offer> queue, Offer offer) {
+    // Without records in its offer, a takeover reads them from the store.
+    boolean fits =
+        queuedBytes + offer.getSerializedSize() <= owner.context.settings().maxLogBytes();
+    Offer received = fits ? offer : offer.toBuilder().clearHasRecords().clearDeltas().build();
+    Offer queued = queue.get(offer.getKey());
+    Offer selected = queued == null ? received : selectOffer(queued, received);
+    queuedBytes += selected.getSerializedSize() - (queued == null ? 0 : queued.getSerializedSize());
+    queue.put(offer.getKey(), selected);
+  }
+
+  private @Nullable Offer dequeueOffer(Map<String, Offer> queue, String key) {
+    Offer offer = queue.remove(key);
+    queuedBytes -= offer == null ? 0 : offer.getSerializedSize();
+    return offer;
   }
 
   /** A repeated offer may lack the records that the queued one has. */
@@ -97,8 +115,8 @@ final class OfferQueue {
   }
 
   @Nullable Offer removeOffer(String key) {
-    Offer urgent = urgentOffers.remove(key);
-    Offer background = backgroundOffers.remove(key);
+    Offer urgent = dequeueOffer(urgentOffers, key);
+    Offer background = dequeueOffer(backgroundOffers, key);
     return urgent != null ? urgent : background;
   }
 
@@ -116,7 +134,7 @@ final class OfferQueue {
 
   private void startFirstTakeover(Map<String, Offer> queue) {
     Offer offer = queue.values().iterator().next();
-    queue.remove(offer.getKey());
+    dequeueOffer(queue, offer.getKey());
     if (!acknowledgeIfListed(offer) && !owner.isDraining()) {
       runningCount++;
       owner

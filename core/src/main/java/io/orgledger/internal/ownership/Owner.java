@@ -77,7 +77,7 @@ public final class Owner {
     credits = new HandoffCredits(this);
     offers = new OfferQueue(this);
     custody = new Custody(this);
-    takeoverSlots = new TakeoverSlots(this);
+    takeoverSlots = new TakeoverSlots(context.scheduler());
     recoverer = new Recoverer(this);
     noTakeoverReads = new NoTakeoverReads(this);
     lookups = new RecordLookups(this);
@@ -98,6 +98,11 @@ public final class Owner {
   public void start() {
     context.metrics().setGauge("held_keys", () -> active ? heldKeys.size() : 0);
     context.metrics().setGauge("custody_keys", () -> active ? custody.getKeyCount() : 0);
+    context
+        .metrics()
+        .setGauge(
+            "takeover_wait_millis",
+            () -> active ? TimeUnit.NANOSECONDS.toMillis(getTakeoverWaitNanos()) : 0);
     pacer.start();
     onViewChanged();
     runTick();
@@ -113,6 +118,10 @@ public final class Owner {
 
   public long getLogId() {
     return self.logId();
+  }
+
+  public long getTakeoverWaitNanos() {
+    return takeoverSlots.getWaitNanos();
   }
 
   /** Stops taking keys, and hands off the held ones as fast as their successors accept them. */
@@ -135,6 +144,7 @@ public final class Owner {
     recentJoins.onViewChanged(getView(), getLogId());
     handoffs.onViewChanged();
     recoverer.onViewChanged();
+    lookups.onViewChanged();
   }
 
   /** Returns the request counts of the busiest keys in their current rounds, highest first. */

@@ -71,7 +71,7 @@ final class RecordLookups {
     Member member = owner.getView().findMember(logId);
     return member != null
         && member.state() == Member.State.SEALED
-        && owner.recoverer.getSealedLogCount() > owner.context.settings().maxDirectlyReadLogs()
+        && owner.recoverer.isMassFailure()
         && !owner.logReaders.hasSealedImage(logId)
         && owner.getPreferredLogId(logId) != owner.getLogId();
   }
@@ -93,8 +93,15 @@ final class RecordLookups {
               || owner.logReaders.countLoadingLogs() < MAX_LOADING_LOGS)) {
         lookupsById.remove(lookup.id);
         failLookup(lookup);
-      } else if (owner.getPreferredLogId(lookup.getLogId()) != lookup.recovererLogId
-          || nowNanos - lookup.sentNanos >= RESEND_NANOS) {
+      } else if (nowNanos - lookup.sentNanos >= RESEND_NANOS) {
+        sendLookup(lookup);
+      }
+    }
+  }
+
+  void onViewChanged() {
+    for (Lookup lookup : lookupsById.values()) {
+      if (owner.getPreferredLogId(lookup.getLogId()) != lookup.recovererLogId) {
         sendLookup(lookup);
       }
     }

@@ -45,8 +45,8 @@ final class Recoverer {
     startRecoveries();
   }
 
-  int getSealedLogCount() {
-    return sealedNanosByLogId.size();
+  boolean isMassFailure() {
+    return sealedNanosByLogId.size() > owner.context.settings().maxDirectlyReadLogs();
   }
 
   void runTick() {
@@ -65,7 +65,7 @@ final class Recoverer {
     if (owner.isDraining()) {
       return;
     }
-    long delayNanos = RANK_DELAY_NANOS * (1 + getSealedLogCount() / LOGS_PER_DELAY_STEP);
+    long delayNanos = RANK_DELAY_NANOS * (1 + sealedNanosByLogId.size() / LOGS_PER_DELAY_STEP);
     sealedNanosByLogId.forEach(
         (logId, sealedNanos) -> {
           if (!recoveries.containsKey(logId)) {

@@ -24,6 +24,7 @@ import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.StoreClient;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,15 @@ final class Takeover {
     FORWARDING,
     WRITING_HEAD,
     FINISHED
+  }
+
+  /** How the previous round ended. */
+  private enum Cause {
+    CREATED,
+    IMPORTED,
+    RELEASED,
+    SEALED;
+    private final String label = name().toLowerCase(Locale.ROOT);
   }
 
   private final Owner owner;
@@ -115,8 +125,8 @@ final class Takeover {
   }
 
   private void startInSlot(int queuedStepNumber) {
-    if (stepNumber != queuedStepNumber) {
-      // A planned handoff has overtaken the wait.
+    if (stepNumber != queuedStepNumber || !owner.isActive()) {
+      // A planned handoff or a fence has overtaken the wait.
       owner.takeoverSlots.releaseSlot();
       return;
     }
@@ -141,7 +151,7 @@ final class Takeover {
       activityNanos = owner.getNanos();
     }
     if (offer.hasHead() && state != State.WRITING_HEAD) {
-      carryForward(new StoredHead(offer.getHead(), offer.getHeadEtag()), List.of(), "released");
+      carryForward(new StoredHead(offer.getHead(), offer.getHeadEtag()), List.of(), Cause.RELEASED);
     } else if (!isRunning()) {
       readHead();
     }
@@ -201,11 +211,13 @@ final class Takeover {
   private void readHead() {
     transitionTo(State.READING);
     int earlierCallCount = calls.size();
+    long startNanos = owner.getNanos();
     getStore()
         .get(
             GetRequest.of(headName),
             inThisStep(
                 result -> {
+                  owner.takeoverSlots.recordHeadRead(owner.getNanos() - startNanos);
                   if (result instanceof Found found) {
                     inspectHead(found);
                   } else {
@@ -226,7 +238,7 @@ final class Takeover {
       throw new IllegalStateException("the empty snapshot is invalid", e);
     }
     if (calls.stream().anyMatch(call -> call.isWrite() && !call.isAnswered())) {
-      writeHead(Head.getDefaultInstance(), null, emptyState, "created");
+      writeHead(Head.getDefaultInstance(), null, emptyState, Cause.CREATED);
       return;
     }
     // A read creates no key. Only the reads that arrived before the get may use its result.
@@ -264,12 +276,12 @@ final class Takeover {
     if (owner.isDraining() && offer == null) {
       finish(router::route);
     } else if (head.getLogId() == 0) {
-      carryForward(stored, List.of(), "imported");
+      carryForward(stored, List.of(), Cause.IMPORTED);
     } else if (offer != null && offer.getHasRecords()) {
       carryForward(
           stored,
           offer.getDeltasList(),
-          owner.getView().isLive(head.getLogId()) ? "released" : "sealed");
+          owner.getView().isLive(head.getLogId()) ? Cause.RELEASED : Cause.SEALED);
     } else if (offer == null
         && holderRefusalCount == 0
         && head.getLogId() != owner.getLogId()
@@ -278,7 +290,7 @@ final class Takeover {
     } else if (owner.lookups.shouldAskRecoverer(head.getLogId())) {
       owner.lookups.readRecords(
           stored,
-          inThisStep(deltas -> carryForward(stored, deltas, "sealed")),
+          inThisStep(deltas -> carryForward(stored, deltas, Cause.SEALED)),
           inThisStep(this::readLog));
     } else {
       readLog(stored);
@@ -300,9 +312,9 @@ final class Takeover {
     long logId = stored.head().getLogId();
     if (!records.image().isOpen()) {
       owner.context.membership().reportSealed(logId);
-      carryForward(stored, records.getDeltas(key), "sealed");
+      carryForward(stored, records.getDeltas(key), Cause.SEALED);
     } else if (records.image().hasRoundEnded(key, stored.head().getRound())) {
-      carryForward(stored, records.getDeltas(key), "released");
+      carryForward(stored, records.getDeltas(key), Cause.RELEASED);
     } else if (logId == owner.getLogId()) {
       releaseAbandonedRound(stored, records);
     } else if (owner.getView().findMember(logId) != null) {
@@ -340,7 +352,7 @@ final class Takeover {
     settle(call -> router.forwardCall(call, logId, true));
   }
 
-  private void carryForward(StoredHead stored, List<Delta> deltas, String cause) {
+  private void carryForward(StoredHead stored, List<Delta> deltas, Cause cause) {
     try {
       KeyState keyState = stored.replayDeltas(owner.context.stateStore(), deltas);
       writeHead(stored.head(), stored.etag(), keyState, cause);
@@ -349,7 +361,7 @@ final class Takeover {
     }
   }
 
-  private void writeHead(Head previous, @Nullable String etag, KeyState keyState, String cause) {
+  private void writeHead(Head previous, @Nullable String etag, KeyState keyState, Cause cause) {
     transitionTo(State.WRITING_HEAD);
     PastRounds pastRounds = PastRounds.fromHead(previous);
     // The versions of an imported key were saved by no round of this bucket.
@@ -368,7 +380,7 @@ final class Takeover {
             .build();
     long startNanos = owner.getNanos();
     long hedgeDelayNanos =
-        owner.headHedging.startPut() * (cause.equals("sealed") ? CRASH_HEDGE_FACTOR : 1);
+        owner.headHedging.startPut() * (cause == Cause.SEALED ? CRASH_HEDGE_FACTOR : 1);
     getStore()
         .compareAndSwap(
             headName,
@@ -386,7 +398,7 @@ final class Takeover {
             });
   }
 
-  private void startRound(StoredHead stored, long previousLogId, String cause) {
+  private void startRound(StoredHead stored, long previousLogId, Cause cause) {
     KeyState keyState;
     try {
       // Opening the new head makes its version the base of the round.
@@ -400,7 +412,7 @@ final class Takeover {
             .setKey(key)
             .setRound(stored.head().getRound())
             .setTimeMillis(owner.context.scheduler().getWallMillis())
-            .setCause(cause)
+            .setCause(cause.label)
             .setPreviousHolder(previousHolder == null ? "" : previousHolder.name())
             .setDurationNanos(owner.getNanos() - activityNanos)
             .build();

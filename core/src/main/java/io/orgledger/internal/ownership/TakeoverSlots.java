@@ -1,47 +1,69 @@
 package io.orgledger.internal.ownership;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.orgledger.internal.base.Scheduler;
 import java.util.ArrayDeque;
 
 /**
  * Bounds the takeovers that requests have started. Thousands at once would interleave their store
  * requests so that all finish late, and would each retain the indexes of a sealed log.
+ *
+ * <p>The bound falls while most head reads are slow. On a saturated machine, further requests only
+ * queue in front of the commits, time out and are sent again. A single slow shard changes nothing.
  */
 final class TakeoverSlots {
-  private static final int SLOT_COUNT = 128;
+  private static final int MAX_SLOT_COUNT = 128;
+  private static final int MIN_SLOT_COUNT = 32;
+  private static final int SLOT_COUNT_STEP = 2;
+  private static final long SLOW_READ_NANOS = MILLISECONDS.toNanos(200);
 
-  private final Owner owner;
+  private final Scheduler scheduler;
 
   /** Has at most one entry for each key with a pending or timed-out request. */
-  private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+  private final ArrayDeque<Waiter> waiting = new ArrayDeque<>();
 
+  private int slotCount = MAX_SLOT_COUNT;
   private int usedCount;
 
-  TakeoverSlots(Owner owner) {
-    this.owner = owner;
+  private record Waiter(Runnable task, long startNanos) {}
+
+  TakeoverSlots(Scheduler scheduler) {
+    this.scheduler = scheduler;
   }
 
   /** Returns whether requests wait for so many takeovers that background ones should not start. */
   boolean isCongested() {
-    return usedCount > SLOT_COUNT / 2;
+    return usedCount > slotCount / 2;
+  }
+
+  /** Returns for how long the oldest waiting takeover has had no slot; 0 if none waits. */
+  long getWaitNanos() {
+    Waiter oldest = waiting.peek();
+    return oldest == null ? 0 : scheduler.getNanos() - oldest.startNanos();
+  }
+
+  void recordHeadRead(long durationNanos) {
+    int step = durationNanos > SLOW_READ_NANOS ? -SLOT_COUNT_STEP : SLOT_COUNT_STEP;
+    slotCount = Math.max(MIN_SLOT_COUNT, Math.min(MAX_SLOT_COUNT, slotCount + step));
   }
 
   /** Runs {@code task} with a slot, which it must release. */
   void acquireSlot(Runnable task) {
-    if (usedCount < SLOT_COUNT) {
+    if (usedCount < slotCount && waiting.isEmpty()) {
       usedCount++;
       task.run();
     } else {
-      waiting.add(task);
+      waiting.add(new Waiter(task, scheduler.getNanos()));
     }
   }
 
   void releaseSlot() {
-    Runnable next = waiting.poll();
-    if (next == null) {
-      usedCount--;
-    } else {
+    usedCount--;
+    while (usedCount < slotCount && !waiting.isEmpty()) {
+      usedCount++;
       // A separate event, since a task whose requests have timed out releases its slot at once.
-      owner.schedule(0, next);
+      scheduler.schedule(0, waiting.remove().task());
     }
   }
 }

@@ -29,7 +29,6 @@ import java.util.Set;
 final class FakeReplica implements Membership.Host {
   private static final long HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(80);
   private static final long COMMIT_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
-  private static final long RECOVERY_NANOS = SECONDS.toNanos(2);
 
   final String name;
   final SimulatedProcess process;
@@ -40,6 +39,8 @@ final class FakeReplica implements Membership.Host {
   final List<Long> lostLogIds = new ArrayList<>();
   String fatalError;
   boolean loaded;
+  long takeoverWaitNanos;
+  long recoveryNanos = SECONDS.toNanos(2);
 
   private final StoreClient storeClient;
   private final Set<Long> recoveredLogIds = new HashSet<>();
@@ -108,6 +109,11 @@ final class FakeReplica implements Membership.Host {
   }
 
   @Override
+  public long getTakeoverWaitNanos() {
+    return takeoverWaitNanos;
+  }
+
+  @Override
   public boolean hasReceivedRequest() {
     return loaded;
   }
@@ -128,7 +134,7 @@ final class FakeReplica implements Membership.Host {
           && view.getRank(member.logId(), name) == 0
           && !log.fenced
           && recoveredLogIds.add(member.logId())) {
-        process.schedule(RECOVERY_NANOS, () -> retireLog(member.logId()));
+        process.schedule(recoveryNanos, () -> retireLog(member.logId()));
       }
     }
   }

@@ -148,6 +148,11 @@ final class FalsifiedMembership implements Membership {
     }
 
     @Override
+    public long getTakeoverWaitNanos() {
+      return engine.getTakeoverWaitNanos();
+    }
+
+    @Override
     public boolean hasReceivedRequest() {
       return engine.hasReceivedRequest();
     }
