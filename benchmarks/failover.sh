@@ -24,7 +24,7 @@ case ${1:-} in
     flags=("${deploy[@]}" --scenario rolling-restart --replica-flag=--max-view-delay-ms=5000)
     ;;
   kill | kill-third) flags=("${fault[@]}" --scenario "$1" --duration "${DURATION:-25s}") ;;
-  pause | partition | partition-peers | partition-store | partition-split)
+  pause | power-loss | partition | partition-peers | partition-store | partition-split)
     flags=("${fault[@]}" --scenario "$1" --fault-duration 10s --duration "${DURATION:-25s}")
     ;;
   jobs) flags=("${fault[@]}" --job-window 40s --duration "${DURATION:-50s}") ;;
@@ -36,8 +36,8 @@ case ${1:-} in
     ;;
   *)
     echo "CASE must be steady, rolling-restart, rolling-replace, delayed-views, kill, kill-third," \
-      "pause, partition, partition-peers, partition-store, partition-split, jobs, jobs-kill," \
-      "jobs-at-once or cold-key, got '${1:-}'" >&2
+      "pause, power-loss, partition, partition-peers, partition-store, partition-split, jobs," \
+      "jobs-kill, jobs-at-once or cold-key, got '${1:-}'" >&2
     exit 2
     ;;
 esac

@@ -42,6 +42,7 @@ final class FaultDriver {
       case ROLLING_RESTART, ROLLING_REPLACE -> deployUntil(period.getEndNanos());
       case KILL, KILL_THIRD -> killReplicas(plan.faultyCount());
       case PAUSE -> pauseReplica();
+      case POWER_LOSS -> simulatePowerLoss();
       case PARTITION -> partitionNetwork(Partition.FULL);
       case PARTITION_PEERS, PARTITION_SPLIT -> partitionNetwork(Partition.PEERS);
       case PARTITION_STORE -> partitionNetwork(Partition.STORE);
@@ -81,6 +82,20 @@ final class FaultDriver {
     victim.resume();
     progress.accept("Sent SIGCONT to " + victim.getName());
     timeline.faults().add(new Fault("pause", pauseNanos, EpochClock.getNanos()));
+  }
+
+  /** SIGKILL at once would reset the connections, which a machine without power does not. */
+  private void simulatePowerLoss() throws IOException, InterruptedException {
+    ServerProcess victim = getCluster().getReplicas().get(0);
+    monitor.scrapeReplica(victim.getUrl());
+    long lossNanos = EpochClock.getNanos();
+    victim.pause();
+    progress.accept("Sent SIGSTOP to " + victim.getName());
+    timeline.faults().add(new Fault("power-loss", lossNanos, lossNanos));
+    Thread.sleep(plan.duration().toMillis());
+    victim.kill();
+    deployment.removeReplicaUrl(victim.getUrl());
+    progress.accept("Sent SIGKILL to " + victim.getName());
   }
 
   private void partitionNetwork(Partition partition) throws InterruptedException {

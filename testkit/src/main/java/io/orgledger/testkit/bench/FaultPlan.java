@@ -16,6 +16,7 @@ public record FaultPlan(Scenario scenario, Duration delay, Duration duration, in
       case STEADY -> Duration.ZERO;
       case ROLLING_RESTART, ROLLING_REPLACE, KILL, KILL_THIRD -> delay;
       case PAUSE,
+          POWER_LOSS,
           PARTITION,
           PARTITION_PEERS,
           PARTITION_STORE,

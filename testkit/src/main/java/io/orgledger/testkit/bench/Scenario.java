@@ -13,6 +13,8 @@ public enum Scenario {
   KILL(0),
   KILL_THIRD(0),
   PAUSE(30),
+  /** Stops one replica for good. Its connections stay silent, unreset, for the fault duration. */
+  POWER_LOSS(10),
   /** Cuts one replica off from its peers and the store. Clients still reach it. */
   PARTITION(10),
   PARTITION_PEERS(10),
@@ -55,7 +57,7 @@ public enum Scenario {
     return switch (this) {
       case STEADY, OVERLOAD, KILL_STORE -> 0;
       case ROLLING_REPLACE -> 1;
-      case ROLLING_RESTART, KILL, KILL_THIRD, PAUSE -> 2;
+      case ROLLING_RESTART, KILL, KILL_THIRD, PAUSE, POWER_LOSS -> 2;
       case KILL_AND_PAUSE, PARTITION, PARTITION_PEERS, PARTITION_STORE, PARTITION_SPLIT -> 3;
     };
   }
