@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 
 /**
@@ -30,13 +31,19 @@ final class DrainSchedule<T> {
    */
   private static final int MOVES_PER_TURN = 16;
 
+  /** A late step catches up, but a stall is not followed by a burst. */
+  private static final int MAX_CATCH_UP_FACTOR = 3;
+
+  private final LongSupplier clock;
   private final BiConsumer<Long, Runnable> timer;
   private final Consumer<T> onTurn;
   private final Queue<T> waitingMoves = new ArrayDeque<>();
   private int movesPerStep;
+  private long lastStepNanos;
 
   /** Creates a schedule whose {@code timer} runs a task after a delay in nanoseconds. */
-  DrainSchedule(BiConsumer<Long, Runnable> timer, Consumer<T> onTurn) {
+  DrainSchedule(LongSupplier clock, BiConsumer<Long, Runnable> timer, Consumer<T> onTurn) {
+    this.clock = clock;
     this.timer = timer;
     this.onTurn = onTurn;
   }
@@ -57,12 +64,16 @@ final class DrainSchedule<T> {
       movesBySuccessor.values().removeIf(Queue::isEmpty);
     }
     movesPerStep = Math.max(MIN_MOVES_PER_STEP, moves.size() / MAX_STEP_COUNT + 1);
+    lastStepNanos = clock.getAsLong() - STEP_NANOS;
     runStep();
   }
 
-  /** A late step does not catch up, so a busy core lengthens the drain and not the writes. */
   private void runStep() {
-    for (int count = 0; count < movesPerStep && !waitingMoves.isEmpty(); count++) {
+    long nowNanos = clock.getAsLong();
+    long elapsedNanos = Math.min(nowNanos - lastStepNanos, MAX_CATCH_UP_FACTOR * STEP_NANOS);
+    lastStepNanos = nowNanos;
+    long moveCount = movesPerStep * elapsedNanos / STEP_NANOS;
+    for (int count = 0; count < moveCount && !waitingMoves.isEmpty(); count++) {
       onTurn.accept(waitingMoves.remove());
     }
     if (!waitingMoves.isEmpty()) {

@@ -44,7 +44,7 @@ final class HandoffSender {
 
   HandoffSender(Owner owner) {
     this.owner = owner;
-    drainSchedule = new DrainSchedule<>(owner::schedule, this::startDrainMove);
+    drainSchedule = new DrainSchedule<>(owner::getNanos, owner::schedule, this::startDrainMove);
   }
 
   /** Proposes every key, at an even pace and with the priority of a drain. */

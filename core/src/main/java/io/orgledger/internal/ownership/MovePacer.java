@@ -12,6 +12,13 @@ final class MovePacer {
   private static final double MIN_KEYS_PER_SECOND = 40;
   private static final double INITIAL_KEYS_PER_SECOND = 100;
   private static final double MAX_KEYS_PER_SECOND = 4000;
+
+  /** A drain gets this rate at any lag. With 9 or more successors, 5,000 keys need no more. */
+  private static final double MIN_DRAIN_KEYS_PER_SECOND = 200;
+
+  /** Also the number of keys that a draining holder proposes to one successor at a time. */
+  private static final double MAX_DRAIN_PERMITS = 16;
+
   private static final double INCREASE_FACTOR = 1.1;
   private static final double DECREASE_FACTOR = 0.7;
   private static final long IDLE_SAMPLE_NANOS = MILLISECONDS.toNanos(100);
@@ -44,6 +51,7 @@ final class MovePacer {
   private final Runnable onPermits;
   private double keysPerSecond = INITIAL_KEYS_PER_SECOND;
   private double permits;
+  private double drainPermits = MAX_DRAIN_PERMITS;
   private double idleLagNanos;
   private long periodLagNanos;
   private long periodNanos;
@@ -66,6 +74,12 @@ final class MovePacer {
   /** Admits one takeover. */
   boolean tryAcquirePermit(Cause cause) {
     periodToleratedLagNanos = Math.max(periodToleratedLagNanos, cause.toleratedLagNanos);
+    if (cause == Cause.DRAIN && drainPermits >= 1) {
+      drainPermits--;
+      // Other moves still yield to this one.
+      permits = Math.max(0, permits - cause.cost);
+      return true;
+    }
     if (permits < cause.cost) {
       exhausted = true;
       return false;
@@ -90,6 +104,10 @@ final class MovePacer {
           }
           // Time lost to lag earns no permits, so a stall is not followed by a burst.
           permits = Math.min(permits, 1) + keysPerSecond * BUSY_SAMPLE_NANOS / 1e9;
+          drainPermits =
+              Math.min(
+                  MAX_DRAIN_PERMITS,
+                  drainPermits + MIN_DRAIN_KEYS_PER_SECOND * (delayNanos + lagNanos) / 1e9);
           double earnedPermits = permits;
           exhausted = false;
           onPermits.run();

@@ -28,22 +28,35 @@ final class DrainScheduleTest {
   void startsEveryMoveOnceAndAddressesSuccessorsGradually(
       int moveCount, int successorCount, long expectedMillis, int expectedEarlySuccessorCount) {
     List<Integer> moves = IntStream.range(0, moveCount).boxed().toList();
-    var schedule =
-        new DrainSchedule<Integer>(
-            (delayNanos, task) -> {
-              elapsedNanos += delayNanos;
-              timers.add(task);
-            },
-            startedMoves::add);
-
-    schedule.start(moves, move -> move % successorCount);
-    while (!timers.isEmpty()) {
-      timers.remove().run();
-    }
+    runSchedule(moves, successorCount, /* timerLagMillis= */ 0);
 
     assertThat(startedMoves.stream().sorted().toList()).isEqualTo(moves);
     assertThat(elapsedNanos).isEqualTo(MILLISECONDS.toNanos(expectedMillis));
     assertThat(startedMoves.stream().limit(340).map(move -> move % successorCount).distinct())
         .hasSize(expectedEarlySuccessorCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 2940", "40, 2940", "100, 5880"})
+  void catchesUpAfterLateStepsByAtMostFactorThree(long timerLagMillis, long expectedMillis) {
+    runSchedule(IntStream.range(0, 5000).boxed().toList(), 15, timerLagMillis);
+
+    assertThat(startedMoves).hasSize(5000);
+    assertThat(elapsedNanos).isEqualTo(MILLISECONDS.toNanos(expectedMillis));
+  }
+
+  private void runSchedule(List<Integer> moves, int successorCount, long timerLagMillis) {
+    var schedule =
+        new DrainSchedule<Integer>(
+            () -> elapsedNanos,
+            (delayNanos, task) -> {
+              elapsedNanos += delayNanos + MILLISECONDS.toNanos(timerLagMillis);
+              timers.add(task);
+            },
+            startedMoves::add);
+    schedule.start(moves, move -> move % successorCount);
+    while (!timers.isEmpty()) {
+      timers.remove().run();
+    }
   }
 }
