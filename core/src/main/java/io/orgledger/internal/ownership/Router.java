@@ -3,7 +3,6 @@ package io.orgledger.internal.ownership;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Prefetcher;
 import io.orgledger.internal.base.Scheduler;
@@ -18,10 +17,7 @@ import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -35,13 +31,7 @@ public final class Router {
   /** At this many hops a replica looks up the holder itself, whatever its view says. */
   private static final int MAX_HOPS = 3;
 
-  private static final long SWEEP_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
-  private static final long UNRESPONSIVE_NANOS = MILLISECONDS.toNanos(500);
-  private static final long RESEND_NANOS = MILLISECONDS.toNanos(1500);
-
-  /** Later resends wait longer, since a slow peer is more likely than repeated loss. */
-  private static final int MAX_RESEND_FACTOR = 2;
 
   /** Deadlines are compared by their difference, which must not overflow. */
   private static final long MAX_TIMEOUT_MILLIS = Integer.MAX_VALUE;
@@ -52,24 +42,18 @@ public final class Router {
   private final PeerOutbox outbox;
   private final PendingCalls pending;
   private final ForwardTable forwardedCalls = new ForwardTable();
+  private final CallResponder responder;
+  private final CallSweeper sweeper;
   private final Metrics.Counter forwardCount;
   private final Metrics.Counter forwardNanos;
   private final Metrics.Counter overloadCount;
-  private final Metrics.Counter timeoutCount;
   private final Metrics.Counter cutOffCount;
   private List<Call> arrivedCalls = new ArrayList<>();
   private boolean routingScheduled;
 
-  /** The peers that have answered since the last sweep, and so are slow at worst. */
-  private final Set<Long> answeringLogIds = new HashSet<>();
-
   private List<Call> delayedCalls = new ArrayList<>();
   private @Nullable Owner owner;
 
-  /** No pending call has a deadline or an overdue forward before this time. */
-  private long nextScanNanos;
-
-  private boolean sweepScheduled;
   private boolean accepting = true;
   private boolean hasAdmittedCall;
 
@@ -77,15 +61,15 @@ public final class Router {
       Scheduler scheduler, Membership membership, OwnershipSettings settings, Metrics metrics) {
     this.scheduler = scheduler;
     clock = scheduler::getEventNanos;
-    nextScanNanos = scheduler.getNanos();
     this.membership = membership;
     outbox = new PeerOutbox(scheduler, this::sendMessage);
     pending = new PendingCalls(settings.maxPendingRequests());
     forwardCount = metrics.getCounter("forwards_total");
     forwardNanos = metrics.getCounter("forward_nanoseconds_total");
     overloadCount = metrics.getCounter("refused_requests_total{reason=\"overloaded\"}");
-    timeoutCount = metrics.getCounter("refused_requests_total{reason=\"timeout\"}");
-    cutOffCount = metrics.getCounter("refused_requests_total{reason=\"cut_off\"}");
+    cutOffCount = metrics.getCounter(CallSweeper.CUT_OFF_COUNTER);
+    responder = new CallResponder(pending, forwardedCalls, outbox);
+    sweeper = new CallSweeper(scheduler, membership, pending, responder, this::route, metrics);
     metrics.setGauge("pending_requests", pending::getCount);
   }
 
@@ -101,7 +85,7 @@ public final class Router {
     }
     long nowNanos = scheduler.getNanos();
     if (message.getAnswersCount() > 0) {
-      answeringLogIds.add(senderLogId);
+      sweeper.recordAnswer(senderLogId);
     }
     prefetchCalls(message.getAnswersList());
     for (Answer answer : message.getAnswersList()) {
@@ -167,7 +151,9 @@ public final class Router {
   public void close() {
     stopAccepting();
     owner = null;
-    pending.selectCalls(call -> true).forEach(call -> finishCall(call, Refusals.STOPPED, true));
+    pending
+        .selectCalls(call -> true)
+        .forEach(call -> responder.finishCall(call, Refusals.STOPPED, true));
     outbox.flush();
   }
 
@@ -177,17 +163,16 @@ public final class Router {
 
   private void admitCall(Call call) {
     if (!accepting) {
-      sendAnswer(call, Refusals.STOPPED, true);
-    } else if (isCutOff()) {
+      responder.sendAnswer(call, Refusals.STOPPED, true);
+    } else if (membership.getConnectivity() == Connectivity.CUT_OFF) {
       cutOffCount.increment();
-      sendAnswer(call, Refusals.CUT_OFF, true);
+      responder.sendAnswer(call, Refusals.CUT_OFF, true);
     } else if (!pending.tryAdd(call, clock)) {
       overloadCount.increment();
-      sendAnswer(call, Refusals.OVERLOADED, false);
+      responder.sendAnswer(call, Refusals.OVERLOADED, false);
     } else {
       hasAdmittedCall = true;
-      scheduleSweep();
-      scanNoLaterThan(call.deadlineNanos);
+      sweeper.watchDeadline(call);
       arrivedCalls.add(call);
       if (arrivedCalls.size() == Prefetcher.GROUP_SIZE) {
         routeArrivedCalls();
@@ -213,7 +198,7 @@ public final class Router {
 
   /** Gives {@code call} its next location, from this replica's keys and view. */
   void route(Call call) {
-    if (releaseIfAnswered(call)) {
+    if (responder.releaseIfAnswered(call)) {
       return;
     }
     call.location = Location.LOCAL;
@@ -248,7 +233,7 @@ public final class Router {
   /** Returns a peer's call to it, and retries a local one shortly. */
   private void postponeCall(Call call) {
     if (call.callback == null) {
-      finishCall(call, Refusals.NO_OWNER, true);
+      responder.finishCall(call, Refusals.NO_OWNER, true);
     } else {
       delayCall(call);
     }
@@ -269,7 +254,7 @@ public final class Router {
   }
 
   void forwardCall(Call call, long logId, boolean toHolder) {
-    if (releaseIfAnswered(call)) {
+    if (responder.releaseIfAnswered(call)) {
       return;
     }
     if (call.forwardId == 0) {
@@ -278,7 +263,7 @@ public final class Router {
     call.location = Location.FORWARDED;
     call.targetLogId = logId;
     call.sentNanos = scheduler.getEventNanos();
-    scanNoLaterThan(call.sentNanos + UNRESPONSIVE_NANOS);
+    sweeper.watchForward(call);
     call.unresolvedCount++;
     forwardCount.increment();
     long timeoutMillis = NANOSECONDS.toMillis(Math.max(0, call.deadlineNanos - call.sentNanos));
@@ -311,7 +296,7 @@ public final class Router {
       return;
     }
     Status status = answer.getResponse().getStatus();
-    if (isRefusal(status)) {
+    if (CallResponder.isRefusal(status)) {
       call.unresolvedCount--;
     }
     boolean latest = call.location == Location.FORWARDED && call.attempt == answer.getAttempt();
@@ -321,19 +306,15 @@ public final class Router {
       } else {
         delayCall(call);
       }
-    } else if (latest || !(isRefusal(status) || status == Status.STATUS_UNKNOWN)) {
+    } else if (latest || !(CallResponder.isRefusal(status) || status == Status.STATUS_UNKNOWN)) {
       forwardNanos.add(nowNanos - call.sentNanos);
-      if (nowNanos - call.sentNanos > UNRESPONSIVE_NANOS
+      if (nowNanos - call.sentNanos > CallSweeper.UNRESPONSIVE_NANOS
           || (status == Status.STATUS_UNAVAILABLE
               && answer.getResponse().getErrorCode().equals(Refusals.OVERLOADED.getErrorCode()))) {
         pending.throttleKey(call, membership.getView().getCandidates().size(), nowNanos);
       }
       completeCall(call, answer.getResponse());
     }
-  }
-
-  private static boolean isRefusal(Status status) {
-    return status == Status.STATUS_REJECTED || status == Status.STATUS_UNAVAILABLE;
   }
 
   /** Returns whether there is capacity to keep a read's result until the log is confirmed open. */
@@ -344,65 +325,7 @@ public final class Router {
   }
 
   void completeCall(Call call, Response response) {
-    finishCall(call, response, false);
-  }
-
-  private void finishCall(Call call, Response response, boolean retry) {
-    if (releaseIfAnswered(call)) {
-      return;
-    }
-    call.location = Location.ANSWERED;
-    pending.remove(call);
-    answerCall(call, response, retry);
-  }
-
-  /**
-   * Answers a call without its outcome. One that waits for the store keeps its capacity until the
-   * owner returns it, or an outage would fill the owner's queues without bound.
-   */
-  private void expireCall(Call call, Response refusal, boolean retry) {
-    if (call.location == Location.LOCAL) {
-      call.location = Location.EXPIRED;
-      answerCall(call, refusal, retry);
-    } else {
-      finishCall(call, refusal, retry);
-    }
-  }
-
-  private boolean releaseIfAnswered(Call call) {
-    if (call.location == Location.EXPIRED) {
-      call.location = Location.ANSWERED;
-      pending.remove(call);
-    }
-    return call.isAnswered();
-  }
-
-  private void answerCall(Call call, Response response, boolean retry) {
-    if (call.forwardId != 0) {
-      forwardedCalls.removeCall(call);
-    }
-    // A conflict is permanent. Any other refusal says nothing about the unresolved attempts.
-    boolean uncertain =
-        isRefusal(response.getStatus())
-            && call.unresolvedCount > 0
-            && call.isWrite()
-            && !response.getErrorCode().equals(ErrorCodes.ID_CONFLICT);
-    sendAnswer(call, uncertain ? Refusals.toUnknown(response) : response, retry);
-  }
-
-  private void sendAnswer(Call call, Response response, boolean retry) {
-    if (call.callback != null) {
-      call.callback.accept(response);
-      return;
-    }
-    outbox
-        .getMessage(call.senderLogId, response.getResult().size())
-        .addAnswers(
-            Answer.newBuilder()
-                .setForwardId(call.senderForwardId)
-                .setAttempt(call.senderAttempt)
-                .setRetry(retry)
-                .setResponse(response));
+    responder.finishCall(call, response, false);
   }
 
   private void sendMessage(long logId, OwnershipMessage message) {
@@ -411,71 +334,5 @@ public final class Router {
     } else {
       membership.send(logId, message);
     }
-  }
-
-  private boolean isCutOff() {
-    return membership.getConnectivity() == Connectivity.CUT_OFF;
-  }
-
-  private void scheduleSweep() {
-    if (!sweepScheduled && pending.getCount() > 0) {
-      sweepScheduled = true;
-      scheduler.schedule(SWEEP_INTERVAL_NANOS, this::sweepCalls);
-    }
-  }
-
-  /** Applies deadlines and resends; one periodic pass is cheaper than a timer for each call. */
-  private void sweepCalls() {
-    if (isCutOff()) {
-      for (Call call : pending.selectCalls(call -> !call.isAnswered())) {
-        cutOffCount.increment();
-        expireCall(call, Refusals.CUT_OFF, true);
-      }
-    }
-    long nowNanos = scheduler.getNanos();
-    Set<Long> unresponsiveLogIds = new LinkedHashSet<>();
-    for (Call call : selectOverdueCalls(nowNanos)) {
-      if (nowNanos - call.deadlineNanos >= 0) {
-        timeoutCount.increment();
-        expireCall(call, Refusals.TIMEOUT, false);
-      } else {
-        unresponsiveLogIds.add(call.targetLogId);
-        if (nowNanos - call.sentNanos > RESEND_NANOS * Math.min(call.attempt, MAX_RESEND_FACTOR)) {
-          route(call);
-        }
-      }
-    }
-    unresponsiveLogIds.removeAll(answeringLogIds);
-    answeringLogIds.clear();
-    unresponsiveLogIds.forEach(membership::reportUnresponsive);
-    sweepScheduled = false;
-    scheduleSweep();
-  }
-
-  private void scanNoLaterThan(long nanos) {
-    if (nanos - nextScanNanos < 0) {
-      nextScanNanos = nanos;
-    }
-  }
-
-  /** Visits the calls only if one may be overdue, since each visit misses the cache. */
-  private List<Call> selectOverdueCalls(long nowNanos) {
-    if (nowNanos - nextScanNanos < 0) {
-      return List.of();
-    }
-    nextScanNanos = nowNanos + Long.MAX_VALUE / 2;
-    return pending.selectCalls(
-        call -> {
-          if (call.isAnswered()) {
-            return false;
-          }
-          long silenceNanos = call.sentNanos + UNRESPONSIVE_NANOS + 1;
-          long dueNanos =
-              call.location == Location.FORWARDED && silenceNanos - call.deadlineNanos < 0
-                  ? silenceNanos
-                  : call.deadlineNanos;
-          scanNoLaterThan(dueNanos);
-          return nowNanos - dueNanos >= 0;
-        });
   }
 }
