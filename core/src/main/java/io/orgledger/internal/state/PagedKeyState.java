@@ -15,7 +15,6 @@ import io.orgledger.internal.store.ObjectNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A key's state as a layout of immutable pages, plus buffers of entries and request ids. */
@@ -23,7 +22,6 @@ final class PagedKeyState implements KeyState {
   private static final long NANOS_PER_SECOND = 1_000_000_000;
   private static final int DELTA_OVERHEAD_BYTES = 16;
   private static final int OBJECT_OVERHEAD_BYTES = 600;
-  private static final int MAX_WARM_PAGE_COUNT = 1024;
 
   private final String key;
   private final StateContext context;
@@ -65,18 +63,12 @@ final class PagedKeyState implements KeyState {
     this.limits = new SizeLimits(entries, entryReader, context.settings.maxStateBytes());
     this.compactor = new IdCompactor(key, context);
     this.baseVersion = buffer.getLastVersion();
-    checkVersion(headName, baseVersion);
+    DeltaReplay.checkVersion(headName, baseVersion);
     if (ids.findFirstAfter(baseVersion) != ids.getRecords().getCount()) {
       throw new CorruptObjectException(headName, "an id is newer than version " + baseVersion);
     }
     advanceTo(buffer);
     idReader.setRuns(layout.idRuns(), ageSeconds);
-  }
-
-  private static void checkVersion(String source, long version) throws CorruptObjectException {
-    if (version < 0 || version > StateSettings.MAX_VERSION) {
-      throw new CorruptObjectException(source, "version " + version + " is out of range");
-    }
   }
 
   private void advanceTo(Delta delta) {
@@ -162,39 +154,7 @@ final class PagedKeyState implements KeyState {
 
   @Override
   public void applyDelta(Delta delta) throws CorruptObjectException {
-    String source = "log record of key " + key;
-    long lastVersion = delta.getLastVersion();
-    if (delta.getAfterVersion() > version || lastVersion <= version) {
-      throw new CorruptObjectException(
-          source,
-          "versions ("
-              + delta.getAfterVersion()
-              + ", "
-              + lastVersion
-              + "] do not follow "
-              + version);
-    }
-    checkVersion(source, lastVersion);
-    List<Item> items = Item.unpackChanges(source, delta.getItems());
-    IdRecords records = IdRecords.decode(source, delta.getIds());
-    long nextVersion = lastVersion;
-    for (int index = records.getCount() - 1; index >= 0; index--) {
-      if (records.getVersion(index) > nextVersion) {
-        throw new CorruptObjectException(source, "id " + index + " is out of version order");
-      }
-      nextVersion = records.getVersion(index);
-    }
-    if (delta.getCleared()) {
-      entries.clear(lastVersion);
-    }
-    for (int index = items.size() - 1; index >= 0; index--) {
-      entries.put(items.get(index), lastVersion);
-    }
-    for (int index = 0; index < records.getCount(); index++) {
-      if (records.getVersion(index) > version) {
-        ids.add(records, index);
-      }
-    }
+    DeltaReplay.replayDelta(key, delta, version, entries, ids);
     advanceTo(delta);
   }
 
@@ -240,23 +200,8 @@ final class PagedKeyState implements KeyState {
 
   @Override
   public WarmHint getWarmHint() {
-    Stream<PageAddress> filters =
-        layout.idRuns().stream()
-            .filter(run -> IdWindows.isRecent(run, ageSeconds))
-            .flatMap(run -> PageAddress.listFilters(key, run).stream());
-    Stream<PageAddress> hotLeaf =
-        Stream.ofNullable(entryReader.getLastLeaf())
-            .filter(leaf -> context.pages.getCache().findProtected(leaf) != null);
-    WarmHint.Builder hint = WarmHint.newBuilder();
-    Stream.concat(hotLeaf, filters)
-        .limit(MAX_WARM_PAGE_COUNT)
-        .forEach(
-            address ->
-                hint.addPagesBuilder()
-                    .setRound(address.round())
-                    .setPageId(address.pageId())
-                    .setFilterLength(address.length()));
-    return hint.build();
+    return WarmHints.createHint(
+        key, layout.idRuns(), ageSeconds, entryReader.getLastLeaf(), context.pages.getCache());
   }
 
   /** Returns the layout for a read, and records it for {@link #loadPages}. */
