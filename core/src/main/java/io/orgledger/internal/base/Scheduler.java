@@ -1,5 +1,7 @@
 package io.orgledger.internal.base;
 
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -25,6 +27,15 @@ public interface Scheduler {
 
   /** Runs {@code task} after the current event and the I/O that is ready, in submission order. */
   void execute(Runnable task);
+
+  /**
+   * Runs {@code computation} after the current event, possibly on another thread, and passes its
+   * result to {@code callback} on the protocol thread. The computation must not block, and may read
+   * only data that no longer changes, so its result does not depend on when it runs.
+   */
+  default <T> void computeAsync(Supplier<T> computation, Consumer<T> callback) {
+    execute(() -> callback.accept(computation.get()));
+  }
 
   /** Runs {@code task} once, no earlier than {@code delayNanos} from now. */
   Cancellable schedule(long delayNanos, Runnable task);

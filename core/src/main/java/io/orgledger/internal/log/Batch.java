@@ -33,11 +33,11 @@ final class Batch {
   }
 
   /** Adds the record of {@code key}, and returns false if it has none for this commit. */
-  boolean addKey(ListedKey key, int maxRecordBytes) {
+  boolean addKey(ListedKey key, int maxRecordBytes, WireBuffer drafts) {
     int previousLength = buffer.getLength();
     int start = buffer.beginField(RecordBatch.RECORDS_FIELD_NUMBER);
     long afterVersion = key.getLoggedVersion();
-    if (!key.writeRootRecord(maxRecordBytes, buffer)) {
+    if (!key.writeRootRecord(maxRecordBytes, drafts, buffer)) {
       buffer.truncate(previousLength);
       return false;
     }

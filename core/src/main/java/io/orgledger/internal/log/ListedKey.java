@@ -20,6 +20,12 @@ import org.jspecify.annotations.Nullable;
  * <= current}: the head holds the base, an accepted root the saved, and a sent root the logged one.
  */
 public final class ListedKey {
+  /** Bounds the size of a draft record, whose encoding may be wasted. */
+  private static final int MAX_DRAFTED_LOG_BYTES = 32 << 10;
+
+  /** Bounds the drafts of all keys while a commit is stalled. */
+  private static final int MAX_DRAFT_BUFFER_BYTES = 2 << 20;
+
   private final String key;
   private final byte[] keyBytes;
   private final long keyHash;
@@ -45,6 +51,11 @@ public final class ListedKey {
 
   /** The writes whose callbacks the log writer holds. */
   int pendingWriteCount;
+
+  // The position of the draft record in the log writer's buffer; a length of 0 means none.
+  private int draftOffset;
+  private int draftLength;
+  private long draftVersion;
 
   private record Waiter(long version, Runnable callback) {}
 
@@ -146,6 +157,23 @@ public final class ListedKey {
     }
   }
 
+  /**
+   * Encodes the next root record ahead of its commit, while the write that was just applied has the
+   * state in the CPU cache. Most keys get one write per commit; a second one discards the draft.
+   */
+  void updateDraft(WireBuffer drafts) {
+    draftLength = 0;
+    if (!dirty
+        && !deferred
+        && drafts.getLength() < MAX_DRAFT_BUFFER_BYTES
+        && requireNonNull(state).getLogBytes() <= MAX_DRAFTED_LOG_BYTES) {
+      draftOffset = drafts.getLength();
+      writeRecord(loggedVersion, drafts);
+      draftLength = drafts.getLength() - draftOffset;
+      draftVersion = getVersion();
+    }
+  }
+
   /** Loads what {@link #writeRecord} will use, for the keys that are not null. */
   static void prefetchRecords(@Nullable ListedKey[] keys) {
     int sum = 0;
@@ -153,8 +181,12 @@ public final class ListedKey {
     int stateCount = 0;
     for (ListedKey listed : keys) {
       if (listed != null && listed.state != null) {
-        states[stateCount++] = listed.state;
-        sum += listed.keyBytes.length + (int) listed.round;
+        if (listed.draftLength == 0) {
+          states[stateCount++] = listed.state;
+          sum += listed.keyBytes.length + (int) listed.round;
+        } else {
+          sum += listed.state.prefetchDelta(0);
+        }
       }
     }
     for (int depth = 0; depth <= KeyState.MAX_PREFETCH_DEPTH; depth++) {
@@ -238,15 +270,21 @@ public final class ListedKey {
    * case the caller truncates {@code output}. A requested release takes effect here, so that the
    * key serves for as long as possible.
    */
-  boolean writeRootRecord(int maxRecordBytes, WireBuffer output) {
+  boolean writeRootRecord(int maxRecordBytes, WireBuffer drafts, WireBuffer output) {
     if (onReleased != null && listing == Listing.LISTING_ACQUIRED) {
       listing = Listing.LISTING_RELEASED;
     }
+    int reusedLength = isServing() && draftVersion == getVersion() ? draftLength : 0;
+    draftLength = 0;
     if (deferred) {
       return false;
     }
     int start = output.getLength();
-    writeRecord(loggedVersion, output);
+    if (reusedLength > 0) {
+      output.writeBytes(drafts.getArray(), draftOffset, reusedLength);
+    } else {
+      writeRecord(loggedVersion, output);
+    }
     if (getVersion() == loggedVersion || output.getLength() - start <= maxRecordBytes) {
       loggedDueMillis = getNextDueMillis();
       markLogged(listing, getVersion());

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Prefetcher;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.base.WireBuffer;
 import io.orgledger.internal.log.RunBuilder.DeferredWrites;
 import io.orgledger.internal.proto.Listing;
 import io.orgledger.internal.proto.LogState;
@@ -48,6 +49,7 @@ public final class LogWriter {
   private final Metrics.Counter commitNanos;
   private final Metrics.Counter savedWriteCount;
   private final List<DeferredWrites> storedDeferredWrites = new ArrayList<>();
+  private WireBuffer drafts = new WireBuffer(0);
   private List<ListedKey> dirtyKeys = new ArrayList<>();
   private List<PendingWrite> pendingWrites = new ArrayList<>();
   private List<Runnable> commitCallbacks = new ArrayList<>();
@@ -121,6 +123,7 @@ public final class LogWriter {
     }
     pendingWrites.add(new PendingWrite(key, key.getVersion(), onSaved));
     key.pendingWriteCount++;
+    key.updateDraft(drafts);
     int writeCount = pendingWrites.size();
     if (CommitPacer.isBatchFull(writeCount) && !CommitPacer.isBatchFull(writeCount - 1)) {
       cancelTimer();
@@ -300,13 +303,14 @@ public final class LogWriter {
       key.dirty = false;
       boolean wasDeferred = key.deferred;
       boolean isRootFull = runSet.getBatchBytes() + batch.getSizeBytes() > MAX_ROOT_BYTES;
-      if (batch.addKey(key, isRootFull ? 0 : settings.maxRootRecordBytes())) {
+      if (batch.addKey(key, isRootFull ? 0 : settings.maxRootRecordBytes(), drafts)) {
         advancedKeys.add(key);
       }
       if (key.deferred && !wasDeferred) {
         runSet.deferKey(key);
       }
     }
+    drafts = new WireBuffer(drafts.getLength());
     if (batch.getSizeBytes() > 0) {
       runSet.addBatch(batch);
     }

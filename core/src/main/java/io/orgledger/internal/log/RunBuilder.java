@@ -51,8 +51,21 @@ final class RunBuilder {
     keys = new WireBuffer(keyCount * TYPICAL_KEY_BYTES);
   }
 
-  /** Encodes the next slice, and returns whether any key remains. */
-  boolean encodeSlice() {
+  boolean hasRemainingKeys() {
+    return position < inputs.getKeys().getKeyCount();
+  }
+
+  /**
+   * Encodes all slices if every key keeps its record, as in most spills of a busy replica. That
+   * reads only final fields of the keys, so any thread may call it.
+   */
+  void copyBatchRecords() {
+    while (inputs.areAllRecordsReusable() && hasRemainingKeys()) {
+      encodeSlice();
+    }
+  }
+
+  void encodeSlice() {
     Segment inputKeys = inputs.getKeys();
     int end = Math.min(inputKeys.getKeyCount(), position + SLICE_KEYS);
     int expectedBytes =
@@ -71,7 +84,6 @@ final class RunBuilder {
     }
     previousSliceBytes = slice.getLength();
     slices.add(slice.toByteString());
-    return position < inputKeys.getKeyCount();
   }
 
   private void prefetchGroup() {

@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class RunInputs {
   private final Segment keys;
   private final @Nullable EncodedRecord[] reusableRecords;
+  private int reusableCount;
 
+  /** Reads only final fields of the keys, so any thread may call it. */
   RunInputs(List<Batch> batches, List<Segment> segments) {
     List<EncodedRecord> records = new ArrayList<>();
     batches.forEach(batch -> records.addAll(batch.getRecords()));
@@ -39,6 +41,7 @@ final class RunInputs {
       }
       if (end == start + 1 && first < records.size()) {
         reusableRecords[keys.getKeyCount()] = records.get(first);
+        reusableCount++;
       }
       keys.addKey(key, entries.getKeyHash(first), afterVersion);
     }
@@ -52,6 +55,10 @@ final class RunInputs {
   /** Returns the record of the key at {@code index}, if one batch is its only input. */
   @Nullable EncodedRecord findReusableRecord(int index) {
     return reusableRecords[index];
+  }
+
+  boolean areAllRecordsReusable() {
+    return reusableCount == keys.getKeyCount();
   }
 
   /** Returns the indexes of {@code entries}, ordered by hash, key and round. */

@@ -233,23 +233,26 @@ final class RunSet {
                   onInstalled.accept(output);
                   startMaintenance();
                 });
-    // A separate event lets the root put that triggered this work leave first.
-    scheduler.execute(
-        () ->
-            encodeSlices(
-                new RunBuilder(new RunInputs(sourceBatches, sources), first == 0),
-                store != spillStore,
-                upload));
+    // The root put that triggered this work leaves first.
+    scheduler.computeAsync(
+        () -> {
+          RunBuilder builder = new RunBuilder(new RunInputs(sourceBatches, sources), first == 0);
+          builder.copyBatchRecords();
+          return builder;
+        },
+        builder -> encodeSlices(builder, store != spillStore, upload));
   }
 
   private void encodeSlices(
       RunBuilder builder, boolean isMerge, Consumer<RunBuilder.Output> onEncoded) {
-    long startNanos = scheduler.getNanos();
-    boolean hasMore = builder.encodeSlice();
-    if (isMerge) {
-      nextMergeNanos += MERGE_PAUSE_FACTOR * (scheduler.getNanos() - startNanos);
+    if (builder.hasRemainingKeys()) {
+      long startNanos = scheduler.getNanos();
+      builder.encodeSlice();
+      if (isMerge) {
+        nextMergeNanos += MERGE_PAUSE_FACTOR * (scheduler.getNanos() - startNanos);
+      }
     }
-    if (hasMore) {
+    if (builder.hasRemainingKeys()) {
       scheduler.execute(() -> encodeSlices(builder, isMerge, onEncoded));
     } else {
       onEncoded.accept(builder.build());

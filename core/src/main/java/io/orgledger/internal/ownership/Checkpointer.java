@@ -9,9 +9,9 @@ import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 
@@ -43,11 +43,20 @@ final class Checkpointer {
   private long logBytes;
   private long memoryBytes;
   private long lastScanNanos;
+  private long lastLogScanNanos;
+
+  private record Candidate(HeldKey key, long rank) implements Comparable<Candidate> {
+    @Override
+    public int compareTo(Candidate other) {
+      return Long.compare(rank, other.rank);
+    }
+  }
 
   Checkpointer(Owner owner) {
     this.owner = owner;
     settings = owner.context.settings();
     lastScanNanos = owner.getNanos();
+    lastLogScanNanos = lastScanNanos;
     owner.context.metrics().setGauge("log_bytes", () -> logBytes);
     owner.context.metrics().setGauge("state_memory_bytes", () -> memoryBytes);
   }
@@ -91,24 +100,36 @@ final class Checkpointer {
 
   void runTick() {
     long nowNanos = owner.getNanos();
-    long pausePerKey =
-        logBytes > settings.maxLogBytes() && queue.isEmpty()
-            ? URGENT_SCAN_PAUSE_NANOS_PER_KEY
-            : SCAN_PAUSE_NANOS_PER_KEY;
-    if (nowNanos - lastScanNanos < pausePerKey * owner.getHeldKeys().size()) {
+    long keyCount = owner.getHeldKeys().size();
+    if (nowNanos - lastScanNanos >= SCAN_PAUSE_NANOS_PER_KEY * keyCount) {
+      lastScanNanos = nowNanos;
+      scanKeys(nowNanos);
+    } else if (logBytes > settings.maxLogBytes()
+        && queue.isEmpty()
+        && nowNanos - lastLogScanNanos >= URGENT_SCAN_PAUSE_NANOS_PER_KEY * keyCount) {
+      // Reads no state, each of which would cost several cache misses.
+      queueLargestKeys(nowNanos);
+    } else {
       return;
     }
-    lastScanNanos = nowNanos;
+    startQueuedCheckpoints();
+  }
+
+  private void queueLargestKeys(long nowNanos) {
+    lastLogScanNanos = nowNanos;
+    queue.addAll(
+        selectExcess(logBytes, settings.maxLogBytes(), key -> key.logBytes, key -> -key.logBytes));
+  }
+
+  private void scanKeys(long nowNanos) {
     memoryBytes = 0;
     for (HeldKey held : owner.getHeldKeys()) {
-
       memoryBytes += getMemoryBytes(held);
       if (held.checkpointDueNanos != null && nowNanos - held.checkpointDueNanos >= 0) {
         queue.add(held);
       }
     }
-    queue.addAll(
-        selectExcess(logBytes, settings.maxLogBytes(), key -> key.logBytes, key -> -key.logBytes));
+    queueLargestKeys(nowNanos);
     for (HeldKey held :
         selectExcess(
             memoryBytes,
@@ -119,7 +140,6 @@ final class Checkpointer {
         queue.add(held);
       }
     }
-    startQueuedCheckpoints();
   }
 
   /** Returns the keys of lowest {@code rank} whose sizes bring {@code total} below the limit. */
@@ -128,19 +148,20 @@ final class Checkpointer {
     if (total <= limit) {
       return List.of();
     }
-    record Candidate(HeldKey key, long rank) {}
     List<Candidate> candidates = new ArrayList<>();
     for (HeldKey held : owner.getHeldKeys()) {
       if (size.applyAsLong(held) > 0) {
         candidates.add(new Candidate(held, rank.applyAsLong(held)));
       }
     }
-    candidates.sort(Comparator.comparingLong(Candidate::rank));
+    // Few keys are selected, so sorting all of them would be wasted.
+    PriorityQueue<Candidate> heap = new PriorityQueue<>(candidates);
     List<HeldKey> selected = new ArrayList<>();
     long excess = total - (long) (limit * (1 - HEADROOM_FRACTION));
-    for (int i = 0; i < candidates.size() && excess > 0; i++) {
-      selected.add(candidates.get(i).key());
-      excess -= size.applyAsLong(candidates.get(i).key());
+    while (excess > 0 && !heap.isEmpty()) {
+      HeldKey held = heap.remove().key();
+      selected.add(held);
+      excess -= size.applyAsLong(held);
     }
     return selected;
   }

@@ -18,6 +18,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -121,6 +122,28 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
       runScheduled = true;
     }
     submitToThread(runQueuedTasks);
+  }
+
+  /** Uses the store thread if there is one, since it is the least busy. */
+  @Override
+  public <T> void computeAsync(Supplier<T> computation, Consumer<T> callback) {
+    if (storeContext.nettyEventLoop().inEventLoop()) {
+      Scheduler.super.computeAsync(computation, callback);
+      return;
+    }
+    storeContext.runOnContext(
+        unused -> {
+          try {
+            T result = computation.get();
+            execute(() -> callback.accept(result));
+          } catch (RuntimeException | Error error) {
+            // Stops the loop, like the failure of any event.
+            execute(
+                () -> {
+                  throw error;
+                });
+          }
+        });
   }
 
   /** Runs {@code task} ahead of the queued tasks. Any thread; the caller bounds the number. */

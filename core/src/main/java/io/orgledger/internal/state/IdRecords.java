@@ -115,8 +115,8 @@ final class IdRecords implements Page {
   private void reserve(int addedCount) {
     int length = Math.multiplyExact(count + addedCount, RECORD_BYTES);
     if (length > bytes.length) {
-      // Slow growth, because 5,000 keys each keep a buffer.
-      bytes = Arrays.copyOf(bytes, length + (count / 4 + 8) * RECORD_BYTES);
+      // Less than doubling, because 5,000 keys each keep a buffer.
+      bytes = Arrays.copyOf(bytes, length + (count / 2 + 8) * RECORD_BYTES);
     }
   }
 

@@ -35,6 +35,25 @@ class EventLoopTest {
   }
 
   @Test
+  void computesOnAnotherThreadAndStopsIfTheComputationThrows() throws Exception {
+    var fatalError = new CompletableFuture<Throwable>();
+    try (var threaded = new EventLoop(fatalError::complete, /* separateIoThreads= */ true)) {
+      var onProtocolThread = new CompletableFuture<List<Boolean>>();
+      threaded.execute(
+          () ->
+              threaded.computeAsync(
+                  threaded::isProtocolThread,
+                  result ->
+                      onProtocolThread.complete(List.of(result, threaded.isProtocolThread()))));
+      assertThat(onProtocolThread.get()).containsExactly(false, true);
+
+      threaded.execute(() -> threaded.computeAsync(() -> Integer.parseInt("x"), result -> {}));
+      assertThat(fatalError.get()).isInstanceOf(NumberFormatException.class);
+      assertThat(threaded.isStopped()).isTrue();
+    }
+  }
+
+  @Test
   void runsTimersWhileATaskResubmitsItselfAndSkipsCancelledOnes() throws Exception {
     CompletableFuture<String> firstTimer = new CompletableFuture<>();
     loop.execute(
