@@ -14,8 +14,8 @@ class KeyThrottleTest {
   private final PendingCalls pending = new PendingCalls(CAPACITY);
 
   @Test
-  void admitsHalfOfTheCapacityForOneKey() {
-    assertThat(admitUntilRefused("hot", 0)).isEqualTo(CAPACITY / 2);
+  void admitsThreeQuartersOfTheCapacityForOneKey() {
+    assertThat(admitUntilRefused("hot", 0)).isEqualTo(CAPACITY / 4 * 3);
     assertThat(pending.tryAdd(createCall("other"), () -> 0)).isTrue();
   }
 
@@ -23,7 +23,7 @@ class KeyThrottleTest {
   void limitsAThrottledKeyToItsShareUntilTheThrottleExpires() {
     pending.throttleKey(createCall("hot"), REPLICA_COUNT, 0);
 
-    assertThat(admitUntilRefused("hot", 0)).isEqualTo(CAPACITY / 2 / REPLICA_COUNT);
+    assertThat(admitUntilRefused("hot", 0)).isEqualTo(CAPACITY / 4 * 3 / REPLICA_COUNT);
     assertThat(admitUntilRefused("other", 0)).isGreaterThan(CAPACITY / 4);
     assertThat(admitUntilRefused("hot", SECONDS.toNanos(2))).isPositive();
   }
