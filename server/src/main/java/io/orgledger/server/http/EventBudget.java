@@ -1,10 +1,18 @@
 package io.orgledger.server.http;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.function.LongSupplier;
+
 /**
  * Bounds the unanswered usage events of one event loop, so that overload is refused before a body
  * is parsed. A refusal by the key's owner costs about half as much as a saved write. Each
  * organization counts only up to a sixteenth of the limit, so a hot or stalled one cannot exhaust
- * it; the owner limits those. Confined to its event loop.
+ * it; the owner limits those.
+ *
+ * <p>A burst may use the whole limit. A backlog that lasts is limited to what the replicas answer
+ * in 300 ms: more would not raise the throughput, and every garbage collection copies the waiting
+ * events, which also delays the refusals. Confined to its event loop.
  */
 public final class EventBudget {
   /** About a quarter second of one protocol thread's work. */
@@ -15,27 +23,61 @@ public final class EventBudget {
 
   private static final int COUNTER_COUNT = 1 << 12;
 
-  private final int[] countsByOrgHash = new int[COUNTER_COUNT];
-  private final int limit;
-  private final int orgLimit;
-  private int eventCount;
+  /** Twice the latency of a write on a busy replica. */
+  private static final long MAX_BACKLOG_NANOS = MILLISECONDS.toNanos(300);
 
-  EventBudget(int limit) {
-    this.limit = limit;
-    orgLimit = limit / 16;
+  /** Spans several commits, whose answers arrive together. */
+  private static final long WINDOW_NANOS = MILLISECONDS.toNanos(250);
+
+  private final LongSupplier clock;
+  private final int[] countsByOrgHash = new int[COUNTER_COUNT];
+  private final int maxLimit;
+  private final int minLimit;
+  private final int orgLimit;
+  private int limit;
+  private int eventCount;
+  private long windowStartNanos;
+  private long windowAnswerCount;
+  private int windowMinEventCount;
+  private long previousBacklogLimit;
+
+  EventBudget(int maxLimit, LongSupplier clock) {
+    this.maxLimit = maxLimit;
+    this.clock = clock;
+    minLimit = maxLimit / 4;
+    orgLimit = maxLimit / 16;
+    limit = maxLimit;
+    windowStartNanos = clock.getAsLong();
   }
 
   /** Returns the budget for one of {@code loopCount} event loops in this JVM. */
   public static EventBudget createForLoop(int loopCount) {
     long heapLimit = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_EVENT / loopCount;
-    return new EventBudget((int) Math.min(MAX_EVENT_COUNT, heapLimit));
+    return new EventBudget((int) Math.min(MAX_EVENT_COUNT, heapLimit), System::nanoTime);
   }
 
   /** Refuses the request if the limit is reached. An admitted batch may exceed it. */
   public void checkCapacity() {
+    long nowNanos = clock.getAsLong();
+    if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
+      updateLimit(nowNanos);
+    }
     if (eventCount >= limit) {
       throw new Problem(429, "unavailable", "too many events in flight; nothing was applied");
     }
+  }
+
+  private void updateLimit(long nowNanos) {
+    long backlogLimit = windowAnswerCount * MAX_BACKLOG_NANOS / (nowNanos - windowStartNanos);
+    // The higher of two windows, so that one slow commit does not cause refusals.
+    long recentLimit = Math.max(backlogLimit, previousBacklogLimit);
+    boolean hasLastingBacklog = windowMinEventCount > orgLimit;
+    limit =
+        hasLastingBacklog ? (int) Math.max(minLimit, Math.min(maxLimit, recentLimit)) : maxLimit;
+    previousBacklogLimit = backlogLimit;
+    windowStartNanos = nowNanos;
+    windowAnswerCount = 0;
+    windowMinEventCount = eventCount;
   }
 
   /** Returns the unanswered events, without those of one organization beyond its share. */
@@ -55,6 +97,8 @@ public final class EventBudget {
   public void removeEvent(int counterIndex) {
     if (--countsByOrgHash[counterIndex] < orgLimit) {
       eventCount--;
+      windowAnswerCount++;
+      windowMinEventCount = Math.min(windowMinEventCount, eventCount);
     }
   }
 }

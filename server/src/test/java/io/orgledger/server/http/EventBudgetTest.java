@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 class EventBudgetTest {
   private static final int LIMIT = 160;
 
-  private final EventBudget budget = new EventBudget(LIMIT);
+  private long nowNanos;
+  private final EventBudget budget = new EventBudget(LIMIT, () -> nowNanos);
 
   @Test
   void refusesAtTheLimitUntilAnEventIsAnswered() {
@@ -29,6 +30,34 @@ class EventBudgetTest {
     IntStream.of(counterIndexes).forEach(budget::removeEvent);
     addEventsOfDistinctOrgs(LIMIT);
     assertThatThrownBy(budget::checkCapacity).isInstanceOf(Problem.class);
+  }
+
+  @Test
+  void admitsBurstButLowersTheLimitWhileBacklogLasts() {
+    int[] counterIndexes = addEventsOfDistinctOrgs(LIMIT / 2);
+    advanceWindow();
+    assertThatCode(budget::checkCapacity).doesNotThrowAnyException();
+    advanceWindow();
+    assertThatThrownBy(budget::checkCapacity).isInstanceOf(Problem.class);
+
+    IntStream.of(counterIndexes).forEach(budget::removeEvent);
+    advanceWindow();
+    addEventsOfDistinctOrgs(LIMIT - 1);
+    assertThatCode(budget::checkCapacity).doesNotThrowAnyException();
+  }
+
+  @Test
+  void keepsTheLimitWhileEventsAreAnsweredQuickly() {
+    addEventsOfDistinctOrgs(LIMIT - 1);
+    for (int window = 0; window < 4; window++) {
+      IntStream.range(0, LIMIT).forEach(index -> budget.removeEvent(budget.addEvent("quick")));
+      advanceWindow();
+      assertThatCode(budget::checkCapacity).doesNotThrowAnyException();
+    }
+  }
+
+  private void advanceWindow() {
+    nowNanos += 250_000_000;
   }
 
   private int[] addEventsOfDistinctOrgs(int count) {

@@ -258,6 +258,7 @@ public final class Report {
           .put("p50_ms", getMillis(writes, 50))
           .put("p99_ms", getMillis(writes, 99))
           .put("max_ms", getMillis(writes, 100))
+          .put("refusal_p99_ms", getMillis(getHistogram(Series.REFUSAL, second, second + 1), 99))
           .put("store_requests", countStoreRequests(second, second + 1));
     }
   }
