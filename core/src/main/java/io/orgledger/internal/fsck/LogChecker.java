@@ -193,7 +193,8 @@ final class LogChecker {
             List.of(),
             result -> {
               if (result instanceof LogReader.Records records) {
-                for (LogImage.KeyListing listing : records.image().getListings()) {
+                for (LogImage.KeyListing listing :
+                    records.image().getListings(records.image().getKeys())) {
                   unseenKeys.put(listing.key(), logId);
                   logIdsWithKeys.add(logId);
                 }

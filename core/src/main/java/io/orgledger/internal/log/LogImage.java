@@ -117,11 +117,16 @@ public final class LogImage {
         .orElse(null);
   }
 
-  /** Returns the keys that the log still has custody of. */
-  public List<KeyListing> getListings() {
+  /** Returns the keys that the log has a record of, including those that it has dropped. */
+  public List<String> getKeys() {
     Set<String> keys = new LinkedHashSet<>();
     runs.forEach(run -> keys.addAll(run.getKeys()));
     keys.addAll(new TreeSet<>(rootFragments.keySet()));
+    return List.copyOf(keys);
+  }
+
+  /** Returns the listings of those {@code keys} that the log still has custody of. */
+  public List<KeyListing> getListings(List<String> keys) {
     List<KeyListing> listings = new ArrayList<>();
     for (String key : keys) {
       KeyListing listing = findListing(key);

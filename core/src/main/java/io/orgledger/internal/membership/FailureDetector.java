@@ -75,6 +75,17 @@ final class FailureDetector {
     return link.refused || link.getSilentTicks(context.tick) >= context.suspicionTicks;
   }
 
+  /** See {@link Membership#isSuspected}. A tick earlier than a watch, since it seals nothing. */
+  boolean isSuspected(long logId) {
+    Member member = context.table.getRing().get(logId);
+    if (member == null || health.isCommitStalled()) {
+      return false;
+    }
+    Link link = links.getLink(member);
+    return link.getSilentTicks(context.tick) >= context.suspicionTicks - 1
+        || (link.commitStalled && !link.storeAnswering && !health.hasRecentFailure());
+  }
+
   /** Monitors past the members of a losing side, so that all their seals are seen at once. */
   void extendMonitoring() {
     lastExtensionTick = context.tick;

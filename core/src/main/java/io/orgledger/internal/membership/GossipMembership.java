@@ -155,6 +155,11 @@ public final class GossipMembership implements Membership {
   }
 
   @Override
+  public boolean isSuspected(long logId) {
+    return phase instanceof Serving serving && serving.detector().isSuspected(logId);
+  }
+
+  @Override
   public void reportSealed(long logId) {
     recordState(logId, Member.State.SEALED);
   }

@@ -32,6 +32,12 @@ public interface Membership {
    */
   void reportUnresponsive(long logId);
 
+  /**
+   * Returns whether this replica's pings indicate that the live log {@code logId} may be sealed
+   * soon. Overload does not cause that, nor does a store outage that this replica has noticed.
+   */
+  boolean isSuspected(long logId);
+
   /** Reports a root that was read or written as sealed. */
   void reportSealed(long logId);
 

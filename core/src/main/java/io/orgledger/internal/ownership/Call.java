@@ -50,6 +50,9 @@ final class Call {
   long sentNanos;
   int absentPageCount;
 
+  /** Its key's successor has been told to prefetch the key. */
+  boolean hinted;
+
   /** The capacity of {@link PendingCalls} that the call uses. */
   int unitCount;
 

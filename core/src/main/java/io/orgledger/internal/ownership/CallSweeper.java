@@ -30,6 +30,7 @@ final class CallSweeper {
   private final Membership membership;
   private final PendingCalls pending;
   private final CallResponder responder;
+  private final PrefetchHints hints;
   private final Consumer<Call> router;
   private final Metrics.Counter timeoutCount;
   private final Metrics.Counter cutOffCount;
@@ -47,12 +48,14 @@ final class CallSweeper {
       Membership membership,
       PendingCalls pending,
       CallResponder responder,
+      PrefetchHints hints,
       Consumer<Call> router,
       Metrics metrics) {
     this.scheduler = scheduler;
     this.membership = membership;
     this.pending = pending;
     this.responder = responder;
+    this.hints = hints;
     this.router = router;
     nextScanNanos = scheduler.getNanos();
     timeoutCount = metrics.getCounter("refused_requests_total{reason=\"timeout\"}");
@@ -105,6 +108,7 @@ final class CallSweeper {
     unresponsiveLogIds.removeAll(answeringLogIds);
     answeringLogIds.clear();
     unresponsiveLogIds.forEach(membership::reportUnresponsive);
+    hints.sendHints(unresponsiveLogIds);
     sweepScheduled = false;
     scheduleSweep();
   }

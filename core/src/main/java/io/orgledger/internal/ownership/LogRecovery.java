@@ -115,16 +115,21 @@ final class LogRecovery {
   }
 
   private void listKeys(LogReader.Records records) {
-    image = records.image();
-    List<KeyListing> listings = new ArrayList<>(image.getListings());
-    listings.sort(Comparator.comparingLong(listing -> View.hashText(listing.key())));
-    for (KeyListing listing : listings) {
-      waitingKeys.put(listing.key(), listing);
-      if (listing.nextDueMillis() != 0) {
-        keysWithTimers.add(listing);
-      }
-    }
-    runTick();
+    busy = true;
+    KeyLister.listKeys(
+        records.image(),
+        owner::schedule,
+        listings -> {
+          busy = false;
+          image = records.image();
+          for (KeyListing listing : listings) {
+            waitingKeys.put(listing.key(), listing);
+            if (listing.nextDueMillis() != 0) {
+              keysWithTimers.add(listing);
+            }
+          }
+          runTick();
+        });
   }
 
   /** Repeats offers without records, since scattered keys would need most of the log again. */

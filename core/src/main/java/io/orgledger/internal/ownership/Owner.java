@@ -47,6 +47,7 @@ public final class Owner {
   final OfferQueue offers;
   final Custody custody;
   final TakeoverSlots takeoverSlots;
+  final TakeoverPrefetches prefetches;
   final MovePacer pacer;
   final RecordLookups lookups;
   final Recoverer recoverer;
@@ -78,6 +79,7 @@ public final class Owner {
     offers = new OfferQueue(this);
     custody = new Custody(this);
     takeoverSlots = new TakeoverSlots(context.scheduler());
+    prefetches = new TakeoverPrefetches(this);
     recoverer = new Recoverer(this);
     noTakeoverReads = new NoTakeoverReads(this);
     lookups = new RecordLookups(this);
@@ -162,6 +164,7 @@ public final class Owner {
     checkpointer.runTick();
     handoffs.runTick();
     credits.expireCredits();
+    prefetches.expireEntries();
     custody.runTick();
     recoverer.runTick();
     lookups.runTick();
@@ -187,6 +190,7 @@ public final class Owner {
     message.getReadyKeysList().forEach(key -> handoffs.receiveCredit(senderLogId, key));
     message.getLookupsList().forEach(lookup -> lookups.answerLookup(senderLogId, lookup));
     message.getLocationsList().forEach(lookups::receiveLocations);
+    message.getPrefetchHintsList().forEach(prefetches::receiveHint);
     for (Acquired acquired : message.getAcquiredList()) {
       custody.onAcquired(acquired.getKey(), acquired.getRound());
       recoverer.onAcquired(acquired);

@@ -39,7 +39,7 @@ public record OwnershipSettings(
         SECONDS.toNanos(1),
         500,
         4 << 20,
-        6);
+        8);
   }
 
   public OwnershipSettings withCheckpointPeriodNanos(long nanos) {

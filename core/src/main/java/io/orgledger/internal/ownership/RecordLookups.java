@@ -73,6 +73,7 @@ final class RecordLookups {
         && member.state() == Member.State.SEALED
         && owner.recoverer.isMassFailure()
         && !owner.logReaders.hasSealedImage(logId)
+        && !owner.prefetches.hasIndexes(logId)
         && owner.getPreferredLogId(logId) != owner.getLogId();
   }
 

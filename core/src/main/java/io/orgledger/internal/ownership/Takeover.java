@@ -210,6 +210,11 @@ final class Takeover {
 
   private void readHead() {
     transitionTo(State.READING);
+    StoredHead prefetched = owner.prefetches.takeHead(key);
+    if (prefetched != null) {
+      inspectHead(prefetched);
+      return;
+    }
     int earlierCallCount = calls.size();
     long startNanos = owner.getNanos();
     getStore()
@@ -219,7 +224,7 @@ final class Takeover {
                 result -> {
                   owner.takeoverSlots.recordHeadRead(owner.getNanos() - startNanos);
                   if (result instanceof Found found) {
-                    inspectHead(found);
+                    decodeHead(found);
                   } else {
                     handleAbsentHead(earlierCallCount);
                   }
@@ -259,7 +264,7 @@ final class Takeover {
     return ((OperationRunner.Completed) outcome).response();
   }
 
-  private void inspectHead(Found found) {
+  private void decodeHead(Found found) {
     StoredHead stored;
     try {
       stored = StoredHead.decode(key, found);
@@ -267,6 +272,10 @@ final class Takeover {
       fail(String.valueOf(e.getMessage()));
       return;
     }
+    inspectHead(stored);
+  }
+
+  private void inspectHead(StoredHead stored) {
     Head head = stored.head();
     Offer offer =
         offers.stream()

@@ -82,6 +82,11 @@ final class FalsifiedMembership implements Membership {
   }
 
   @Override
+  public boolean isSuspected(long logId) {
+    return delegate.isSuspected(logId);
+  }
+
+  @Override
   public void reportSealed(long logId) {
     delegate.reportSealed(logId);
   }

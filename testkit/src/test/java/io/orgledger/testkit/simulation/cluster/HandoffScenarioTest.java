@@ -12,7 +12,9 @@ import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.model.Action.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,19 +57,58 @@ class HandoffScenarioTest {
     SimulatedReplica b = scenario.startReplica("b");
     List<String> keys = Scenario.findKeys("a", "b").limit(1000).toList();
     saveWriteToEachKey(a, keys);
+    int[] headReadCount = {0};
+    Set<String> writtenNames = new HashSet<>();
+    scenario.store.setFaultSelector(
+        request -> {
+          if (request.isPut(ObjectNames.HEAD_PREFIX)) {
+            writtenNames.add(request.name());
+          } else if (request.isGet(ObjectNames.HEAD_PREFIX)) {
+            // A hedged put reads its head back if one attempt is rejected.
+            headReadCount[0] += writtenNames.contains(request.name()) ? 0 : 1;
+          }
+          return StoreFault.NONE;
+        });
     a.drain(Duration.ofSeconds(20));
     scenario.world.runFor(Duration.ofSeconds(1));
     assertThat(keys).anyMatch(a::holdsKey).anyMatch(b::holdsKey);
-    int[] headReadCount = {0};
-    scenario.store.setFaultSelector(
-        request -> {
-          headReadCount[0] += request.isGet(ObjectNames.HEAD_PREFIX) ? 1 : 0;
-          return StoreFault.NONE;
-        });
 
     saveWriteToEachKey(b, keys);
 
     assertThat(headReadCount[0]).isZero();
+  }
+
+  @Test
+  void drainsAtMinimumRateToSuccessorWhoseTimersLag() {
+    SimulatedReplica a = scenario.startReplica("a");
+    SimulatedReplica b = scenario.startReplica("b");
+    List<String> keys = Scenario.findKeys("a", "b").limit(600).toList();
+    saveWriteToEachKey(a, keys);
+
+    a.drain(Duration.ofSeconds(20));
+    for (int millis = 0; millis < 4000; millis += 25) {
+      b.getProcess().pause();
+      scenario.world.runFor(Duration.ofMillis(20));
+      b.getProcess().resume();
+      scenario.world.runFor(Duration.ofMillis(5));
+    }
+
+    assertThat(keys).allMatch(b::holdsKey);
+  }
+
+  @Test
+  void takesOverRequestedKeyBeforeRecovererHasListedLargeLog() {
+    SimulatedReplica a = scenario.startReplica("a");
+    SimulatedReplica b = scenario.startReplica("b");
+    List<String> keys = Scenario.findKeys("a", "b").limit(5000).toList();
+    saveWriteToEachKey(a, keys);
+    a.getProcess().crash();
+
+    saveWriteToEachKey(b, keys.subList(0, 1));
+
+    assertThat(keys.stream().filter(b::holdsKey)).containsExactly(keys.get(0));
+    scenario.world.waitUntil(() -> b.getMetric("retired_logs_total") == 1, Duration.ofMinutes(1));
+    assertThat(keys).allMatch(b::holdsKey);
   }
 
   @Test

@@ -1,0 +1,63 @@
+package io.orgledger.internal.ownership;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.orgledger.internal.log.LogImage;
+import io.orgledger.internal.log.LogImage.KeyListing;
+import io.orgledger.internal.membership.View;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * Lists the keys of a sealed log in slices. In one event that would block the recoverer's own
+ * takeovers for hundreds of milliseconds, since the JVM has not compiled this code before a crash.
+ */
+final class KeyLister {
+  private static final int MIN_SLICE_KEY_COUNT = 100;
+  private static final int MAX_SLICE_COUNT = 100;
+  private static final long PAUSE_NANOS = MILLISECONDS.toNanos(10);
+
+  private final LogImage image;
+  private final List<String> keys;
+  private final BiConsumer<Long, Runnable> timer;
+  private final Consumer<List<KeyListing>> callback;
+  private final List<HashedListing> listings = new ArrayList<>();
+
+  private record HashedListing(long keyHash, KeyListing listing) {}
+
+  private KeyLister(
+      LogImage image, BiConsumer<Long, Runnable> timer, Consumer<List<KeyListing>> callback) {
+    this.image = image;
+    this.timer = timer;
+    this.callback = callback;
+    keys = image.getKeys();
+  }
+
+  /**
+   * Gives {@code callback} the listings in the order of the runs, which is by key hash.
+   *
+   * @param timer runs a task after a delay in nanoseconds
+   */
+  static void listKeys(
+      LogImage image, BiConsumer<Long, Runnable> timer, Consumer<List<KeyListing>> callback) {
+    new KeyLister(image, timer, callback).listSlice(0);
+  }
+
+  private void listSlice(int start) {
+    int end =
+        Math.min(keys.size(), start + Math.max(MIN_SLICE_KEY_COUNT, keys.size() / MAX_SLICE_COUNT));
+    for (KeyListing listing : image.getListings(keys.subList(start, end))) {
+      listings.add(new HashedListing(View.hashText(listing.key()), listing));
+    }
+    if (end < keys.size()) {
+      timer.accept(PAUSE_NANOS, () -> listSlice(end));
+      return;
+    }
+    // The keys of each run are in this order already, so the sort only merges.
+    listings.sort(Comparator.comparingLong(HashedListing::keyHash));
+    callback.accept(listings.stream().map(HashedListing::listing).toList());
+  }
+}

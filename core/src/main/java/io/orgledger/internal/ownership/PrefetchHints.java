@@ -1,0 +1,53 @@
+package io.orgledger.internal.ownership;
+
+import io.orgledger.internal.membership.Member;
+import io.orgledger.internal.membership.Membership;
+import io.orgledger.internal.membership.View;
+import io.orgledger.internal.ownership.Call.Location;
+import io.orgledger.internal.proto.PrefetchHint;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Tells successors which keys have calls waiting at a suspect; see {@link TakeoverPrefetches}. */
+final class PrefetchHints {
+  private final Membership membership;
+  private final PendingCalls pending;
+  private final PeerOutbox outbox;
+
+  PrefetchHints(Membership membership, PendingCalls pending, PeerOutbox outbox) {
+    this.membership = membership;
+    this.pending = pending;
+    this.outbox = outbox;
+  }
+
+  /** Sends one hint for each call that waits at a suspect among {@code unresponsiveLogIds}. */
+  void sendHints(Set<Long> unresponsiveLogIds) {
+    Set<Long> suspectLogIds = new HashSet<>(unresponsiveLogIds);
+    suspectLogIds.removeIf(logId -> !membership.isSuspected(logId));
+    if (suspectLogIds.isEmpty()) {
+      return;
+    }
+    // Members that are unresponsive together, as in a split, are probably sealed together.
+    View survivors = excludeMembers(membership.getView(), unresponsiveLogIds);
+    for (Call call :
+        pending.selectCalls(
+            call ->
+                call.location == Location.FORWARDED
+                    && !call.hinted
+                    && suspectLogIds.contains(call.targetLogId))) {
+      call.hinted = true;
+      Member successor = survivors.findPreferredOwner(call.keyHash);
+      if (successor != null && !call.isNoTakeoverRead()) {
+        outbox
+            .getMessage(successor.logId(), call.getKey().length())
+            .addPrefetchHints(
+                PrefetchHint.newBuilder().setKey(call.getKey()).setLogId(call.targetLogId));
+      }
+    }
+  }
+
+  private static View excludeMembers(View view, Set<Long> logIds) {
+    return new View(
+        view.getCandidates().stream().filter(member -> !logIds.contains(member.logId())).toList());
+  }
+}

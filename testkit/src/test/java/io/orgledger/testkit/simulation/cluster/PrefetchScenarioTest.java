@@ -1,0 +1,118 @@
+package io.orgledger.testkit.simulation.cluster;
+
+import static io.orgledger.testkit.simulation.cluster.Scenario.HEAD_NAME;
+import static io.orgledger.testkit.simulation.cluster.Scenario.KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.internal.proto.LogState;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.testkit.simulation.StoreFault;
+import io.orgledger.testkit.simulation.StoreRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A successor reads a key while its holder is suspected, and takes it over after the seal. */
+class PrefetchScenarioTest {
+  /** With this many writes, some are in a run. */
+  private static final int WRITE_COUNT = 300;
+
+  private final Scenario scenario = new Scenario(ClusterSettings.DEFAULT);
+  private final SimulatedReplica holder = scenario.startReplica("a");
+  private final SimulatedReplica successor = scenario.startReplica("b");
+  private final SimulatedReplica entryPoint = scenario.startReplica("c");
+  private final long holderLogId = holder.getLogId();
+
+  PrefetchScenarioTest() {
+    scenario.saveWrites(entryPoint, WRITE_COUNT);
+    assertThat(scenario.audit.getRoot(holderLogId).getRunsCount()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsNoHeadOrRunBetweenSealAndHeadPut(boolean holderAnswersPings) {
+    if (holderAnswersPings) {
+      scenario.store.disconnectClient(holder.getAddress());
+    } else {
+      scenario.isolateReplica(holder);
+    }
+    Call call = scenario.submitWrite(entryPoint);
+    scenario.waitForLogState(holderLogId, LogState.LOG_STATE_SEALED);
+    List<String> requestedNames = new ArrayList<>();
+    scenario.store.setFaultSelector(
+        request -> {
+          if (isKeyRequest(request)) {
+            requestedNames.add(request.name());
+          }
+          return StoreFault.NONE;
+        });
+
+    scenario.waitUntil(() -> scenario.getHead().getLogId() == successor.getLogId());
+
+    assertThat(requestedNames).as("only the head put").containsExactly(HEAD_NAME);
+    assertThat(scenario.waitForResponse(call)).matches(Call::isAcknowledged);
+    assertThat(scenario.readStoredVersion(KEY)).isEqualTo(WRITE_COUNT + 1);
+  }
+
+  @Test
+  void keepsWritesThatHolderSavesAfterPrefetch() {
+    scenario.world.getNetwork().partition(List.of("a"), List.of("b", "c"));
+    Call call = scenario.submitWrite(entryPoint);
+    waitForPrefetch();
+    // The partition ends before the holder yields, and the holder then saves further writes.
+    scenario.healAll();
+    scenario.waitForResponse(call);
+    scenario.saveWrites(holder, 3);
+    holder.getProcess().crash();
+
+    scenario.saveWrites(entryPoint, 1);
+
+    assertThat(successor.getMetric("takeover_prefetch_hits_total")).isEqualTo(1);
+    assertThat(scenario.readStoredVersion(KEY)).isEqualTo(WRITE_COUNT + 5);
+  }
+
+  @Test
+  void leavesKeyAtHolderThatRecovers() {
+    long round = scenario.getHead().getRound();
+    scenario.isolateReplica(holder);
+    Call call = scenario.submitWrite(entryPoint);
+    waitForPrefetch();
+    scenario.healAll();
+    assertThat(scenario.waitForResponse(call)).matches(Call::isAcknowledged);
+    scenario.world.runFor(Duration.ofSeconds(5));
+    assertThat(scenario.getHead().getRound()).isEqualTo(round);
+
+    holder.getProcess().crash();
+    scenario.saveWrites(entryPoint, 1);
+
+    assertThat(successor.getMetric("takeover_prefetch_hits_total")).as("expired").isZero();
+  }
+
+  @Test
+  void prefetchesNothingInStoreOutage() {
+    // An idle entry point would notice the outage only after its first hint.
+    String localKey = Scenario.findKeys("c", "a", "b").findFirst().orElseThrow();
+    scenario.saveWrite(entryPoint, scenario.createWrite(localKey));
+    scenario.store.setFaultSelector(request -> StoreFault.TIME_OUT);
+    scenario.cluster.submitWrite(entryPoint, scenario.createWrite(localKey), Scenario.TIMEOUT);
+    scenario.submitWrite(entryPoint);
+
+    scenario.world.runFor(Duration.ofSeconds(5));
+
+    assertThat(successor.getMetric("takeover_prefetches_total")).isZero();
+  }
+
+  private void waitForPrefetch() {
+    scenario.waitUntil(() -> successor.getMetric("takeover_prefetches_total") > 0);
+    scenario.world.runFor(Duration.ofMillis(100));
+  }
+
+  private boolean isKeyRequest(StoreRequest request) {
+    return request.clientAddress().equals(successor.getAddress())
+        && (request.name().equals(HEAD_NAME)
+            || request.name().startsWith(ObjectNames.getRunPrefix(holderLogId)));
+  }
+}
