@@ -39,7 +39,9 @@ public final class DirectStoreReader implements StoreReader {
         "read key " + Messages.checkKey(key),
         operation ->
             StoredKey.load(
-                operation, key, stored -> new KeyScan(operation, stored, visitor).start()));
+                operation,
+                key,
+                stored -> stored.preloadPages(new KeyScan(operation, stored, visitor)::start)));
   }
 
   @Override

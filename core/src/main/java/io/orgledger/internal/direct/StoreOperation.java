@@ -16,6 +16,7 @@ final class StoreOperation<T> {
   private final String description;
   private final CompletableFuture<T> future;
   private Scheduler.Cancellable timeoutTimer;
+  private long preloadBytes;
   private boolean finished;
 
   StoreOperation(StoreWorker worker, String description, CompletableFuture<T> future) {
@@ -34,6 +35,14 @@ final class StoreOperation<T> {
     if (!finished) {
       timeoutTimer = scheduleTimeout();
     }
+  }
+
+  /** Replaces this operation's reservation with at most {@code maxBytes}, and returns its size. */
+  long reservePreloadBytes(long maxBytes) {
+    session.freePreloadBytes += preloadBytes;
+    preloadBytes = Math.min(maxBytes, session.freePreloadBytes);
+    session.freePreloadBytes -= preloadBytes;
+    return preloadBytes;
   }
 
   /** Runs {@code callback} on the callback executor with no timeout, then {@code next} here. */
@@ -86,6 +95,7 @@ final class StoreOperation<T> {
     if (!finished) {
       finished = true;
       session.operationCount--;
+      session.freePreloadBytes += preloadBytes;
       timeoutTimer.cancel();
       worker.finish(future, completion);
     }

@@ -17,6 +17,7 @@ import io.orgledger.internal.store.StoreClient;
  */
 final class StoreSession {
   private static final int LOG_CACHE_HEAP_DIVISOR = 8;
+  private static final int PRELOAD_HEAP_DIVISOR = 16;
 
   /** Keys are seldom read twice, and the pages in use are pinned. */
   private static final StateSettings STATE_SETTINGS = StateSettings.DEFAULT.withCacheBytes(8 << 20);
@@ -24,6 +25,9 @@ final class StoreSession {
   final StoreClient client;
   final StateStore states;
   final StoredKeyLoader loader;
+
+  /** The heap that operations may still reserve for preloaded pages. */
+  long freePreloadBytes = Runtime.getRuntime().maxMemory() / PRELOAD_HEAP_DIVISOR;
 
   int operationCount;
   boolean retired;

@@ -14,6 +14,9 @@ import java.util.function.Consumer;
 final class StoredKey {
   private static final int MAX_RESTART_COUNT = 19;
 
+  /** The ids of about 3 s at 50,000 writes a second; older runs last long enough to be streamed. */
+  private static final long MAX_PRELOADED_ID_BYTES = 4 << 20;
+
   /** 0 if the key has no head. */
   final long round;
 
@@ -26,7 +29,8 @@ final class StoredKey {
       StoreOperation<?> operation,
       String key,
       Consumer<StoredKey> onLoaded,
-      Set<String> absentPages) {}
+      Set<String> absentPages,
+      PagePins preloadedPages) {}
 
   private StoredKey(Reading reading, long round, KeyState state) {
     this.reading = reading;
@@ -39,7 +43,7 @@ final class StoredKey {
    * version, whenever a read finds that a checkpoint has deleted one of its pages.
    */
   static void load(StoreOperation<?> operation, String key, Consumer<StoredKey> onLoaded) {
-    load(new Reading(operation, key, onLoaded, new HashSet<>()));
+    load(new Reading(operation, key, onLoaded, new HashSet<>(), new PagePins()));
   }
 
   private static void load(Reading reading) {
@@ -61,9 +65,34 @@ final class StoredKey {
     }
   }
 
+  /**
+   * Runs {@code next}, which reads the whole key. If an earlier pass lost a page to a checkpoint,
+   * first loads the short-lived pages in parallel. Pages are immutable, so those that a later
+   * version still references are kept across passes, and each pass has fewer to load.
+   */
+  void preloadPages(Runnable next) {
+    if (reading.absentPages.isEmpty()) {
+      next.run();
+      return;
+    }
+    long reservedBytes =
+        reading.operation.reservePreloadBytes(MAX_PRELOADED_ID_BYTES + state.getStateBytes());
+    long idBytes = Math.min(reservedBytes, MAX_PRELOADED_ID_BYTES);
+    pinPages(reservedBytes - idBytes, idBytes, next);
+  }
+
+  private void pinPages(long maxEntryBytes, long maxIdBytes, Runnable next) {
+    state.pinPages(maxEntryBytes, maxIdBytes, reading.preloadedPages);
+    if (reading.preloadedPages.hasMisses()) {
+      loadPages(reading.preloadedPages, () -> pinPages(maxEntryBytes, maxIdBytes, next));
+    } else {
+      next.run();
+    }
+  }
+
   /** Runs {@code reader} until it misses no page, and passes its last result to {@code next}. */
   <T> void read(BiFunction<StateReader, PagePins, T> reader, Consumer<T> next) {
-    read(reader, new PagePins(), next);
+    read(reader, reading.preloadedPages.copyPages(), next);
   }
 
   private <T> void read(

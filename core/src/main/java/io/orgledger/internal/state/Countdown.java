@@ -5,7 +5,7 @@ import io.orgledger.internal.state.KeyState.PageFailure;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Waits for a number of concurrent operations, then reports the last failure, or null. */
+/** Waits for a number of concurrent operations, then reports one failure, or null. */
 final class Countdown {
   private final Consumer<@Nullable PageFailure> callback;
   private int remainingCount;
@@ -26,7 +26,10 @@ final class Countdown {
   }
 
   void fail(PageFailure newFailure) {
-    failure = newFailure;
+    // Independent of the order of completion, so that a repeated load names the same lost page.
+    if (failure == null || newFailure.reason().compareTo(failure.reason()) < 0) {
+      failure = newFailure;
+    }
     succeed();
   }
 }

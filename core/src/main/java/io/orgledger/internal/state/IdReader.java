@@ -128,10 +128,14 @@ final class IdReader {
     return match;
   }
 
-  /** Returns the page with index {@code cursor}, counted over all runs, or else the buffer. */
+  /**
+   * Returns the page with index {@code cursor}, counted over all runs, or else the buffer. The
+   * newest run is first, since a merge replaces a run the sooner the smaller it is.
+   */
   RequestBatch scan(long cursor, PagePins pins) {
     long pageIndex = cursor;
-    for (IdRun run : runs) {
+    for (int index = runs.size() - 1; index >= 0; index--) {
+      IdRun run = runs.get(index);
       if (pageIndex < run.getPagesCount()) {
         PageAddress address =
             PageAddress.ofFilter(key, run.getRound(), run.getPages((int) pageIndex)).toIdPage();

@@ -110,10 +110,18 @@ public interface KeyState {
       List<Mutation> mutations, List<StoredRequest> requests, long nowMillis, long nextDueMillis);
 
   /**
-   * Returns one batch of the retained request ids. The first {@code cursor} is 0; later ones are
-   * valid while the state is unchanged. Use new pins for each batch.
+   * Returns one batch of the retained request ids, from the newest run to the oldest. The first
+   * {@code cursor} is 0; later ones are valid while the state is unchanged. Use new pins for each
+   * batch.
    */
   RequestBatch scanRequests(long cursor, PagePins pins);
+
+  /**
+   * Pins the first {@code maxEntryBytes} of the tree and the newest {@code maxIdBytes} of request
+   * ids, and unpins other pages, so {@code pins} may come from an earlier version of the key.
+   * Records misses without throwing: load them and repeat the call until there are none.
+   */
+  void pinPages(long maxEntryBytes, long maxIdBytes, PagePins pins);
 
   /** Returns the timestamp below which ids may have been dropped, or 0 if none has been. */
   long getRequestFloorMillis();

@@ -33,6 +33,19 @@ public final class PagePins {
     return misses != null;
   }
 
+  /** Returns new pins with the same pages, and no misses. */
+  public PagePins copyPages() {
+    PagePins copy = new PagePins();
+    copy.pages = pages == null ? null : new HashMap<>(pages);
+    return copy;
+  }
+
+  void retainPages(Set<PageAddress> addresses) {
+    if (pages != null) {
+      pages.keySet().retainAll(addresses);
+    }
+  }
+
   @Nullable Page find(PageAddress address) {
     return pages == null ? null : pages.get(address);
   }

@@ -93,7 +93,7 @@ final class PageStore {
     return page;
   }
 
-  /** Loads, caches and pins all misses of {@code pins}, then reports the last failure or null. */
+  /** Loads, caches and pins all misses of {@code pins}, then reports one failure or null. */
   void loadMisses(PagePins pins, Priority priority, Consumer<@Nullable PageFailure> callback) {
     List<PageAddress> misses = pins.takeMisses();
     Countdown countdown = new Countdown(scheduler, misses.size(), callback);

@@ -304,6 +304,12 @@ final class PagedKeyState implements KeyState {
   }
 
   @Override
+  public void pinPages(long maxEntryBytes, long maxIdBytes, PagePins pins) {
+    new PagePreload(key, context.pages, pins)
+        .pinPages(getVisibleRoot(beginRead(pins)), maxEntryBytes, layout.idRuns(), maxIdBytes);
+  }
+
+  @Override
   public long getRequestFloorMillis() {
     return layout.idFloorMillis();
   }
