@@ -62,7 +62,7 @@ class MemoryBoundTest {
     }
 
     assertThat(responses.stream().filter(response -> !isOverloaded(response)).count())
-        .isEqualTo(CAPACITY / 2);
+        .isEqualTo(CAPACITY / 4 * 3);
 
     bucket.world.getStore().heal();
     bucket.world.waitUntil(() -> replica.getMetric("pending_requests") == 0, GoldenBucket.TIMEOUT);
