@@ -12,7 +12,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * with that of the peers, so an overloaded fleet or a slow store seals nobody.
  */
 final class OverloadRule {
-  private static final long MIN_WAIT_NANOS = SECONDS.toNanos(3);
+  private static final long MIN_WAIT_NANOS = SECONDS.toNanos(5);
 
   /** A peer has capacity if its wait is shorter by this factor. */
   private static final int WAIT_RATIO = 3;

@@ -16,7 +16,7 @@ class OverloadRuleTest {
     Fleet fleet = Fleet.start(2, LARGE_REPLICA_COUNT);
     fleet.replicas.forEach(replica -> replica.takeoverWaitNanos = SECONDS.toNanos(1));
     FakeReplica slowReplica = fleet.get(0);
-    slowReplica.takeoverWaitNanos = SECONDS.toNanos(4);
+    slowReplica.takeoverWaitNanos = SECONDS.toNanos(6);
 
     assertThat(fleet.waitUntilFirstAreSealed(1)).isLessThan(1000);
 
@@ -33,7 +33,7 @@ class OverloadRuleTest {
     Fleet fleet = Fleet.start(2, LARGE_REPLICA_COUNT);
 
     // The waits grow together, and the slowest replica's is twice that of the fastest.
-    for (long millis = 100; millis <= 10_000; millis += 100) {
+    for (long millis = 100; millis <= 15_000; millis += 100) {
       for (int index = 0; index < LARGE_REPLICA_COUNT; index++) {
         fleet.get(index).takeoverWaitNanos = millis * (index % 3 + 2) * 250_000;
       }
