@@ -55,7 +55,7 @@ class LargeFleetScenarioTest {
 
     crashed.forEach(replica -> replica.getProcess().crash());
     // Paced offers would need 1.4 s after the seals.
-    scenario.world.runFor(Duration.ofMillis(1000));
+    scenario.world.runFor(Duration.ofSeconds(1));
     writeKeys(keys);
 
     assertThat(
