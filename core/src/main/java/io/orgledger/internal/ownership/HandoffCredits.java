@@ -19,12 +19,15 @@ final class HandoffCredits {
   private static final int MAX_QUEUED_PROPOSALS = 8192;
   private static final long CREDIT_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
+  /** A drain proposes its last key after 3 s, and needs 0.5 s from its credit to the exit. */
+  private static final long MAX_DRAIN_DELAY_NANOS = SECONDS.toNanos(1);
+
   private final Owner owner;
   private final Map<String, QueuedProposal> drainProposals = new LinkedHashMap<>();
   private final Map<String, QueuedProposal> joinProposals = new LinkedHashMap<>();
   private final Map<String, Credit> creditsByKey = new LinkedHashMap<>();
 
-  private record QueuedProposal(long holderLogId, Proposal proposal) {}
+  private record QueuedProposal(long holderLogId, Proposal proposal, long arrivalNanos) {}
 
   private record Credit(long holderLogId, long grantNanos) {}
 
@@ -35,7 +38,9 @@ final class HandoffCredits {
   void receiveProposal(long holderLogId, Proposal proposal) {
     Map<String, QueuedProposal> queue = proposal.getDraining() ? drainProposals : joinProposals;
     if (queue.size() < MAX_QUEUED_PROPOSALS && isAcceptable(proposal)) {
-      queue.put(proposal.getKey(), new QueuedProposal(holderLogId, proposal));
+      QueuedProposal repeated = queue.get(proposal.getKey());
+      long arrivalNanos = repeated == null ? owner.getNanos() : repeated.arrivalNanos();
+      queue.put(proposal.getKey(), new QueuedProposal(holderLogId, proposal, arrivalNanos));
       grantCredits();
     }
   }
@@ -73,14 +78,14 @@ final class HandoffCredits {
   }
 
   void grantCredits() {
-    grantCredits(drainProposals, MovePacer.Cause.DRAIN);
-    grantCredits(joinProposals, MovePacer.Cause.JOIN);
+    grantCredits(drainProposals);
+    grantCredits(joinProposals);
   }
 
-  private void grantCredits(Map<String, QueuedProposal> queue, MovePacer.Cause cause) {
+  private void grantCredits(Map<String, QueuedProposal> queue) {
     while (creditsByKey.size() < MAX_CREDITS
         && !queue.isEmpty()
-        && owner.pacer.tryAcquirePermit(cause)) {
+        && owner.pacer.tryAcquirePermit(getCause(queue.values().iterator().next()))) {
       Iterator<QueuedProposal> iterator = queue.values().iterator();
       QueuedProposal queued = iterator.next();
       iterator.remove();
@@ -88,6 +93,15 @@ final class HandoffCredits {
         grantCredit(queued);
       }
     }
+  }
+
+  private MovePacer.Cause getCause(QueuedProposal queued) {
+    if (!queued.proposal().getDraining()) {
+      return MovePacer.Cause.JOIN;
+    }
+    return owner.getNanos() - queued.arrivalNanos() < MAX_DRAIN_DELAY_NANOS
+        ? MovePacer.Cause.DRAIN
+        : MovePacer.Cause.OVERDUE_DRAIN;
   }
 
   private void grantCredit(QueuedProposal queued) {

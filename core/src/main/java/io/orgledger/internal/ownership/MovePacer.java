@@ -13,7 +13,7 @@ final class MovePacer {
   private static final double INITIAL_KEYS_PER_SECOND = 100;
   private static final double MAX_KEYS_PER_SECOND = 4000;
 
-  /** A drain gets this rate at any lag. With 9 or more successors, 5,000 keys need no more. */
+  /** Overdue keys of a drain get this rate at any lag; enough for 5,000 keys and 9 successors. */
   private static final double MIN_DRAIN_KEYS_PER_SECOND = 200;
 
   /** Also the number of keys that a draining holder proposes to one successor at a time. */
@@ -36,7 +36,9 @@ final class MovePacer {
     JOIN(1, MICROSECONDS.toNanos(1500)),
     RECOVERY(1, MILLISECONDS.toNanos(4)),
     /** Has a timeout, so its keys move 2.5 times as fast as others at any load. */
-    DRAIN(0.4, MILLISECONDS.toNanos(4));
+    DRAIN(0.4, MILLISECONDS.toNanos(4)),
+    /** Would delay the holder's exit, so it also has a minimum rate. */
+    OVERDUE_DRAIN(0.4, MILLISECONDS.toNanos(4));
 
     final double cost;
     final long toleratedLagNanos;
@@ -74,7 +76,7 @@ final class MovePacer {
   /** Admits one takeover. */
   boolean tryAcquirePermit(Cause cause) {
     periodToleratedLagNanos = Math.max(periodToleratedLagNanos, cause.toleratedLagNanos);
-    if (cause == Cause.DRAIN && drainPermits >= 1) {
+    if (cause == Cause.OVERDUE_DRAIN && drainPermits >= 1) {
       drainPermits--;
       // Other moves still yield to this one.
       permits = Math.max(0, permits - cause.cost);

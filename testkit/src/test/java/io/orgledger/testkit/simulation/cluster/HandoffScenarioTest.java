@@ -86,7 +86,7 @@ class HandoffScenarioTest {
     saveWriteToEachKey(a, keys);
 
     a.drain(Duration.ofSeconds(20));
-    for (int millis = 0; millis < 4000; millis += 25) {
+    for (int millis = 0; millis < 4500; millis += 25) {
       b.getProcess().pause();
       scenario.world.runFor(Duration.ofMillis(20));
       b.getProcess().resume();
