@@ -1,6 +1,5 @@
 package io.orgledger.internal.ownership;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Metrics;
@@ -15,7 +14,6 @@ import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.GetResult;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -74,9 +72,7 @@ final class TakeoverPrefetches {
 
   private static final class SuspectLog {
     long lastHintNanos;
-
-    /** The tasks that wait for the indexes; null once those are read. */
-    @Nullable List<Runnable> waitingTasks = new ArrayList<>();
+    boolean loaded;
   }
 
   TakeoverPrefetches(Owner owner) {
@@ -132,8 +128,7 @@ final class TakeoverPrefetches {
     }
     logsById
         .values()
-        .removeIf(
-            log -> log.waitingTasks == null && nowNanos - log.lastHintNanos >= RETENTION_NANOS);
+        .removeIf(log -> log.loaded && nowNanos - log.lastHintNanos >= RETENTION_NANOS);
   }
 
   private void loadIndexes(long logId) {
@@ -142,7 +137,6 @@ final class TakeoverPrefetches {
       known.lastHintNanos = owner.getNanos();
     } else if (logsById.size() < getMaxLogCount()) {
       SuspectLog log = new SuspectLog();
-      List<Runnable> tasks = requireNonNull(log.waitingTasks);
       log.lastHintNanos = owner.getNanos();
       logsById.put(logId, log);
       owner
@@ -151,8 +145,11 @@ final class TakeoverPrefetches {
           .readRecords(
               List.of(),
               unused -> {
-                log.waitingTasks = null;
-                tasks.forEach(Runnable::run);
+                log.loaded = true;
+                entriesByKey.values().stream()
+                    .filter(entry -> entry.logId == logId && entry.stored != null)
+                    .forEach(waitingEntries::add);
+                startReads();
               });
     }
   }
@@ -165,29 +162,27 @@ final class TakeoverPrefetches {
   private void startReads() {
     while (runningCount < MAX_RUNNING_COUNT && !waitingEntries.isEmpty()) {
       Entry entry = waitingEntries.remove();
-      if (isPending(entry)) {
-        runningCount++;
+      if (!isPending(entry)) {
+        continue;
+      }
+      runningCount++;
+      if (entry.stored == null) {
         startCount.increment();
         owner.backgroundStore.get(
             GetRequest.of(ObjectNames.getHeadName(entry.key)), result -> onHead(entry, result));
+      } else {
+        readRecords(entry, entry.stored);
       }
     }
   }
 
+  /** The head alone saves a read, so it does not keep its slot while the indexes load. */
   private void onHead(Entry entry, GetResult result) {
     StoredHead stored = decodeHead(entry, result);
     SuspectLog log = logsById.get(entry.logId);
-    if (stored == null || !tryRetainHead(entry, stored) || log == null) {
-      finishRead();
-    } else if (log.waitingTasks == null) {
+    if (stored != null && tryRetainHead(entry, stored) && log != null && log.loaded) {
       readRecords(entry, stored);
     } else {
-      // The head alone saves a read, so the other keys' heads do not wait for the indexes.
-      log.waitingTasks.add(
-          () -> {
-            runningCount++;
-            readRecords(entry, stored);
-          });
       finishRead();
     }
   }
@@ -204,10 +199,6 @@ final class TakeoverPrefetches {
   }
 
   private void readRecords(Entry entry, StoredHead stored) {
-    if (!isPending(entry)) {
-      finishRead();
-      return;
-    }
     owner
         .logReaders
         .getReader(entry.logId)
