@@ -299,6 +299,11 @@ public final class LogEngine implements Engine {
     }
 
     @Override
+    public long getHeadStallNanos() {
+      return current == null ? 0 : current.owner().getHeadStallNanos();
+    }
+
+    @Override
     public boolean hasReceivedRequest() {
       return router.hasAdmittedCall();
     }

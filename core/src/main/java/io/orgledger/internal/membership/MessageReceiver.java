@@ -131,7 +131,7 @@ final class MessageReceiver implements Network.Listener {
       ack.setCommitStalled(storeHealth.isCommitStalled())
           .setStoreAnswering(storeHealth.isStoreAnswering())
           .setTakeoverWaitMillis(
-              (int) TimeUnit.NANOSECONDS.toMillis(storeHealth.getTakeoverWaitNanos()));
+              (int) TimeUnit.NANOSECONDS.toMillis(storeHealth.getReportedWaitNanos()));
     }
     return ack.setWrongProcess(!isOwnLog(targetLogId))
         .setSealWaitExtensionMillis(localHealth.getSealWaitExtensionMillis())

@@ -47,8 +47,12 @@ final class StoreHealth {
     return healthyTickCount;
   }
 
-  long getTakeoverWaitNanos() {
-    return host.getTakeoverWaitNanos();
+  /**
+   * Returns the wait that acks report. A store that stalls some heads fills each replica's slots at
+   * a different time, so a peer with free slots must not count as one with capacity.
+   */
+  long getReportedWaitNanos() {
+    return Math.max(host.getTakeoverWaitNanos(), host.getHeadStallNanos());
   }
 
   boolean isCommitStalled() {

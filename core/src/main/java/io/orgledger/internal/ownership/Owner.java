@@ -126,6 +126,10 @@ public final class Owner {
     return takeoverSlots.getWaitNanos();
   }
 
+  public long getHeadStallNanos() {
+    return takeoverSlots.getHeadStallNanos();
+  }
+
   /** Stops taking keys, and hands off the held ones as fast as their successors accept them. */
   public void startDrain() {
     draining = true;

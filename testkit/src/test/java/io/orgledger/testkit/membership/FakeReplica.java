@@ -114,6 +114,11 @@ final class FakeReplica implements Membership.Host {
   }
 
   @Override
+  public long getHeadStallNanos() {
+    return 0;
+  }
+
+  @Override
   public boolean hasReceivedRequest() {
     return loaded;
   }

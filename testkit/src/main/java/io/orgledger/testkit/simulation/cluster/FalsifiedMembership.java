@@ -158,6 +158,11 @@ final class FalsifiedMembership implements Membership {
     }
 
     @Override
+    public long getHeadStallNanos() {
+      return engine.getHeadStallNanos();
+    }
+
+    @Override
     public boolean hasReceivedRequest() {
       return engine.hasReceivedRequest();
     }
