@@ -16,18 +16,23 @@ client-saturation, hot-key, peak, overload"
 root=$(cd "$(dirname "$0")/.." && pwd)
 name=${1:-}
 server_cpus=${SERVER_CPUS:-0-7}
-three_replicas=(--latency none --keys 100000 --replica-heap 4g --threads 4
+# A large heap is first touched throughout a run, and on a virtual machine those page faults can
+# take a third of a replica's CPU.
+pretouch=--replica-java-option=-XX:+AlwaysPreTouch
+three_replicas=(--latency none --keys 100000 --replica-heap 4g "$pretouch" --threads 4
   --replica-cpus "$server_cpus" --store-cpus "$server_cpus" --generator-cpus "${CLIENT_CPUS:-8-15}")
 [[ $name != *-uniform ]] || three_replicas+=(--distribution uniform)
 # Otherwise each of the 16 JVMs would size its thread pools for the whole machine.
 sixteen_replicas=(--replicas 16 --keys 80000 --shards 2 --threads 8
   --replica-java-option=-XX:ActiveProcessorCount=2)
-saturated_sixteen=("${sixteen_replicas[@]}" --replica-heap 2g --distribution uniform)
+saturated_sixteen=("${sixteen_replicas[@]}" --replica-heap 2g "$pretouch" --distribution uniform)
 # The generator has its own cores, so that it can offer more than the replicas can save.
 pinned_sixteen=("${saturated_sixteen[@]}" --batch 100
   --replica-cpus 0-15 --store-cpus 16-19 --generator-cpus 20-31)
 warm_up=30s
 duration=10s
+# These rates fill the log after about 30 s. The checkpoints that then start are part of the cost.
+[[ ! $name =~ ^(batch|client)(-uniform)?$ ]] || warm_up=50s
 
 case $name in
   single | single-uniform) flags=("${three_replicas[@]}" --saturate 4000) ;;
@@ -38,10 +43,10 @@ case $name in
   client-saturation) flags=("${saturated_sixteen[@]}" --saturate 400000 --interface client) ;;
   hot-key)
     flags=("${sixteen_replicas[@]}" --rate 6000 --hot-key-rate 50000 --batch 100)
-    # Cold JVMs fall behind this rate, and take up to 60 s to clear that backlog.
+    # Cold JVMs fall behind this rate, and take up to 70 s to clear that backlog.
     warm_up=90s duration=5m
     ;;
-  peak) flags=("${pinned_sixteen[@]}" --saturate 400000) ;;
+  peak) flags=("${pinned_sixteen[@]}" --saturate 200000) ;;
   overload)
     # The scenario multiplies the rate by four.
     flags=("${pinned_sixteen[@]}" --rate $((${PEAK_RATE:-700000} / 2)) --scenario overload
@@ -55,13 +60,13 @@ case $name in
 esac
 shift
 
-"$root/orgledger" bench "${flags[@]}" --key-size-scale "${KEY_SIZE_SCALE:-0.001}" \
+"$root/orgledger" bench --stack-trace "${flags[@]}" --key-size-scale "${KEY_SIZE_SCALE:-0.001}" \
   --warm-up "${WARM_UP:-$warm_up}" --duration "${DURATION:-$duration}" "$@" |
   awk -v name="$name" '
     /^(writes|counters|cpu|replicas|store|fault|latency_ms|problem:|result| +[a-z_]+) / { print }
     {
       for (i = 2; i <= NF; i++) {
-        if ($i ~ /^(per_second|writes_per_server_cpu_second|seals|peak_heap_after_gc_mb)=/) {
+        if ($i ~ /^(per_second|failed|failed_in_warm_up|writes_per_server_cpu_second|seals|peak_heap_after_gc_mb)=/) {
           summary = summary " " ($1 == "writes" ? "writes_" : "") $i
         } else if ($1 == "fault" && $i ~ /^(writes_per_second|recovery_s)=/) {
           summary = summary " overload_" $i
