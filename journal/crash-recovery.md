@@ -42,7 +42,7 @@ repeatedly. First-second p99 was 19.5 s.
 | **A successor asks the recoverer for one key's ranges** | One message pair and a binary search; the GETs stay spread over the fleet |
 
 With few sealed logs the direct read stays, since it depends on no peer and the indexes fit. The limit of six logs is
-a guess that was not varied. journal/scale.md has the runs.
+a guess that was not varied, and has since become [eight](takeover-prefetch.md). journal/scale.md has the runs.
 
 Hedges made 1.03 head puts per key. After a crash the hedge delay is now five times the usual one, which still covers
 a lost put.

@@ -57,12 +57,35 @@ held 5,000 keys and got 375 writes/s from the Java client, so every write is to 
 The second row's changes were measured only together. The drain's gain is clear. The join's figures are within the noise, except
 that its first second no longer depends on opening a connection per request.
 
-- **Even pace, not a window.** A bound on keys in flight would let one slow successor block the others. A late step does not
-  catch up, so a slow core misses the 5 s for the exit before it misses the latency.
+- **Even pace, not a window.** A bound on keys in flight would let one slow successor block the others.
 - **16 keys per successor and turn.** In a large fleet that opens connections evenly, and in a small one all successors work in parallel.
 - **Forward to the proposer.** A join that outlasted the 20 s of "previous owner first" paid a head read per request, about as much
   CPU as a takeover.
 - **Still open.** With three to five successors, of which one has just started, a drain took up to 7 s.
+
+## Exits within 5 s
+
+Counts of held keys in the slow drains showed one cause: after 3 s, all remaining keys belonged to the successors that had just
+started, whose pacers had fallen towards their minimum. Closing the server, the last commit and the seal took 0.2 s together.
+
+Eleven replicas on one core each of a shared machine, 5,000 keys each at 5% of their size, three or four restarts a run. The handoff p99 is the larger
+of the two series.
+
+| Build | Longest exit, s | Handoff p99, ms |
+| --- | --- | --- |
+| `7fee4aa` | 4.2; 4.7 | 199; 200 |
+| The same pacing on a later commit | 4.8 | 371 |
+| Every drain gets 200 keys/s from each successor | 4.5; 4.1 | 561; 381 |
+| **Only proposals that have waited 1 s get that rate** | 4.4; 4.9 | 222; 257 |
+
+The noise is as large as the differences, so these runs show no shorter exit; the host took 7 s of CPU time from the last one. What the
+rule adds is a bound: while a drain needs less than 200 keys/s from a successor, that successor's pacer delays it by about 1 s. Here it
+needed 170 to 185, and among 16 replicas it needs 110. With 7 replicas it needs more than 200, and exits took up to 5.9 s before and 5.3 s with an
+unconditional 300 keys/s, which raised the handoff p99 from 217 to 502 ms. A successor that is saturated still misses both targets: with the
+optimizing compiler on one core, exits took up to 11.5 s.
+
+The last two rows also let a late step of the holder catch up, by at most a factor of 3. Before, a timer that ran 15 ms late
+stretched the 150 steps to 5.3 s (calculated). That is the presumed cause of the 5 to 7 s on one-core machines, and was tested only with a simulated clock.
 
 ## Wrong guesses
 
