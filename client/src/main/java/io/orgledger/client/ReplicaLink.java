@@ -48,6 +48,12 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
   /** Lets the replica's "not applied" arrive before the deadline makes the result unknown. */
   private static final long RESPONSE_MARGIN_NANOS = MILLISECONDS.toNanos(100);
 
+  /**
+   * In a mass recovery the replicas are short of CPU, and most of it goes to packets of one request
+   * each. Requests then wait this long to share a frame (journal/slow-replica.md).
+   */
+  private static final long MASS_RECOVERY_LINGER_NANOS = MILLISECONDS.toNanos(200);
+
   private enum State {
     CONNECTING,
     READY,
@@ -156,7 +162,9 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
       if (++silentTickCount >= RECONNECT_TICK_COUNT) {
         openConnection();
       }
-    } else if (pingPending || !callsByAttemptId.isEmpty()) {
+    } else if (pingPending
+        || (!callsByAttemptId.isEmpty() && (batch == null || unansweredBytes > 0))) {
+      // A frame that lingers here starts no silence.
       silentTickCount++;
       if (!pingPending && silentTickCount >= PING_TICK_COUNT) {
         sendPing();
@@ -254,6 +262,7 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
   private void sendPing() {
     getBatch().setPing(true);
     pingPending = true;
+    sendBatch();
   }
 
   private void finishAttempt(long attemptId, Response response) {
@@ -263,11 +272,15 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
     }
   }
 
-  /** Returns the frame that is sent at the end of this loop turn. */
+  /** Returns the next frame, which is normally sent at the end of this loop turn. */
   private ClientFrame.Builder getBatch() {
     if (batch == null) {
       batch = ClientFrame.newBuilder();
-      loop.execute(this::sendBatch);
+      if (router.isInMassRecovery()) {
+        loop.schedule(MASS_RECOVERY_LINGER_NANOS, this::sendBatch);
+      } else {
+        loop.execute(this::sendBatch);
+      }
     }
     return batch;
   }

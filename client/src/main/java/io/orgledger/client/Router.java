@@ -149,6 +149,10 @@ final class Router {
         < Math.max(MIN_DIVERTED_REPLICAS, memberCount / REPLICAS_PER_DIVERTED);
   }
 
+  boolean isInMassRecovery() {
+    return view.isInMassRecovery();
+  }
+
   void invalidateRoutes() {
     routingView = null;
   }

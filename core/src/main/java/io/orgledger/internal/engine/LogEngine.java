@@ -294,16 +294,6 @@ public final class LogEngine implements Engine {
     }
 
     @Override
-    public long getTakeoverWaitNanos() {
-      return current == null ? 0 : current.owner().getTakeoverWaitNanos();
-    }
-
-    @Override
-    public long getHeadStallNanos() {
-      return current == null ? 0 : current.owner().getHeadStallNanos();
-    }
-
-    @Override
     public boolean hasReceivedRequest() {
       return router.hasAdmittedCall();
     }

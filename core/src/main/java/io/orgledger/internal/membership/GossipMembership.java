@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>{@code Joining} to {@code Serving}: the host has opened the log.
- *   <li>{@code Serving} to {@code SelfSealing}: it loses a partition, is far slower than its peers,
- *       or peers cannot read its root.
+ *   <li>{@code Serving} to {@code SelfSealing}: it loses a partition, or peers cannot read its
+ *       root.
  *   <li>{@code Joining}, {@code Serving} or {@code SelfSealing} to {@code Fenced}: the log is
  *       sealed.
  *   <li>{@code Fenced} to {@code Joining}: the {@link RejoinGate} opens, unless draining.
@@ -36,7 +36,6 @@ public final class GossipMembership implements Membership {
   private static final int MIN_BACKOFF_TICKS = 2;
   private static final int MAX_BACKOFF_TICKS = 32;
   private static final int MAX_RECOVERY_WAIT_TICKS = 200;
-  private static final int OVERLOAD_BACKOFF_TICKS = 600;
   private static final int BACKOFF_RESET_TICKS = 300;
 
   private sealed interface Phase {}
@@ -48,7 +47,7 @@ public final class GossipMembership implements Membership {
   private record Serving(StoreHealth health, FailureDetector detector, PartitionRule partitionRule)
       implements Phase {}
 
-  private record SelfSealing(LogSealer.Reason reason, long winnerLogId) implements Phase {}
+  private record SelfSealing(long winnerLogId) implements Phase {}
 
   private record Fenced(RejoinGate gate) implements Phase {}
 
@@ -301,9 +300,6 @@ public final class GossipMembership implements Membership {
       Link winner = serving.partitionRule().findWinner();
       if (winner != null) {
         sealOwnLog(LogSealer.Reason.PARTITION, winner.logId);
-      } else if (!draining
-          && OverloadRule.shouldSealOwnLog(parts, getHost().getTakeoverWaitNanos())) {
-        sealOwnLog(LogSealer.Reason.OVERLOADED, 0);
       } else {
         serving.health().endTick();
       }
@@ -319,14 +315,13 @@ public final class GossipMembership implements Membership {
       return serving.detector().computeConnectivity();
     }
     boolean isCutOff =
-        (phase instanceof SelfSealing sealing
-                && sealing.reason() != LogSealer.Reason.UNREADABLE_ROOT)
+        (phase instanceof SelfSealing sealing && sealing.winnerLogId() != 0)
             || (phase instanceof Fenced fenced && fenced.gate().isCutOff());
     return isCutOff ? Connectivity.CUT_OFF : Connectivity.NORMAL;
   }
 
   private void sealOwnLog(LogSealer.Reason reason, long winnerLogId) {
-    setPhase(new SelfSealing(reason, winnerLogId));
+    setPhase(new SelfSealing(winnerLogId));
     // Otherwise the seal would compete with this replica's own commits.
     getHost().closeLog();
     sealer.seal(context.getSelf().logId(), reason, () -> {});
@@ -364,13 +359,6 @@ public final class GossipMembership implements Membership {
     // sealed for being slow and rejoined at once would have to take them all on demand.
     delayTicks =
         Math.max(delayTicks, Math.min(MAX_RECOVERY_WAIT_TICKS, table.getRing().size() / 2));
-    if (phase instanceof SelfSealing sealing && sealing.reason() == LogSealer.Reason.OVERLOADED) {
-      delayTicks +=
-          context
-              .scheduler
-              .getRandom()
-              .nextLong(OVERLOAD_BACKOFF_TICKS, 2 * OVERLOAD_BACKOFF_TICKS);
-    }
     setPhase(
         draining ? new Inactive() : new Fenced(new RejoinGate(parts, winnerLogId, delayTicks)));
   }

@@ -46,9 +46,6 @@ final class Link {
   boolean storeAnswering;
   long sealWaitExtensionTicks;
 
-  /** Null if the last ack had none. */
-  @Nullable Integer takeoverWaitMillis;
-
   Link(long logId, String address, long firstSequence) {
     this.logId = logId;
     this.address = address;

@@ -35,8 +35,6 @@ final class LogSealer {
     STORE_UNREACHABLE("store_unreachable"),
     /** This replica is on the losing side of a peer partition. */
     PARTITION("partition"),
-    /** This replica is far slower than its peers. */
-    OVERLOADED("overloaded"),
     /** A later generation has the log's replica name. */
     SUPERSEDED("superseded"),
     /** Another replica could not decode this replica's root, and took it out of placement. */

@@ -73,12 +73,6 @@ public interface Membership {
     /** Returns the number of the replica's requests that the store has served or throttled. */
     long getStoreResponseCount();
 
-    /** Returns for how long the oldest takeover has waited for a slot; 0 if none waits. */
-    long getTakeoverWaitNanos();
-
-    /** Returns the age of the oldest unanswered head request of an urgent takeover, or 0. */
-    long getHeadStallNanos();
-
     boolean hasReceivedRequest();
 
     /** Sets the value that later roots publish. */

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -126,14 +125,10 @@ final class MessageReceiver implements Network.Listener {
   private Ack.Builder buildAck(long targetLogId) {
     StoreHealth storeHealth = findStoreHealth.get();
 
-    Ack.Builder ack = Ack.newBuilder();
-    if (storeHealth != null) {
-      ack.setCommitStalled(storeHealth.isCommitStalled())
-          .setStoreAnswering(storeHealth.isStoreAnswering())
-          .setTakeoverWaitMillis(
-              (int) TimeUnit.NANOSECONDS.toMillis(storeHealth.getReportedWaitNanos()));
-    }
-    return ack.setWrongProcess(!isOwnLog(targetLogId))
+    return Ack.newBuilder()
+        .setWrongProcess(!isOwnLog(targetLogId))
+        .setCommitStalled(storeHealth != null && storeHealth.isCommitStalled())
+        .setStoreAnswering(storeHealth != null && storeHealth.isStoreAnswering())
         .setSealWaitExtensionMillis(localHealth.getSealWaitExtensionMillis())
         .setTableDigest(context.table.getDigest());
   }

@@ -261,7 +261,7 @@ final class PeerLinks {
     }
     link.commitStalled = ack.getCommitStalled();
     link.storeAnswering = ack.getStoreAnswering();
-    link.takeoverWaitMillis = ack.hasTakeoverWaitMillis() ? ack.getTakeoverWaitMillis() : null;
+
     link.sealWaitExtensionTicks =
         context.toTicks(MILLISECONDS.toNanos(ack.getSealWaitExtensionMillis()));
     String route = ack.getRelayAddress();

@@ -12,9 +12,6 @@ import java.util.List;
  */
 final class RejoinGate {
 
-  /** More than one sealed log for this many live members is a mass recovery. */
-  private static final int MEMBERS_PER_SEALED_LOG = 16;
-
   private static final int MAX_MASS_RECOVERY_TICKS = 1200;
 
   private final MembershipContext context;
@@ -87,14 +84,8 @@ final class RejoinGate {
    * rejoined would take them on demand while it connects to the whole fleet.
    */
   private boolean shouldAwaitRecovery() {
-    if (!context.isLargeFleet() || context.getTicksSince(earliestTick) > MAX_MASS_RECOVERY_TICKS) {
-      return false;
-    }
-    long sealedCount =
-        context.table.getMembers().stream()
-            .filter(member -> member.state() == Member.State.SEALED)
-            .count();
-    return sealedCount * MEMBERS_PER_SEALED_LOG > context.table.getRing().size();
+    return context.getTicksSince(earliestTick) <= MAX_MASS_RECOVERY_TICKS
+        && new View(context.table.getMembers()).isInMassRecovery();
   }
 
   private List<Member> selectTargets() {

@@ -47,14 +47,6 @@ final class StoreHealth {
     return healthyTickCount;
   }
 
-  /**
-   * Returns the wait that acks report. A store that stalls some heads fills each replica's slots at
-   * a different time, so a peer with free slots must not count as one with capacity.
-   */
-  long getReportedWaitNanos() {
-    return Math.max(host.getTakeoverWaitNanos(), host.getHeadStallNanos());
-  }
-
   boolean isCommitStalled() {
     return host.getCommitStallNanos() >= context.settings.suspicionTimeoutNanos();
   }

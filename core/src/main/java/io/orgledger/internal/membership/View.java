@@ -21,17 +21,21 @@ public final class View {
   /** Above this many members, one replica cannot answer all others at once. */
   public static final int LARGE_FLEET_SIZE = 64;
 
+  private static final int MEMBERS_PER_SEALED_LOG = 16;
+
   public static final View EMPTY = new View(List.of());
 
   private final List<Member> members;
   private final Map<Long, Member> membersByLogId = new HashMap<>();
   private final List<Member> candidates;
   private final long[] nameHashes;
+  private final long sealedCount;
 
   public View(Collection<Member> members) {
     this.members = members.stream().sorted(MEMBER_ORDER).toList();
     members.forEach(member -> membersByLogId.put(member.logId(), member));
     candidates = this.members.stream().filter(m -> m.state() == Member.State.JOINED).toList();
+    sealedCount = members.stream().filter(m -> m.state() == Member.State.SEALED).count();
     nameHashes = candidates.stream().mapToLong(member -> hashText(member.name())).toArray();
   }
 
@@ -52,6 +56,11 @@ public final class View {
 
   public boolean isLarge() {
     return candidates.size() > LARGE_FLEET_SIZE;
+  }
+
+  /** Returns whether a large fleet has so many sealed logs that their keys may saturate it. */
+  public boolean isInMassRecovery() {
+    return isLarge() && sealedCount * MEMBERS_PER_SEALED_LOG > candidates.size();
   }
 
   public @Nullable Member findMember(long logId) {

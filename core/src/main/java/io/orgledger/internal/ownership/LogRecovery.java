@@ -193,11 +193,9 @@ final class LogRecovery {
         MAX_OUTSTANDING_OFFERS, MASS_FAILURE_OFFERS_PER_SUCCESSOR * countMassFailureSuccessors());
   }
 
-  /** Returns 0 unless many logs of a large fleet are sealed. */
+  /** Returns 0 unless the fleet is in a mass recovery. */
   private int countMassFailureSuccessors() {
-    return owner.recoverer.isMassFailure() && owner.getView().isLarge()
-        ? owner.getView().getCandidates().size()
-        : 0;
+    return owner.getView().isInMassRecovery() ? owner.getView().getCandidates().size() : 0;
   }
 
   private void offerBatch(List<KeyListing> batch) {

@@ -2,8 +2,11 @@ package io.orgledger.internal.ownership;
 
 import io.orgledger.internal.proto.Acquired;
 import io.orgledger.internal.proto.Offer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,11 +21,17 @@ final class OfferQueue {
   /** Beyond this, offers are dropped; their custodians repeat them. */
   private static final int MAX_QUEUED_OFFERS = 8192;
 
+  /** In a mass recovery this lets the acknowledgements to one recoverer share a message. */
+  private static final long ACKNOWLEDGEMENT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private final Owner owner;
+  private final List<Acknowledgement> delayedAcknowledgements = new ArrayList<>();
   private final Map<String, Offer> urgentOffers = new LinkedHashMap<>();
   private final Map<String, Offer> backgroundOffers = new LinkedHashMap<>();
   private int runningCount;
   private long queuedBytes;
+
+  private record Acknowledgement(long custodianLogId, Acquired acquired) {}
 
   OfferQueue(Owner owner) {
     this.owner = owner;
@@ -90,14 +99,34 @@ final class OfferQueue {
 
   /** Tells the custodian of {@code offer} that this log has saved an acquire of {@code round}. */
   void sendAcknowledgement(Offer offer, long round) {
+    Acquired acquired =
+        Acquired.newBuilder()
+            .setKey(offer.getKey())
+            .setRound(round)
+            .setOfferedLogId(offer.getLogId())
+            .build();
+    Acknowledgement acknowledgement = new Acknowledgement(offer.getCustodianLogId(), acquired);
+    if (offer.getUrgent() || !owner.getView().isInMassRecovery()) {
+      transmitAcknowledgement(acknowledgement);
+      return;
+    }
+    if (delayedAcknowledgements.isEmpty()) {
+      owner.schedule(
+          ACKNOWLEDGEMENT_DELAY_NANOS,
+          () -> {
+            delayedAcknowledgements.forEach(this::transmitAcknowledgement);
+            delayedAcknowledgements.clear();
+          });
+    }
+    delayedAcknowledgements.add(acknowledgement);
+  }
+
+  private void transmitAcknowledgement(Acknowledgement acknowledgement) {
+    Acquired acquired = acknowledgement.acquired();
     owner
         .outbox
-        .getMessage(offer.getCustodianLogId(), offer.getKey().length())
-        .addAcquired(
-            Acquired.newBuilder()
-                .setKey(offer.getKey())
-                .setRound(round)
-                .setOfferedLogId(offer.getLogId()));
+        .getMessage(acknowledgement.custodianLogId(), acquired.getKey().length())
+        .addAcquired(acquired);
   }
 
   /** Sends {@code offer}, without its state, to the holder of a later round to acknowledge. */

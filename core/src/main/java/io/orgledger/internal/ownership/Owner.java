@@ -104,7 +104,7 @@ public final class Owner {
         .metrics()
         .setGauge(
             "takeover_wait_millis",
-            () -> active ? TimeUnit.NANOSECONDS.toMillis(getTakeoverWaitNanos()) : 0);
+            () -> active ? TimeUnit.NANOSECONDS.toMillis(takeoverSlots.getWaitNanos()) : 0);
     pacer.start();
     onViewChanged();
     runTick();
@@ -120,14 +120,6 @@ public final class Owner {
 
   public long getLogId() {
     return self.logId();
-  }
-
-  public long getTakeoverWaitNanos() {
-    return takeoverSlots.getWaitNanos();
-  }
-
-  public long getHeadStallNanos() {
-    return takeoverSlots.getHeadStallNanos();
   }
 
   /** Stops taking keys, and hands off the held ones as fast as their successors accept them. */

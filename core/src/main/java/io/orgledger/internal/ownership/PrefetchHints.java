@@ -24,7 +24,8 @@ final class PrefetchHints {
   void sendHints(Set<Long> unresponsiveLogIds) {
     Set<Long> suspectLogIds = new HashSet<>(unresponsiveLogIds);
     suspectLogIds.removeIf(logId -> !membership.isSuspected(logId));
-    if (suspectLogIds.isEmpty()) {
+    // In a mass recovery every member is slow to answer, and prefetches would add to its load.
+    if (suspectLogIds.isEmpty() || membership.getView().isInMassRecovery()) {
       return;
     }
     // Members that are unresponsive together, as in a split, are probably sealed together.

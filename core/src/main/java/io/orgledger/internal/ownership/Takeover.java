@@ -189,11 +189,6 @@ final class Takeover {
     return isUrgent() ? owner.takeoverStore : owner.backgroundStore;
   }
 
-  /** A background request may wait in the store scheduler, so its age says nothing of the store. */
-  private <T> Consumer<T> trackIfUrgent(Consumer<T> callback) {
-    return isUrgent() ? owner.takeoverSlots.trackHeadRequest(callback) : callback;
-  }
-
   private boolean isUrgent() {
     return !calls.isEmpty() || offers.stream().anyMatch(Offer::getUrgent);
   }
@@ -225,16 +220,15 @@ final class Takeover {
     getStore()
         .get(
             GetRequest.of(headName),
-            trackIfUrgent(
-                inThisStep(
-                    result -> {
-                      owner.takeoverSlots.recordHeadRead(owner.getNanos() - startNanos);
-                      if (result instanceof Found found) {
-                        decodeHead(found);
-                      } else {
-                        handleAbsentHead(earlierCallCount);
-                      }
-                    })));
+            inThisStep(
+                result -> {
+                  owner.takeoverSlots.recordHeadRead(owner.getNanos() - startNanos);
+                  if (result instanceof Found found) {
+                    decodeHead(found);
+                  } else {
+                    handleAbsentHead(earlierCallCount);
+                  }
+                }));
   }
 
   private void handleAbsentHead(int earlierCallCount) {
@@ -402,16 +396,15 @@ final class Takeover {
             ObjectFormat.HEAD.encode(head),
             etag,
             isUrgent() ? hedgeDelayNanos : 0,
-            trackIfUrgent(
-                result -> {
-                  owner.headHedging.finishPut(owner.getNanos() - startNanos);
-                  if (result instanceof StoreClient.Swapped swapped) {
-                    startRound(new StoredHead(head, swapped.etag()), previous.getLogId(), cause);
-                  } else {
-                    owner.context.metrics().getCounter("takeover_conflicts_total").increment();
-                    readHead();
-                  }
-                }));
+            result -> {
+              owner.headHedging.finishPut(owner.getNanos() - startNanos);
+              if (result instanceof StoreClient.Swapped swapped) {
+                startRound(new StoredHead(head, swapped.etag()), previous.getLogId(), cause);
+              } else {
+                owner.context.metrics().getCounter("takeover_conflicts_total").increment();
+                readHead();
+              }
+            });
   }
 
   private void startRound(StoredHead stored, long previousLogId, Cause cause) {

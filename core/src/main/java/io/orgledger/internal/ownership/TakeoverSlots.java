@@ -4,10 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.base.Scheduler;
 import java.util.ArrayDeque;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.function.Consumer;
 
 /**
  * Bounds the takeovers that requests have started. Thousands at once would interleave their store
@@ -27,10 +23,6 @@ final class TakeoverSlots {
   /** Has at most one entry for each key with a pending or timed-out request. */
   private final ArrayDeque<Waiter> waiting = new ArrayDeque<>();
 
-  /** The start times of the unanswered head requests of urgent takeovers, oldest first. */
-  private final Map<Long, Long> startNanosByRequestNumber = new LinkedHashMap<>();
-
-  private long lastRequestNumber;
   private int slotCount = MAX_SLOT_COUNT;
   private int usedCount;
 
@@ -49,22 +41,6 @@ final class TakeoverSlots {
   long getWaitNanos() {
     Waiter oldest = waiting.peek();
     return oldest == null ? 0 : scheduler.getNanos() - oldest.startNanos();
-  }
-
-  /** Returns the age of the oldest unanswered head request; 0 if there is none. */
-  long getHeadStallNanos() {
-    Iterator<Long> startTimes = startNanosByRequestNumber.values().iterator();
-    return startTimes.hasNext() ? scheduler.getNanos() - startTimes.next() : 0;
-  }
-
-  /** Returns the callback for a head request that starts now, and counts until it is answered. */
-  <T> Consumer<T> trackHeadRequest(Consumer<T> callback) {
-    long requestNumber = ++lastRequestNumber;
-    startNanosByRequestNumber.put(requestNumber, scheduler.getNanos());
-    return result -> {
-      startNanosByRequestNumber.remove(requestNumber);
-      callback.accept(result);
-    };
   }
 
   void recordHeadRead(long durationNanos) {

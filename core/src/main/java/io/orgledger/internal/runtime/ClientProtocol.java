@@ -33,7 +33,7 @@ public final class ClientProtocol {
 
   /** Returns a value that is equal for two views with the same joined members. */
   public static long computeFingerprint(View view) {
-    long fingerprint = 0;
+    long fingerprint = view.isInMassRecovery() ? 1 : 0;
     for (Member member : view.getCandidates()) {
       fingerprint += member.logId();
     }

@@ -39,7 +39,7 @@ final class FakeReplica implements Membership.Host {
   final List<Long> lostLogIds = new ArrayList<>();
   String fatalError;
   boolean loaded;
-  long takeoverWaitNanos;
+
   long recoveryNanos = SECONDS.toNanos(2);
 
   private final StoreClient storeClient;
@@ -106,16 +106,6 @@ final class FakeReplica implements Membership.Host {
   @Override
   public long getStoreResponseCount() {
     return log.root.getSequence() - (log.putInFlight ? 1 : 0);
-  }
-
-  @Override
-  public long getTakeoverWaitNanos() {
-    return takeoverWaitNanos;
-  }
-
-  @Override
-  public long getHeadStallNanos() {
-    return 0;
   }
 
   @Override

@@ -153,16 +153,6 @@ final class FalsifiedMembership implements Membership {
     }
 
     @Override
-    public long getTakeoverWaitNanos() {
-      return engine.getTakeoverWaitNanos();
-    }
-
-    @Override
-    public long getHeadStallNanos() {
-      return engine.getHeadStallNanos();
-    }
-
-    @Override
     public boolean hasReceivedRequest() {
       return engine.hasReceivedRequest();
     }

@@ -5,10 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.internal.membership.Member;
 import io.orgledger.internal.membership.View;
-import io.orgledger.internal.store.ObjectNames;
-import io.orgledger.testkit.simulation.StoreFault;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -31,45 +28,6 @@ class LargeFleetScenarioTest {
   void waitUntilReady() {
     scenario.waitUntil(() -> replicas.stream().allMatch(SimulatedReplica::isReady));
     scenario.world.runFor(Duration.ofSeconds(2));
-  }
-
-  @Test
-  void movesKeysAwayFromReplicaThatOnlyCommits() {
-    SimulatedReplica slowReplica = replicas.get(0);
-    scenario.store.setFaultSelector(
-        request ->
-            request.clientAddress().equals(slowReplica.getAddress())
-                    && request.name().startsWith(ObjectNames.HEAD_PREFIX)
-                ? StoreFault.TIME_OUT
-                : StoreFault.NONE);
-
-    writeKeys(findKeys(replicas.subList(0, 1), 200));
-
-    assertThat(slowReplica.getMetric("seals_total{reason=\"overloaded\"}")).isEqualTo(1);
-  }
-
-  @Test
-  void sealsNobodyWhileSomeHeadsAreUnavailableToAllReplicas() {
-    scenario.store.setFaultSelector(
-        request ->
-            request.name().startsWith(ObjectNames.HEAD_PREFIX) && request.name().hashCode() % 2 == 0
-                ? StoreFault.TIME_OUT
-                : StoreFault.NONE);
-
-    // Each replica has a stalled takeover, and those of the first one use all of its slots.
-    List<String> keys = new ArrayList<>(findKeys(replicas, 10 * REPLICA_COUNT));
-    keys.addAll(findKeys(replicas.subList(0, 1), 400));
-    for (String key : keys) {
-      scenario.cluster.submitWrite(replicas.get(1), scenario.createWrite(key), TIMEOUT);
-    }
-    scenario.world.runFor(Duration.ofSeconds(7));
-
-    assertThat(
-            replicas.stream()
-                .mapToLong(replica -> replica.getMetric("seals_total{reason=\"overloaded\"}"))
-                .sum())
-        .isZero();
-    assertThat(replicas.get(0).getMetric("takeover_wait_millis")).isGreaterThan(6000);
   }
 
   @Test
