@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.execution.Messages;
+import io.orgledger.internal.membership.View;
 import io.orgledger.internal.proto.ClientFrame;
 import io.orgledger.internal.proto.ReplicaFrame;
 import io.orgledger.internal.proto.Response;
@@ -49,10 +50,13 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
   private static final long RESPONSE_MARGIN_NANOS = MILLISECONDS.toNanos(100);
 
   /**
-   * In a mass recovery the replicas are short of CPU, and most of it goes to packets of one request
-   * each. Requests then wait this long to share a frame (journal/slow-replica.md).
+   * A saturated replica of a large fleet spends most of its CPU on packets of one request each. So
+   * in a mass recovery, and after a silence, requests wait this long to share a frame
+   * (journal/slow-replica.md).
    */
-  private static final long MASS_RECOVERY_LINGER_NANOS = MILLISECONDS.toNanos(200);
+  private static final long LINGER_NANOS = MILLISECONDS.toNanos(200);
+
+  private static final int LINGER_TICK_COUNT = 100;
 
   private enum State {
     CONNECTING,
@@ -72,6 +76,7 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
   private int batchBytes;
   private long unansweredBytes;
   private int silentTickCount;
+  private int lingerTickCount;
   private boolean pingPending;
   private boolean silent;
   private boolean denied;
@@ -158,6 +163,10 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
    * replica.
    */
   void runTick() {
+    lingerTickCount =
+        silentTickCount >= SILENCE_TICK_COUNT
+            ? LINGER_TICK_COUNT
+            : Math.max(0, lingerTickCount - 1);
     if (connection == null) {
       if (++silentTickCount >= RECONNECT_TICK_COUNT) {
         openConnection();
@@ -276,8 +285,9 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
   private ClientFrame.Builder getBatch() {
     if (batch == null) {
       batch = ClientFrame.newBuilder();
-      if (router.isInMassRecovery()) {
-        loop.schedule(MASS_RECOVERY_LINGER_NANOS, this::sendBatch);
+      View view = router.getView();
+      if (view.isInMassRecovery() || (view.isLarge() && lingerTickCount > 0)) {
+        loop.schedule(LINGER_NANOS, this::sendBatch);
       } else {
         loop.execute(this::sendBatch);
       }

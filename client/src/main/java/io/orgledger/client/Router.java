@@ -149,8 +149,8 @@ final class Router {
         < Math.max(MIN_DIVERTED_REPLICAS, memberCount / REPLICAS_PER_DIVERTED);
   }
 
-  boolean isInMassRecovery() {
-    return view.isInMassRecovery();
+  View getView() {
+    return view;
   }
 
   void invalidateRoutes() {

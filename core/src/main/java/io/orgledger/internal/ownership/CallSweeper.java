@@ -30,6 +30,7 @@ final class CallSweeper {
   private final Membership membership;
   private final PendingCalls pending;
   private final CallResponder responder;
+  private final PeerOutbox outbox;
   private final PrefetchHints hints;
   private final Consumer<Call> router;
   private final Metrics.Counter timeoutCount;
@@ -48,14 +49,15 @@ final class CallSweeper {
       Membership membership,
       PendingCalls pending,
       CallResponder responder,
-      PrefetchHints hints,
+      PeerOutbox outbox,
       Consumer<Call> router,
       Metrics metrics) {
     this.scheduler = scheduler;
     this.membership = membership;
     this.pending = pending;
     this.responder = responder;
-    this.hints = hints;
+    this.outbox = outbox;
+    hints = new PrefetchHints(membership, pending, outbox);
     this.router = router;
     nextScanNanos = scheduler.getNanos();
     timeoutCount = metrics.getCounter("refused_requests_total{reason=\"timeout\"}");
@@ -105,10 +107,17 @@ final class CallSweeper {
         }
       }
     }
+    boolean isLargeFleet = membership.getView().isLarge();
+    if (isLargeFleet) {
+      unresponsiveLogIds.forEach(outbox::reportSlowPeer);
+    }
     unresponsiveLogIds.removeAll(answeringLogIds);
     answeringLogIds.clear();
     unresponsiveLogIds.forEach(membership::reportUnresponsive);
-    hints.sendHints(unresponsiveLogIds);
+    if (!isLargeFleet) {
+      // Hundreds of successors would read the log of every slow member, each for a few keys.
+      hints.sendHints(unresponsiveLogIds);
+    }
     sweepScheduled = false;
     scheduleSweep();
   }

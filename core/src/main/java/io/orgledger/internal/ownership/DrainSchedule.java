@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 
@@ -35,15 +36,27 @@ final class DrainSchedule<T> {
   private static final int MAX_CATCH_UP_FACTOR = 3;
 
   private final LongSupplier clock;
+  private final IntPredicate isCongested;
   private final BiConsumer<Long, Runnable> timer;
   private final Consumer<T> onTurn;
   private final Queue<T> waitingMoves = new ArrayDeque<>();
   private int movesPerStep;
   private long lastStepNanos;
 
-  /** Creates a schedule whose {@code timer} runs a task after a delay in nanoseconds. */
-  DrainSchedule(LongSupplier clock, BiConsumer<Long, Runnable> timer, Consumer<T> onTurn) {
+  /**
+   * Creates a schedule.
+   *
+   * @param timer runs a task after a delay in nanoseconds
+   * @param isCongested given the number of moves that have not started, returns whether to skip a
+   *     step
+   */
+  DrainSchedule(
+      LongSupplier clock,
+      BiConsumer<Long, Runnable> timer,
+      IntPredicate isCongested,
+      Consumer<T> onTurn) {
     this.clock = clock;
+    this.isCongested = isCongested;
     this.timer = timer;
     this.onTurn = onTurn;
   }
@@ -72,7 +85,8 @@ final class DrainSchedule<T> {
     long nowNanos = clock.getAsLong();
     long elapsedNanos = Math.min(nowNanos - lastStepNanos, MAX_CATCH_UP_FACTOR * STEP_NANOS);
     lastStepNanos = nowNanos;
-    long moveCount = movesPerStep * elapsedNanos / STEP_NANOS;
+    long moveCount =
+        isCongested.test(waitingMoves.size()) ? 0 : movesPerStep * elapsedNanos / STEP_NANOS;
     for (int count = 0; count < moveCount && !waitingMoves.isEmpty(); count++) {
       onTurn.accept(waitingMoves.remove());
     }

@@ -23,6 +23,9 @@ final class HandoffSender {
   /** With N members a holder waits up to N times this long, so a joiner meets 50 a second. */
   private static final long JOIN_SPREAD_NANOS = MILLISECONDS.toNanos(20);
 
+  /** Allows the full pace of a drain while a move takes 230 ms from its proposal to its end. */
+  private static final int MAX_RUNNING_DRAIN_MOVES = 384;
+
   private final Owner owner;
   private final DrainSchedule<Move> drainSchedule;
   private final Map<String, Move> moves = new LinkedHashMap<>();
@@ -44,7 +47,9 @@ final class HandoffSender {
 
   HandoffSender(Owner owner) {
     this.owner = owner;
-    drainSchedule = new DrainSchedule<>(owner::getNanos, owner::schedule, this::startDrainMove);
+    drainSchedule =
+        new DrainSchedule<>(
+            owner::getNanos, owner::schedule, this::isDrainCongested, this::startDrainMove);
   }
 
   /** Proposes every key, at an even pace and with the priority of a drain. */
@@ -53,6 +58,15 @@ final class HandoffSender {
     owner.getHeldKeys().forEach(this::considerKey);
     moves.values().forEach(move -> move.awaitsDrainTurn = true);
     drainSchedule.start(moves.values(), move -> move.successorLogId);
+  }
+
+  /**
+   * In a large fleet, moves accumulate only if this replica is saturated, and writes then wait for
+   * each of them. In a small one a single slow successor would block all others.
+   */
+  private boolean isDrainCongested(int waitingCount) {
+    int runningCount = owner.getHeldKeys().size() + owner.custody.getKeyCount() - waitingCount;
+    return owner.getView().isLarge() && runningCount > MAX_RUNNING_DRAIN_MOVES;
   }
 
   private void startDrainMove(Move move) {

@@ -24,8 +24,7 @@ final class PrefetchHints {
   void sendHints(Set<Long> unresponsiveLogIds) {
     Set<Long> suspectLogIds = new HashSet<>(unresponsiveLogIds);
     suspectLogIds.removeIf(logId -> !membership.isSuspected(logId));
-    // In a mass recovery every member is slow to answer, and prefetches would add to its load.
-    if (suspectLogIds.isEmpty() || membership.getView().isInMassRecovery()) {
+    if (suspectLogIds.isEmpty()) {
       return;
     }
     // Members that are unresponsive together, as in a split, are probably sealed together.

@@ -69,9 +69,9 @@ public final class Router {
     overloadCount = metrics.getCounter("refused_requests_total{reason=\"overloaded\"}");
     cutOffCount = metrics.getCounter(CallSweeper.CUT_OFF_COUNTER);
     responder = new CallResponder(pending, forwardedCalls, outbox);
-    PrefetchHints hints = new PrefetchHints(membership, pending, outbox);
+
     sweeper =
-        new CallSweeper(scheduler, membership, pending, responder, hints, this::route, metrics);
+        new CallSweeper(scheduler, membership, pending, responder, outbox, this::route, metrics);
     metrics.setGauge("pending_requests", pending::getCount);
   }
 

@@ -32,9 +32,6 @@ final class TakeoverPrefetches {
   private static final int MAX_KEY_COUNT = 1024;
   private static final int MAX_RUNNING_COUNT = 64;
 
-  /** In a large fleet, a successor needs the indexes of each log for only a few keys. */
-  private static final int MAX_LARGE_FLEET_LOG_COUNT = 2;
-
   /** The heads may use this fraction of the size limit of the log. */
   private static final int LOG_BYTES_DIVISOR = 8;
 
@@ -135,7 +132,7 @@ final class TakeoverPrefetches {
     SuspectLog known = logsById.get(logId);
     if (known != null) {
       known.lastHintNanos = owner.getNanos();
-    } else if (logsById.size() < getMaxLogCount()) {
+    } else if (logsById.size() < owner.context.settings().maxDirectlyReadLogs()) {
       SuspectLog log = new SuspectLog();
       log.lastHintNanos = owner.getNanos();
       logsById.put(logId, log);
@@ -152,11 +149,6 @@ final class TakeoverPrefetches {
                 startReads();
               });
     }
-  }
-
-  private int getMaxLogCount() {
-    int maxCount = owner.context.settings().maxDirectlyReadLogs();
-    return owner.getView().isLarge() ? Math.min(maxCount, MAX_LARGE_FLEET_LOG_COUNT) : maxCount;
   }
 
   private void startReads() {

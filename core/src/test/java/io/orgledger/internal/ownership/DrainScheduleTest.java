@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -15,6 +16,7 @@ final class DrainScheduleTest {
   private final Queue<Runnable> timers = new ArrayDeque<>();
   private final List<Integer> startedMoves = new ArrayList<>();
   private long elapsedNanos;
+  private long congestionEndNanos;
 
   @ParameterizedTest
   @CsvSource({
@@ -45,6 +47,16 @@ final class DrainScheduleTest {
     assertThat(elapsedNanos).isEqualTo(MILLISECONDS.toNanos(expectedMillis));
   }
 
+  @Test
+  void startsNoMoveWhileCongestedAndDoesNotCatchUpAfterwards() {
+    congestionEndNanos = MILLISECONDS.toNanos(1000);
+
+    runSchedule(IntStream.range(0, 5000).boxed().toList(), 399, /* timerLagMillis= */ 0);
+
+    assertThat(startedMoves).hasSize(5000);
+    assertThat(elapsedNanos).isEqualTo(MILLISECONDS.toNanos(3940));
+  }
+
   private void runSchedule(List<Integer> moves, int successorCount, long timerLagMillis) {
     var schedule =
         new DrainSchedule<Integer>(
@@ -53,6 +65,7 @@ final class DrainScheduleTest {
               elapsedNanos += delayNanos + MILLISECONDS.toNanos(timerLagMillis);
               timers.add(task);
             },
+            waitingCount -> elapsedNanos < congestionEndNanos,
             startedMoves::add);
     schedule.start(moves, move -> move % successorCount);
     while (!timers.isEmpty()) {
