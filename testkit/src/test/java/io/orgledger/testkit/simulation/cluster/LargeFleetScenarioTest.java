@@ -5,9 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.internal.membership.Member;
 import io.orgledger.internal.membership.View;
+import io.orgledger.internal.proto.LogState;
+import io.orgledger.internal.proto.OwnershipMessage;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.testkit.simulation.StoreFault;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,6 +54,66 @@ class LargeFleetScenarioTest {
                 .sum())
         .isLessThan(keys.size() / 100);
     assertThat(scenario.readStoredVersion(keys.get(0))).isEqualTo(2);
+  }
+
+  @Test
+  void combinesForwardsToSlowPeerAndLosesNone() {
+    SimulatedReplica slowReplica = replicas.get(0);
+    SimulatedReplica entry = replicas.get(1);
+    scenario.store.setFaultSelector(
+        request ->
+            request.name().startsWith(ObjectNames.HEAD_PREFIX) ? StoreFault.FAIL : StoreFault.NONE);
+    List<String> keys = findKeys(List.of(slowReplica), 101);
+    List<Call> calls = new ArrayList<>();
+    calls.add(scenario.cluster.submitWrite(entry, scenario.createWrite(keys.get(0)), TIMEOUT));
+    scenario.world.runFor(Duration.ofMillis(600));
+    IntSummaryStatistics forwardCounts = countItemsPerMessage(OwnershipMessage::getForwardsCount);
+
+    // The first forward is overdue, but is not resent within the next 750 ms.
+    for (String key : keys.subList(1, keys.size())) {
+      calls.add(scenario.cluster.submitWrite(entry, scenario.createWrite(key), TIMEOUT));
+      scenario.world.runFor(Duration.ofMillis(5));
+    }
+    scenario.world.runFor(Duration.ofMillis(250));
+
+    assertThat(forwardCounts.getSum()).isEqualTo(100);
+    assertThat(forwardCounts.getCount()).isLessThan(30);
+    scenario.store.heal();
+    calls.forEach(scenario::waitForResponse);
+    assertThat(calls).allMatch(Call::isAcknowledged);
+  }
+
+  @Test
+  void combinesAcknowledgementsInMassRecoveryAndRetiresEveryLog() {
+    List<SimulatedReplica> crashed = replicas.subList(0, CRASH_COUNT);
+    List<Long> logIds = crashed.stream().map(SimulatedReplica::getLogId).toList();
+    List<String> keys = findKeys(crashed, 700 * CRASH_COUNT);
+    writeKeys(keys);
+    IntSummaryStatistics acquiredCounts = countItemsPerMessage(OwnershipMessage::getAcquiredCount);
+
+    crashed.forEach(replica -> replica.getProcess().crash());
+    logIds.forEach(logId -> scenario.waitForLogState(logId, LogState.LOG_STATE_RETIRED));
+
+    // Each survivor has about 10 keys of each log.
+    assertThat(acquiredCounts.getAverage()).isGreaterThan(8);
+    assertThat(acquiredCounts.getSum()).isLessThanOrEqualTo(keys.size());
+  }
+
+  /** Records the size of each later ownership message that has any of the counted items. */
+  private IntSummaryStatistics countItemsPerMessage(ToIntFunction<OwnershipMessage> itemCounter) {
+    IntSummaryStatistics statistics = new IntSummaryStatistics();
+    scenario
+        .world
+        .getNetwork()
+        .setDropFilter(
+            (source, target, message) -> {
+              int itemCount = itemCounter.applyAsInt(message.getOwnership());
+              if (itemCount > 0) {
+                statistics.accept(itemCount);
+              }
+              return false;
+            });
+    return statistics;
   }
 
   private List<String> findKeys(List<SimulatedReplica> owners, int count) {
