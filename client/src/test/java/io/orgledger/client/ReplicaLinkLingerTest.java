@@ -42,7 +42,8 @@ class ReplicaLinkLingerTest {
           "127.0.0.1",
           "secret",
           new ClientAccess(null, null, request -> ClientAccess.Level.API));
-  private final EventLoop loop = new EventLoop(Throwable::printStackTrace);
+  private final EventLoop loop =
+      new EventLoop(Throwable::printStackTrace, /* separateIoThreads= */ true);
   private final Transport transport = new Transport(loop, true, ByteString.EMPTY, null);
   private final Router router =
       new Router(loop, transport, new CallTable(loop, 1 << 20), List.of());
