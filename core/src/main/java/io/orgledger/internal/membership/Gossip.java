@@ -76,7 +76,11 @@ final class Gossip {
     }
   }
 
+  /** Only overlay peers count, or all who probe a slow member would send it their whole tables. */
   void compareDigest(Member peer, long digest) {
+    if (overlay.getPeers().stream().noneMatch(member -> member.logId() == peer.logId())) {
+      return;
+    }
     if (digest == context.table.getDigest()) {
       lastMatchTick = context.tick;
     } else if (context.getTicksSince(lastSyncTick) >= MIN_SYNC_INTERVAL_TICKS

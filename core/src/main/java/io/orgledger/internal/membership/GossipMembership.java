@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>{@code Joining} to {@code Serving}: the host has opened the log.
- *   <li>{@code Serving} to {@code SelfSealing}: it loses a partition, or peers cannot read its
- *       root.
+ *   <li>{@code Serving} to {@code SelfSealing}: it loses a partition or withdraws, or peers cannot
+ *       read its root.
  *   <li>{@code Joining}, {@code Serving} or {@code SelfSealing} to {@code Fenced}: the log is
  *       sealed.
  *   <li>{@code Fenced} to {@code Joining}: the {@link RejoinGate} opens, unless draining.
@@ -47,7 +47,7 @@ public final class GossipMembership implements Membership {
   private record Serving(StoreHealth health, FailureDetector detector, PartitionRule partitionRule)
       implements Phase {}
 
-  private record SelfSealing(long winnerLogId) implements Phase {}
+  private record SelfSealing(LogSealer.Reason reason, long winnerLogId) implements Phase {}
 
   private record Fenced(RejoinGate gate) implements Phase {}
 
@@ -172,6 +172,13 @@ public final class GossipMembership implements Membership {
   @Override
   public void reportFenced() {
     reportSealed(context.getSelf().logId());
+  }
+
+  @Override
+  public void withdraw() {
+    if (phase instanceof Serving && !draining) {
+      sealOwnLog(LogSealer.Reason.WITHDRAWN, 0);
+    }
   }
 
   @Override
@@ -315,13 +322,14 @@ public final class GossipMembership implements Membership {
       return serving.detector().computeConnectivity();
     }
     boolean isCutOff =
-        (phase instanceof SelfSealing sealing && sealing.winnerLogId() != 0)
+        (phase instanceof SelfSealing sealing
+                && sealing.reason() != LogSealer.Reason.UNREADABLE_ROOT)
             || (phase instanceof Fenced fenced && fenced.gate().isCutOff());
     return isCutOff ? Connectivity.CUT_OFF : Connectivity.NORMAL;
   }
 
   private void sealOwnLog(LogSealer.Reason reason, long winnerLogId) {
-    setPhase(new SelfSealing(winnerLogId));
+    setPhase(new SelfSealing(reason, winnerLogId));
     // Otherwise the seal would compete with this replica's own commits.
     getHost().closeLog();
     sealer.seal(context.getSelf().logId(), reason, () -> {});

@@ -35,6 +35,8 @@ final class LogSealer {
     STORE_UNREACHABLE("store_unreachable"),
     /** This replica is on the losing side of a peer partition. */
     PARTITION("partition"),
+    /** This replica has just joined, and cannot keep up with a mass recovery. */
+    WITHDRAWN("withdrawn"),
     /** A later generation has the log's replica name. */
     SUPERSEDED("superseded"),
     /** Another replica could not decode this replica's root, and took it out of placement. */

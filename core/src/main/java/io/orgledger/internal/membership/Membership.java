@@ -47,6 +47,9 @@ public interface Membership {
   /** Reports that this replica's own log is sealed; it rejoins with a new log unless draining. */
   void reportFenced();
 
+  /** Seals this replica's open log, unless it is draining. It rejoins as after any fence. */
+  void withdraw();
+
   /** Marks this replica as draining, at once in its own view. */
   void startDrain();
 

@@ -58,7 +58,8 @@ final class Overlay {
       }
       List<Member> neighbors = List.copyOf(selected);
       for (int index = 0; index < FINGER_COUNT; index++) {
-        long position = Hashing.xxh3_64().hashLongLongToLong(selfLogId, index);
+        // Log ids are positive, so every negative position would select the same, lowest member.
+        long position = Hashing.xxh3_64().hashLongLongToLong(selfLogId, index) & Long.MAX_VALUE;
         selectNextMember(selected, position, /* ascending= */ true);
       }
       peers = new Peers(selfLogId, neighbors, List.copyOf(selected));

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class RecentJoins {
   private static final long RECENT_NANOS = SECONDS.toNanos(20);
 
-  /** In a large fleet the joiner talks to every member. A slow one takes 40 keys a second. */
-  private static final long LARGE_FLEET_RECENT_NANOS = SECONDS.toNanos(150);
+  /** A join takes longer in a large fleet, where the joiner talks to every member. */
+  private static final long LARGE_FLEET_RECENT_NANOS = SECONDS.toNanos(60);
 
   /** In a large fleet, more joins than one per this many members are a cold start. */
   private static final int MIN_MEMBERS_PER_JOIN = 8;
@@ -62,6 +62,10 @@ public final class RecentJoins {
                 view.getCandidates().stream()
                     .filter(member -> !expiryNanosByLogId.containsKey(member.logId()))
                     .toList());
+  }
+
+  public boolean isRecent(long logId) {
+    return expiryNanosByLogId.containsKey(logId);
   }
 
   /** Returns the key's owner without the recent joins, or null if {@code preferred} is not one. */

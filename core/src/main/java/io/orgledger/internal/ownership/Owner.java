@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class Owner {
   private static final Logger LOGGER = LoggerFactory.getLogger(Owner.class);
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MAX_JOINER_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final int BUSIEST_KEY_COUNT = 10;
 
   final ReplicaContext context;
@@ -56,6 +57,7 @@ public final class Owner {
   private final Map<String, HeldKey> heldKeys = new LinkedHashMap<>();
   private final HeldKeyIndex heldKeyIndex;
   private final Map<String, Takeover> takeovers = new LinkedHashMap<>();
+  private boolean hasSeenNormalView;
   private boolean draining;
   private boolean active = true;
 
@@ -138,6 +140,7 @@ public final class Owner {
   }
 
   public void onViewChanged() {
+    hasSeenNormalView |= !getView().isInMassRecovery();
     stability.onViewChanged(getView());
     recentJoins.onViewChanged(getView(), getLogId());
     handoffs.onViewChanged();
@@ -165,6 +168,20 @@ public final class Owner {
     recoverer.runTick();
     lookups.runTick();
     schedule(TICK_NANOS, this::runTick);
+    if (shouldWithdraw()) {
+      context.membership().withdraw();
+    }
+  }
+
+  /**
+   * A join that a mass failure interrupts can saturate the joiner for good, since every member
+   * forwards to it. Older members never withdraw, because that cascades (journal/slow-replica.md).
+   */
+  private boolean shouldWithdraw() {
+    return hasSeenNormalView
+        && getView().isInMassRecovery()
+        && recentJoins.isRecent(getLogId())
+        && takeoverSlots.getWaitNanos() >= MAX_JOINER_WAIT_NANOS;
   }
 
   /** Runs {@code task} after the delay, unless this owner has been closed by then. */

@@ -102,6 +102,11 @@ final class FalsifiedMembership implements Membership {
   }
 
   @Override
+  public void withdraw() {
+    delegate.withdraw();
+  }
+
+  @Override
   public void startDrain() {
     delegate.startDrain();
   }
