@@ -9,6 +9,7 @@ import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.testkit.simulation.StoreFault;
+import io.orgledger.testkit.simulation.StoreRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +26,8 @@ import org.junit.jupiter.api.Test;
 class LargeFleetScenarioTest {
   private static final int REPLICA_COUNT = 74;
   private static final int CRASH_COUNT = 7;
+
+  private static final String WITHDRAWAL_COUNTER = "seals_total{reason=\"withdrawn\"}";
 
   private final Scenario scenario = new Scenario(ClusterSettings.DEFAULT);
   private final List<SimulatedReplica> replicas =
@@ -116,10 +120,46 @@ class LargeFleetScenarioTest {
     return statistics;
   }
 
+  @Test
+  void withdrawsSlowJoinerDuringMassRecovery() {
+    scenario.world.runFor(Duration.ofSeconds(61));
+    SimulatedReplica joiner = scenario.startReplica("joiner");
+
+    writeKeysDuringMassRecovery(joiner);
+
+    assertThat(joiner.getMetric(WITHDRAWAL_COUNTER)).isEqualTo(1);
+  }
+
+  @Test
+  void keepsSlowOlderMemberDuringMassRecovery() {
+    scenario.world.runFor(Duration.ofSeconds(61));
+    SimulatedReplica slowReplica = replicas.get(CRASH_COUNT);
+
+    writeKeysDuringMassRecovery(slowReplica);
+
+    assertThat(slowReplica.getMetric(WITHDRAWAL_COUNTER)).isZero();
+  }
+
+  /** For 6 s the takeovers of {@code owner} stall, and no sealed log is retired. */
+  private void writeKeysDuringMassRecovery(SimulatedReplica owner) {
+    scenario.store.setFaultSelector(
+        request ->
+            (request.clientAddress().equals(owner.getAddress())
+                        && request.name().startsWith(ObjectNames.HEAD_PREFIX))
+                    || (request.method() == StoreRequest.Method.LIST
+                        && request.name().startsWith(ObjectNames.LOG_PREFIX))
+                ? StoreFault.TIME_OUT
+                : StoreFault.NONE);
+    scenario.world.schedule(Duration.ofSeconds(6).toNanos(), scenario.store::heal);
+    replicas.subList(0, CRASH_COUNT).forEach(replica -> replica.getProcess().crash());
+    writeKeys(findKeys(List.of(owner), 200));
+  }
+
   private List<String> findKeys(List<SimulatedReplica> owners, int count) {
     View view =
         new View(
-            replicas.stream()
+            Stream.concat(replicas.stream(), owners.stream())
+                .distinct()
                 .map(SimulatedReplica::getAddress)
                 .map(name -> new Member(name.hashCode(), name, 1, name, Member.State.JOINED))
                 .toList());
