@@ -73,12 +73,20 @@ Wrong guess: that the bypass alone explained the stalls of run 5. Run 7 had one 
 Several attempts produced nothing. Three store machines collapsed or were lost, and the sweep over all keys outlasted
 `--start-at` four times. A sweep window of 20,000 writes collected at the slowest shard until its requests timed out.
 
+## Third series
+
+[slow-replica.md](slow-replica.md) has it, with the probable common cause of the stalls above: the member with the lowest log id was a
+finger of nearly all others. The last run of that series passed `check`.
+
+That fleet then grew to 998 replicas, with a core for each. It had no failed write and no false seal under load, but the 20 generators
+were saturated, and a lost store machine prevented the verification.
+
 ## Open
 
-- A replica that is too slow for its share, but still commits, keeps its keys. It should shed them or seal itself.
-  This is what violates promise 5.
-- Two replicas that rejoined 10 s after the loss of a third stayed saturated for 65 s, with the JVM at 17% of the core.
-  A rejoin should probably wait until the sealed logs are retired.
-- The heap of one slow replica grew from 240 to 510 MB in 90 s after that loss. There is no heap dump.
-- Store requests are 40% of a survivor's profile: 17% signing and 21% sending. A takeover on demand needs about four.
-- 1,000 replicas need more than 400 of these cores.
+- After the loss of a third, the slowest hosts need 40 s to catch up.
+- Store requests are 40% of a survivor's profile: 17% signing and 21% sending.
+- A drain on a slow core opens 400 connections in 5 s, and its handoff p99 is about 0.7 s.
+- A drain of more than a sixteenth of a large fleet counts as a mass recovery for a moment, so Java clients linger.
+- With 65 to 100 replicas, five to eight stalled successors fill the window of a drain (calculated).
+- Until all replicas are upgraded from 7fee4aa, a new client may linger until the next membership change (from reading the code).
+- 1,000 replicas need more generator cores, and a poller of the store's counters that has a machine of its own.

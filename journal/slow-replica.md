@@ -30,15 +30,41 @@ took the lookups for 4,900 keys from 2,184 to 1 (`LargeFleetScenarioTest`).
 - **Self-seal.** The replica compares its wait for a slot with that of its peers. A planned drain was rejected, since
   the saturated machine would have to do the work of 5,000 handoffs.
 
+## At 400 replicas
+
+The load was the reference load. Runs A, C and D had the same faults: six restarts, two crashes, a pause, a partition of three, and 133 kills.
+
+| Run | Commit | Change | After the 133 kills | Other |
+| --- | --- | --- | --- | --- |
+| A | a23c950 | The three above, with the self-seal after 5 s; prefetch hints | The self-seal cascaded from 266 members to 71. 518,093 writes failed | One replica stalled from the partition on. One drain took 11.5 s, with writes at 5 s |
+| B | 050a3e7 | No self-seal. In a mass recovery clients linger, acknowledgements are delayed, and no hints are sent | First-second p99 11.7 s; none failed | 45 s long, with no other fault |
+| C | acb0b7c | Lingers towards a slow replica, no hints in a large fleet, a window for drains, 150 s for a join | 11.3 s; 10,335 failed, on one replica that had rejoined 40 s earlier | One replica stalled for 9 and 22 s. One ran out of heap in the cold start |
+| D | 96b6101 | Fingers, table exchanges, withdrawal of a joiner, 60 s for a join again | 10.5 s; none failed; `check` passed | No stall |
+
+Each run changed several things, so their separate gains are not known. Every total that was read back was right, in A too.
+
+- **The lowest log id was everyone's finger.** A finger's position was a signed hash, and log ids are positive. So half of all fingers
+  wrapped to the first member of the ring, which 94% of the fleet then pinged every second and sent its gossip. When it was sealed
+  as slow, the next lowest took its place. The heap histogram of the replica that ran out in C had 1.7 million member records, from queued
+  table exchanges. The stalled replicas of A and C had twice the packets of any other even when idle, and C's had the lowest id. The stalls,
+  false seals and exhausted heaps of the earlier series fit this, but were not checked against it. `OverlayLoadTest` now bounds the senders per member.
+- **Packets, not requests, are the cost.** A survivor's core handled about 10,000 TCP segments a second, and steady load with a third
+  missing needs about 6,700. A request that waits 200 ms shares its frame with about two others.
+- **A joiner has every member as a client**, since requests reach it through the previous owners. In C a slow one refused 676,000 requests in
+  100 s. It withdrew in D, after 6 s.
+
 ## Choice
 
-All three, with the self-seal after 5 s. It gained nothing in this experiment, but it is the only one that bounds the outage
-behind a machine that never catches up. It is off in fleets of up to 64.
+Adaptive slots, offers ahead and the lingers. Only a replica that joined within 60 s before a mass recovery seals itself: that returns the fleet to
+a state that it has been in, and the joiners are at most an eighth of it. An older replica that is too slow keeps its keys, and catches up.
 
 ## Wrong guesses
 
-- That the self-seal would be the fix. With it the result looked like a success, and only the run without it showed that the
-  other two changes had done the work. At 3 s it sealed replicas that would have caught up as quickly.
-- That a comparison with the peers excludes false seals. A closed-loop sweep over cold keys collects its whole window at the
-  slowest replica, and sealed three at the 3 s threshold. A reviewer also showed that a partial store outage fills the replicas'
-  slots at different times, so that the first saw idle peers: 8 of 74 sealed themselves.
+- That the self-seal would be the fix. With it the result at 102 replicas looked like a success, and only the run without it showed that the
+  other two changes had done the work.
+- That a comparison with the peers excludes a cascade. At 400 replicas a fifth of the survivors waited 5 s while most of their peers did not, and
+  each seal moved 7,500 more keys. A closed-loop sweep over cold keys had already sealed six, and a reviewer had shown false seals in a partial
+  store outage. The rule is in a23c950, and with that reviewer's fix in ae2f0f5.
+- That the stalled replicas were merely on slow hosts. Two series of runs bounded probes, retries and bypasses on that assumption. The packet
+  count of an idle replica, sampled for the first time here, gave the cause.
+- That the replica which stalled in A was a slow joiner, which led to the 150 s in C. That doubled the packets of every joiner for 90 s more.
