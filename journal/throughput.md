@@ -187,8 +187,121 @@ found no way to raise it, and two retry storms of 60 s (150,000 writes/s to one 
 through HTTP and through the client) did not. One race was found and closed: a slow scrape of a replica's
 counters could change the usage maps while `--result-file` serialized them. It may not have been the cause.
 
+## Third pass: page faults, the collector and the protocol thread
+
+### Where it started
+
+The published runs of 8c14a69 (family 25, 30 s of warm-up, default options), in writes/s:
+
+| Case | Zipf | Uniform |
+| --- | --- | --- |
+| `single` | 115,000; 135,000; 150,000 | 126,000; 124,000; 139,000 |
+| `batch` | 403,000; 446,000; 491,000 | 313,000; 355,000; 420,000 |
+| `client` | 509,000; 567,000; 540,000 | 406,000; 430,000; 520,000 |
+
+Sixteen replicas had `saturation` 1,213,000, `client-saturation` 1,344,000, `peak` 736,000 with 400,000 outstanding,
+and 797,000 in `overload`. Pekko had 48,700 to 56,000, and batched PostgreSQL 77,400 (Zipf) and 190,000 (uniform).
+
+Profiles of `batch-uniform` at 7fee4aa, on the shared machine, showed three costs besides the protocol thread:
+
+- **Page faults**, a third of the samples of one run (210,000 writes/s), mostly inside collections, which took up to 270 ms.
+  `-Xms` does not touch the heap, and the old generation grew by 30 MB a second. The time was in the guest kernel's
+  page allocation, so the host presumably had to supply the pages. That would also explain why later runs on a
+  machine had been faster.
+- **A shrunken young generation.** Copying the requests in flight takes about 20 ms, the pause goal. Runs that met the goal
+  collected every 2 s and spent 2% on it; runs that missed it collected every 250 ms and spent 15%.
+- **Recompilation.** The first checkpoints start after about 30 s, which was the start of the measured period. The
+  compilers then took about a fifth of the samples, against 4% a minute later.
+
+The cases now pre-touch the heap, and the fast ones warm up for 50 s. **Part of the gain over the table above is this
+change of method.** The launcher does not pre-touch, because a replica must start in 3 s.
+
+### JVM options
+
+`batch-uniform` at bb1a03e, 55 s of warm-up, one run each on a dedicated machine, two at a time. The first pair had 73 s of steal.
+
+| Options | Writes/s | Per CPU-second | Longest pause |
+| --- | --- | --- | --- |
+| The launcher's: 20 ms goal | 341,000 | 52,600 | 40 ms |
+| Huge pages and pre-touch | 412,000 | 64,500 | 40 ms |
+| 50 ms goal | 385,000 | 60,000 | 145 ms |
+| 50 ms goal and huge pages | 428,000 | 66,300 | 104 ms |
+
+The last row is now the launcher's default for a replica with four or more cores. Smaller replicas keep 20 ms, since
+their figures are latencies. The second pass had found no gain from huge pages; these single runs are weak evidence too.
+
+### Each change by itself
+
+Shares of a replica's samples that were on the protocol thread, in one profile before and one after, on the shared machine.
+The changes were not timed separately.
+
+| Change | Before | After |
+| --- | --- | --- |
+| The store thread sorts a run's keys, and copies a spill whose records are all reusable | 6.0% | 2.4%, which is merges; 5.0% more on the store thread |
+| Encode a key's root record right after its write, while the state is in the cache | 3.8% | 1.6% at the commit and 0.6% at the write |
+| The urgent checkpoint scan reads no state, and uses a heap in place of a sort | 1.5% | 0.5% |
+| An id buffer grows by half, not a quarter | Not separable | |
+| The whole thread | 6.3 us per write | 4.7 us |
+
+All together with the launcher's options, alternately on a dedicated machine (family 25), pre-touched, 50 s of warm-up:
+
+| Writes/s (per CPU-second) | bb1a03e | f93773e |
+| --- | --- | --- |
+| `batch-uniform` | 372,000 (58,500); 476,000 (71,800); 468,000 (69,900) | 486,000 (72,100); 517,000 (73,100); 515,000 (73,600) |
+| `client-uniform` | 487,000 (83,000); 533,000 (87,000); 555,000 (92,400) | 675,000 (107,300); 681,000 (107,300); 654,000 (104,300) |
+
+The first pair had 74 and 11 s of steal, the others at most 2 s. Without pre-touch, as the first runs of a new machine,
+f93773e had 424,000 in `batch-uniform` and 511,000 in `batch`. On the shared machine, one run with 100,000 outstanding
+writes had 609,000 and the next with 60,000 had 393,000, but the generator's CPU per write differed by 45% between them,
+so the pair shows the contention and the case keeps 60,000.
+
+The profile is now flat: protocol thread 39%, HTTP threads 30%, store thread 14%, network thread 11%, collector 3%.
+With 7 of 8 cores in use, moving more work between threads can gain little.
+
+### The failed writes of `hot-key`
+
+The report now says when a write failed. Cold JVMs save fewer than 50,000 writes/s, the open loop builds a backlog, and
+a write that loses every retry for 60 s fails. The backlog lasted because a key's limit of 16,000 pending writes, at
+300 ms each, allowed hardly more than the offered rate. A key may now hold three quarters of the capacity, not half.
+
+| 16 replicas, the emulators and the generator on 14 shared cores; 90 s, then 30 s | Half | Three quarters |
+| --- | --- | --- |
+| Highest 5 s rate, with 56,000 offered | 55,500 | 82,400 |
+| End of the backlog | Never | After 70 s |
+| Failed writes | 319,313 | 128, all in the warm-up |
+
+The second run also had the other changes of this pass. On 32 cores no write failed or was refused. The 3,543 failures
+of the earlier run cannot be dated afterwards, but its measured writes took at most 6.8 s, and a failure takes 60 s.
+
+Open: at 7fee4aa one replica on 4 overloaded cores collapsed under this load over HTTP with 1% duplicates, and not through
+the Java client without them. Retries of saved ids each read an id block, which may feed the overload. It was not isolated.
+
+### Slow refusals
+
+Every refusal of a scaled-down `overload` (6 replicas on 6 shared cores) was the HTTP thread's 429, which costs little
+but waits for collections. Those took 18% of the CPU, to copy the 32,768 events that each thread had admitted: 0.75 s
+of work. A backlog that lasts for a 250 ms window is now limited to what was answered in 300 ms; a burst keeps the whole limit.
+
+| One run each | Fixed limit | 300 ms |
+| --- | --- | --- |
+| Refusals: p50; p99 | 13; 344 ms | 3; 79 ms |
+| p99 of all writes | 1,458 ms | 594 ms |
+| Goodput | 259,000 | 365,000 |
+
+The second run also had the other changes, on a quieter machine. **The limit has a cost.** A closed loop that retries
+refusals within milliseconds now spends the replicas' CPU on them. `peak` with 200,000 outstanding had 4.6 million
+refusals in 10 s and 466,000 writes/s, although the same replicas saved 809,000 in the next open-loop run. `saturation`
+had 2.1 million refusals, and fell from 1,213,000 to 1,150,000. Both are single runs, made too late to compare limits.
+
+One `overload` run of bb1a03e with 1,800,000 writes/s offered fell to 56,000 writes/s after the burst, and `bench` ended
+with the ConcurrentModificationException above, so the race that was closed was not its cause. Neither recurred in three
+later runs of that scenario. Fuzzing the histograms found nothing. `throughput.sh` now passes `--stack-trace`.
+
 ## Not tried
 
-- Encoding spills and merges on another thread. They are about 15% of the protocol thread.
-- One flat array for a key's hot fields, which would also shorten the prefetch (a fifth of that thread).
+- Forwarding a batch's events from the HTTP thread to their owners. It would take about a tenth off the protocol thread,
+  but save no CPU, and would need a second implementation of resends and of rule 5.
+- Saving a large batch only in a run. It would save a third of the bytes, and add a store round trip to each write.
+- Encoding merges on another thread, which needs a snapshot of the states. They are 6% of the protocol thread.
+- One flat array for a key's hot fields, which would also shorten the prefetch (a sixth of that thread).
 - Several logs and protocol threads in one process. More replicas on the machine do the same today.
