@@ -37,3 +37,12 @@ write. Clients abandon half of the `unavailable` events and transactions, since 
 
 With `ignore_if_match` switched on in the emulator for 15 s of a run with a pause and a partition, the checker reported 9
 violations of `ROUND_ORDER`, `STORE_READS` and `STORE_INTEGRITY`. All runs shared the machine, at load averages of 20 to 67.
+
+## Fleet size
+
+The rules for more than 64 replicas do not run on 20 machines, so the check at 9236a7d also used 74, of which a fault of 8
+leaves a large fleet. Each run was made once, and none had a violation. The replicas counted 80 prefetched keys at 20 machines,
+and 575 under `chaos`; at 74 they counted none, as intended, and no withdrawal. These counters were read once, before the last three faults.
+
+Three stack traces appeared in the replicas' logs, and no check was affected: Vert.x failed to register an accepted connection
+during one start and one shutdown, and rejected a task at the end of one warm-up.
