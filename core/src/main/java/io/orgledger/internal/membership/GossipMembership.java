@@ -89,7 +89,7 @@ public final class GossipMembership implements Membership {
     sealer = new LogSealer(context, this::onLogSealed);
     directory = new MemberDirectory(context, sealer, this::fail);
     LivenessChallenge challenge = new LivenessChallenge(context, this::onChallenger);
-    parts = new MembershipParts(context, overlay, links, sealer, directory, challenge);
+    parts = new MembershipParts(context, publisher, overlay, links, sealer, directory, challenge);
     localHealth = new LocalHealth(context);
     receiver =
         new MessageReceiver(

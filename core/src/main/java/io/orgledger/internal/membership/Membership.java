@@ -34,7 +34,8 @@ public interface Membership {
 
   /**
    * Returns whether this replica's pings indicate that the live log {@code logId} may be sealed
-   * soon. Overload does not cause that, nor does a store outage that this replica has noticed.
+   * soon. An overloaded peer whose answers are late is suspected too. Always false during a store
+   * outage that this replica has noticed.
    */
   boolean isSuspected(long logId);
 

@@ -62,11 +62,6 @@ final class MembershipContext {
     selfRecord = MemberCodec.toRecord(member);
   }
 
-  /** Like {@link View#isLarge}, for the member table, which a delayed view follows. */
-  boolean isLargeFleet() {
-    return table.getRing().size() > View.LARGE_FLEET_SIZE;
-  }
-
   long toTicks(long nanos) {
     return (nanos + tickNanos - 1) / tickNanos;
   }

@@ -196,7 +196,7 @@ final class PeerLinks {
       }
     } else if (silentTicks >= RELAY_SEARCH_TICKS
         && context.getTicksSince(link.lastRelaySearchTick) >= retryTicks) {
-      boolean hasManyProbers = !isNeighbor && context.isLargeFleet();
+      boolean hasManyProbers = !isNeighbor && View.isLargeFleet(context.table.getRing().size());
       searchRelays(link, hasManyProbers ? 1 : RELAYS_PER_SEARCH);
     }
   }

@@ -15,6 +15,7 @@ final class RejoinGate {
   private static final int MAX_MASS_RECOVERY_TICKS = 1200;
 
   private final MembershipContext context;
+  private final ViewPublisher publisher;
   private final Overlay overlay;
   private final PeerLinks links;
   private final LogSealer sealer;
@@ -35,6 +36,7 @@ final class RejoinGate {
    */
   RejoinGate(MembershipParts parts, long winnerLogId, long backoffTicks) {
     context = parts.context();
+    publisher = parts.publisher();
     overlay = parts.overlay();
     links = parts.links();
     sealer = parts.sealer();
@@ -85,7 +87,7 @@ final class RejoinGate {
    */
   private boolean shouldAwaitRecovery() {
     return context.getTicksSince(earliestTick) <= MAX_MASS_RECOVERY_TICKS
-        && new View(context.table.getMembers()).isInMassRecovery();
+        && publisher.getView().isInMassRecovery();
   }
 
   private List<Member> selectTargets() {

@@ -54,8 +54,13 @@ public final class View {
     return candidates;
   }
 
+  static boolean isLargeFleet(int memberCount) {
+    return memberCount > LARGE_FLEET_SIZE;
+  }
+
+  /** Returns whether the joined members are a large fleet. */
   public boolean isLarge() {
-    return candidates.size() > LARGE_FLEET_SIZE;
+    return isLargeFleet(candidates.size());
   }
 
   /** Returns whether a large fleet has so many sealed logs that their keys may saturate it. */

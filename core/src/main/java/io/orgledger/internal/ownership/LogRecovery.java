@@ -33,13 +33,13 @@ final class LogRecovery {
   private static final int MAX_OUTSTANDING_OFFERS = 512;
 
   /**
-   * After a mass failure, requests reach most keys before a paced offer would. An offer that is
+   * In a mass recovery, requests reach most keys before a paced offer would. An offer that is
    * already queued saves its takeover a lookup and the reads of the runs, and the successors pace
    * themselves. So the window and the batches then grow with the fleet (journal/scale.md).
    */
-  private static final int MASS_FAILURE_OFFERS_PER_SUCCESSOR = 64;
+  private static final int MASS_RECOVERY_OFFERS_PER_SUCCESSOR = 64;
 
-  private static final long MASS_FAILURE_BATCH_PER_SUCCESSOR = 4L;
+  private static final long MASS_RECOVERY_BATCH_PER_SUCCESSOR = 4L;
   private static final int MAX_BATCH_SIZE = 1024;
 
   /** A batch costs one read of each run, so it waits for this much of the window to be free. */
@@ -175,7 +175,7 @@ final class LogRecovery {
       lastBatchNanos = nowNanos;
     }
     allowance =
-        Math.max(allowance, MASS_FAILURE_BATCH_PER_SUCCESSOR * countMassFailureSuccessors());
+        Math.max(allowance, MASS_RECOVERY_BATCH_PER_SUCCESSOR * countMassRecoverySuccessors());
     int freeCount = getWindowSize() - outstandingOffers.size();
     if (owner.stability.isSettled() && freeCount >= MIN_FREE_OFFERS) {
       limit = (int) Math.min(Math.min(limit, freeCount), batch.size() + allowance);
@@ -190,18 +190,18 @@ final class LogRecovery {
 
   private int getWindowSize() {
     return Math.max(
-        MAX_OUTSTANDING_OFFERS, MASS_FAILURE_OFFERS_PER_SUCCESSOR * countMassFailureSuccessors());
+        MAX_OUTSTANDING_OFFERS, MASS_RECOVERY_OFFERS_PER_SUCCESSOR * countMassRecoverySuccessors());
   }
 
   /** Returns 0 unless the fleet is in a mass recovery. */
-  private int countMassFailureSuccessors() {
+  private int countMassRecoverySuccessors() {
     return owner.getView().isInMassRecovery() ? owner.getView().getCandidates().size() : 0;
   }
 
   private void offerBatch(List<KeyListing> batch) {
     // Offers that are sent ahead stay queued for a long time, so they start with the longest
     // timeout.
-    int repeatCount = countMassFailureSuccessors() > 0 ? MAX_TIMEOUT_DOUBLINGS : 0;
+    int repeatCount = countMassRecoverySuccessors() > 0 ? MAX_TIMEOUT_DOUBLINGS : 0;
     for (KeyListing listing : batch) {
       outstandingOffers.put(
           listing.key(),

@@ -71,7 +71,7 @@ final class RecordLookups {
     Member member = owner.getView().findMember(logId);
     return member != null
         && member.state() == Member.State.SEALED
-        && owner.recoverer.isMassFailure()
+        && owner.recoverer.exceedsDirectReadLimit()
         && !owner.logReaders.hasSealedImage(logId)
         && !owner.prefetches.hasIndexes(logId)
         && owner.getPreferredLogId(logId) != owner.getLogId();

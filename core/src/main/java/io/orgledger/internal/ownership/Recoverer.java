@@ -45,7 +45,8 @@ final class Recoverer {
     startRecoveries();
   }
 
-  boolean isMassFailure() {
+  /** Returns whether more logs are sealed than each successor should read for itself. */
+  boolean exceedsDirectReadLimit() {
     return sealedNanosByLogId.size() > owner.context.settings().maxDirectlyReadLogs();
   }
 

@@ -116,9 +116,7 @@ class HandoffScenarioTest {
     SimulatedReplica a = scenario.startReplica("a");
     SimulatedReplica b = scenario.startReplica("b");
     List<String> keys = Scenario.findKeys("a", "b").limit(5000).toList();
-    List<Call> writes = new ArrayList<>();
-    keys.forEach(key -> writes.add(cluster.submitWrite(a, scenario.createWrite(key), TIMEOUT)));
-    writes.forEach(scenario::waitForResponse);
+    saveWriteToEachKey(a, keys);
     for (int index = 0; index < 40; index++) {
       scenario.saveWrite(
           a, cluster.createWrite(keys.get(index % 2), Kind.PUT, index, 1 << 20, true));
@@ -216,7 +214,6 @@ class HandoffScenarioTest {
     assertThat(report.roundCount()).isBetween(200L, 2 * report.placementChangeCount());
   }
 
-  /** Writes to 200 keys for 3 s, and waits for the responses. */
   private void saveWriteToEachKey(SimulatedReplica replica, List<String> keys) {
     List<Call> writes =
         keys.stream()
@@ -226,6 +223,7 @@ class HandoffScenarioTest {
     assertThat(writes).allMatch(Call::isAcknowledged);
   }
 
+  /** Writes to 200 keys for 3 s, and waits for the responses. */
   private void submitLoad(List<SimulatedReplica> replicas, List<Call> writes) {
     for (int count = 0; count < 600; count++) {
       SimulatedReplica replica = replicas.get(count % replicas.size());
