@@ -13,6 +13,7 @@ import io.orgledger.emulator.admin.FaultRule;
 import io.orgledger.emulator.admin.FaultRule.Action;
 import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.emulator.admin.LatencyModel.Lognormal;
+import io.orgledger.emulator.admin.RequestHistory;
 import io.orgledger.emulator.admin.RequestType;
 import io.orgledger.emulator.admin.Stats;
 import java.io.IOException;
@@ -221,6 +222,28 @@ class ServerTest {
     assertThat(stats.requestsPerSecond().values().stream().mapToLong(count -> count).sum())
         .isEqualTo(5);
     assertThat(stats.responsesByStatus()).isEqualTo(Map.of(200, 3L, 204, 1L, 412, 1L));
+  }
+
+  @Test
+  void returnsCountsOfFinishedSeconds() throws Exception {
+    connection.putObject("app/heads/1", "12345");
+    long nextSecond = System.currentTimeMillis() / 1000 + 1;
+    waitUntil("the second has ended", () -> admin.getHistory(0).endSecond() >= nextSecond);
+
+    RequestHistory history = admin.getHistory(0);
+
+    long putSecond = admin.getStats().requestsPerSecond().keySet().iterator().next();
+    assertThat(history.startSecond()).isBetween(putSecond - 60, putSecond);
+    assertThat(history.seconds())
+        .hasEntrySatisfying(
+            putSecond,
+            counts -> {
+              assertThat(counts.bytesIn()).isEqualTo(5);
+              assertThat(counts.requestsByDirectory().get("heads"))
+                  .containsEntry(RequestType.PUT, 1L);
+            });
+    assertThat(admin.getHistory(nextSecond).seconds()).isEmpty();
+    assertThat(admin.getHistory(nextSecond + 100).seconds()).isEmpty();
   }
 
   @ParameterizedTest

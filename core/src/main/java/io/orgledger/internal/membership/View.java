@@ -54,7 +54,7 @@ public final class View {
     return candidates;
   }
 
-  static boolean isLargeFleet(int memberCount) {
+  public static boolean isLargeFleet(int memberCount) {
     return memberCount > LARGE_FLEET_SIZE;
   }
 

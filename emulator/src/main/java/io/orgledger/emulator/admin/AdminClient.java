@@ -37,6 +37,12 @@ public final class AdminClient {
     return AdminJson.decode(sendRequest("GET", "stats", null), Stats.class);
   }
 
+  /** Returns the counts of each finished second from {@code startSecond}, in Unix time. */
+  public RequestHistory getHistory(long startSecond) throws IOException {
+    return AdminJson.decode(
+        sendRequest("GET", "history/" + startSecond, null), RequestHistory.class);
+  }
+
   public LatencyModel getLatencyModel() throws IOException {
     return AdminJson.decode(sendRequest("GET", "latency", null), LatencyModel.class);
   }

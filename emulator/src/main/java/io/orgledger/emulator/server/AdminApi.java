@@ -24,6 +24,7 @@ record AdminApi(
   /** Not a valid bucket name, so it cannot collide with the emulator's bucket. */
   static final String BUCKET = "_admin";
 
+  private static final Pattern HISTORY_ROUTE = Pattern.compile("GET history/([0-9]{1,18})");
   private static final Pattern FAULT_ROUTE =
       Pattern.compile("(GET|DELETE) faults/([0-9]{1,18})|POST faults/([0-9]{1,18})/release");
 
@@ -71,6 +72,10 @@ record AdminApi(
       LatencyModel model = LatencyModel.forName(route.substring(route.indexOf('/') + 1));
       settings.latencyModel = model;
       return model;
+    }
+    Matcher history = HISTORY_ROUTE.matcher(route);
+    if (history.matches()) {
+      return counters.getHistory(Long.parseLong(history.group(1)));
     }
     Matcher matcher = FAULT_ROUTE.matcher(route);
     if (!matcher.matches()) {

@@ -1,28 +1,30 @@
 package io.orgledger.emulator.server;
 
+import io.orgledger.emulator.admin.RequestHistory;
 import io.orgledger.emulator.admin.RequestType;
 import io.orgledger.emulator.admin.Stats;
 import io.orgledger.emulator.storage.ObjectNames;
 import io.orgledger.emulator.storage.Storage;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The counters behind {@code /_admin/stats}. One lock makes a snapshot consistent. */
+/**
+ * The counters behind {@code /_admin/stats} and {@code /_admin/history}. One lock makes a snapshot
+ * consistent.
+ */
 final class RequestCounters {
   private static final int HISTORY_SECONDS = 3600;
   private static final int MAX_DIRECTORY_COUNT = 256;
   private static final String OVERFLOW_DIRECTORY = "*";
 
   private final String prefix;
-  private final long[] totals = new long[RequestType.values().length];
-  private final Map<String, long[]> countsByDirectory = new HashMap<>();
+  private final long firstSecond = getCurrentSecond();
+  private final Counters totals = new Counters();
+  private final TreeMap<Long, Counters> countersBySecond = new TreeMap<>();
   private final long[] countsByStatus = new long[600];
-  private final long[] historySeconds = new long[HISTORY_SECONDS];
-  private final long[] historyCounts = new long[HISTORY_SECONDS];
-  private long bytesIn;
-  private long bytesOut;
 
   RequestCounters(String statsPrefix) {
     boolean needsSlash = !statsPrefix.isEmpty() && !statsPrefix.endsWith("/");
@@ -32,41 +34,28 @@ final class RequestCounters {
   void recordRequest(RequestType type, String name, int bodyBytes) {
     int start = name.startsWith(prefix) ? prefix.length() : 0;
     String directory = name.substring(start, Math.max(start, name.indexOf('/', start)));
-    long second = System.currentTimeMillis() / 1000;
-    int slot = (int) (second % HISTORY_SECONDS);
     synchronized (this) {
-      totals[type.ordinal()]++;
-      bytesIn += bodyBytes;
-      if (countsByDirectory.size() >= MAX_DIRECTORY_COUNT
-          && !countsByDirectory.containsKey(directory)) {
+      if (totals.countsByDirectory.size() >= MAX_DIRECTORY_COUNT
+          && !totals.countsByDirectory.containsKey(directory)) {
         directory = OVERFLOW_DIRECTORY;
       }
-      countsByDirectory
-          .computeIfAbsent(directory, key -> new long[totals.length])[type.ordinal()]++;
-      if (historySeconds[slot] != second) {
-        historySeconds[slot] = second;
-        historyCounts[slot] = 0;
-      }
-      historyCounts[slot]++;
+      totals.addRequest(type, directory, bodyBytes);
+      getCurrentCounters().addRequest(type, directory, bodyBytes);
     }
   }
 
   synchronized void recordResponse(int status, int bodyBytes) {
     countsByStatus[status]++;
-    bytesOut += bodyBytes;
+    totals.bytesOut += bodyBytes;
+    getCurrentCounters().bytesOut += bodyBytes;
   }
 
   synchronized Stats getStats(Storage storage) {
-    Map<String, Map<RequestType, Long>> byDirectory = new TreeMap<>();
-    countsByDirectory.forEach(
-        (directory, counts) -> byDirectory.put(ObjectNames.toText(directory), toMap(counts)));
     Map<Long, Long> perSecond = new TreeMap<>();
-    long oldestSecond = System.currentTimeMillis() / 1000 - HISTORY_SECONDS;
-    for (int slot = 0; slot < HISTORY_SECONDS; slot++) {
-      if (historySeconds[slot] > oldestSecond) {
-        perSecond.put(historySeconds[slot], historyCounts[slot]);
-      }
-    }
+    countersBySecond
+        .tailMap(getCurrentSecond() - HISTORY_SECONDS)
+        .forEach((second, counters) -> perSecond.put(second, Arrays.stream(counters.counts).sum()));
+    perSecond.values().removeIf(count -> count == 0);
     Map<Integer, Long> byStatus = new TreeMap<>();
     for (int status = 0; status < countsByStatus.length; status++) {
       if (countsByStatus[status] > 0) {
@@ -74,14 +63,40 @@ final class RequestCounters {
       }
     }
     return new Stats(
-        toMap(totals),
-        bytesIn,
-        bytesOut,
-        byDirectory,
+        toMap(totals.counts),
+        totals.bytesIn,
+        totals.bytesOut,
+        totals.toCounts().requestsByDirectory(),
         perSecond,
         byStatus,
         storage.getObjectCount(),
         storage.getLiveBytes());
+  }
+
+  synchronized RequestHistory getHistory(long requestedSecond) {
+    long endSecond = getCurrentSecond();
+    long startSecond =
+        Math.max(requestedSecond, Math.max(firstSecond, endSecond - HISTORY_SECONDS));
+    Map<Long, RequestHistory.Counts> seconds = new TreeMap<>();
+    countersBySecond
+        .subMap(Math.min(startSecond, endSecond), endSecond)
+        .forEach((second, counters) -> seconds.put(second, counters.toCounts()));
+    return new RequestHistory(startSecond, endSecond, seconds);
+  }
+
+  private Counters getCurrentCounters() {
+    long second = getCurrentSecond();
+    Counters counters = countersBySecond.get(second);
+    if (counters == null) {
+      countersBySecond.headMap(second - HISTORY_SECONDS).clear();
+      counters = new Counters();
+      countersBySecond.put(second, counters);
+    }
+    return counters;
+  }
+
+  private static long getCurrentSecond() {
+    return System.currentTimeMillis() / 1000;
   }
 
   private static Map<RequestType, Long> toMap(long[] counts) {
@@ -90,5 +105,27 @@ final class RequestCounters {
       map.put(type, counts[type.ordinal()]);
     }
     return map;
+  }
+
+  /** The counters of one second, or of the emulator's lifetime. */
+  private static final class Counters {
+    final long[] counts = new long[RequestType.values().length];
+    final Map<String, long[]> countsByDirectory = new HashMap<>();
+    long bytesIn;
+    long bytesOut;
+
+    void addRequest(RequestType type, String directory, int bodyBytes) {
+      counts[type.ordinal()]++;
+      countsByDirectory
+          .computeIfAbsent(directory, key -> new long[counts.length])[type.ordinal()]++;
+      bytesIn += bodyBytes;
+    }
+
+    RequestHistory.Counts toCounts() {
+      Map<String, Map<RequestType, Long>> byDirectory = new TreeMap<>();
+      countsByDirectory.forEach(
+          (directory, byType) -> byDirectory.put(ObjectNames.toText(directory), toMap(byType)));
+      return new RequestHistory.Counts(byDirectory, bytesIn, bytesOut);
+    }
   }
 }

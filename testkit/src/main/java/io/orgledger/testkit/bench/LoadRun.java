@@ -91,7 +91,7 @@ public record LoadRun(
     Runnable printLine =
         () -> {
           long count = generator.getAcknowledgedCount();
-          long second = EpochClock.getNanos() / EpochClock.NANOS_PER_SECOND;
+          long second = EpochClock.getSecond();
           long rate = (count - previousCount.getAndSet(count)) / PROGRESS_INTERVAL_SECONDS;
           progress.accept(
               "  %4d s: %,d writes/s".formatted(second - period.startEpochSecond(), rate));

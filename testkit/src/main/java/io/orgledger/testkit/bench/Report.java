@@ -24,6 +24,7 @@ public final class Report {
   private static final List<String> REQUEST_KINDS = List.of("PUT", "GET", "HEAD", "LIST", "DELETE");
   private static final int RECOVERED_SECOND_COUNT = 3;
   private static final int RECOVERED_P99_FACTOR = 2;
+  private static final double MAX_GENERATOR_LAG_MILLIS = 20;
 
   private final RunResult run;
   private final long startSecond;
@@ -56,6 +57,7 @@ public final class Report {
     report.addStore();
     report.addFaults();
     report.addSeconds();
+    report.addWarnings();
     report.addVerdict(verification, jobs == null ? 0 : jobs.missingCount());
     return report.root;
   }
@@ -260,6 +262,16 @@ public final class Report {
           .put("max_ms", getMillis(writes, 100))
           .put("refusal_p99_ms", getMillis(getHistogram(Series.REFUSAL, second, second + 1), 99))
           .put("store_requests", countStoreRequests(second, second + 1));
+    }
+  }
+
+  private void addWarnings() {
+    ArrayNode warnings = root.putArray("warnings");
+    run.usage().getWarnings().forEach(warnings::add);
+    double lagMillis = getMillis(getHistogram(Series.GENERATOR_LAG, startSecond, endSecond), 99);
+    if (lagMillis > MAX_GENERATOR_LAG_MILLIS) {
+      warnings.add(
+          "the latencies include the generator's own delay: its p99 lag is " + lagMillis + " ms");
     }
   }
 

@@ -37,6 +37,7 @@ public final class ReportText {
       }
     }
     printFields("verification", report.path("verification"), out);
+    report.path("warnings").forEach(warning -> out.println("warning: " + warning.asText()));
     report.path("problems").forEach(problem -> out.println("problem: " + problem.asText()));
     out.printf(LABEL_FORMAT + "%s%n", "result", report.path("result").asText());
   }

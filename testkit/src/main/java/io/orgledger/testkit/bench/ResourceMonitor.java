@@ -3,7 +3,6 @@ package io.orgledger.testkit.bench;
 import static io.orgledger.testkit.load.EpochClock.NANOS_PER_SECOND;
 
 import io.orgledger.emulator.admin.AdminClient;
-import io.orgledger.emulator.admin.Stats;
 import io.orgledger.testkit.bench.ResourceUsage.Group;
 import io.orgledger.testkit.cluster.ServerProcess;
 import io.orgledger.testkit.load.EpochClock;
@@ -14,7 +13,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -22,7 +23,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Samples CPU time and store counters at each whole second, and replicas' counters on demand. */
+/** Collects the CPU time and store counts of each second, and replicas' counters on demand. */
 final class ResourceMonitor implements AutoCloseable {
   static final String REPLICA_CPU = "replicas";
   static final String STORE_CPU = "store";
@@ -31,6 +32,9 @@ final class ResourceMonitor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ResourceMonitor.class);
   private static final int SCRAPE_THREAD_COUNT = 16;
 
+  /** A scrape is late after this fraction of the measured period, plus one second. */
+  private static final double MAX_SCRAPE_DELAY_FRACTION = 0.03;
+
   private final Deployment deployment;
   private final MeasuredPeriod period;
   private final boolean monitorsServers;
@@ -38,6 +42,9 @@ final class ResourceMonitor implements AutoCloseable {
   private final Map<List<Object>, Long> previousValues = new HashMap<>();
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
   private final ExecutorService scrapers = Executors.newFixedThreadPool(SCRAPE_THREAD_COUNT);
+  private final StoreMonitor storeMonitor;
+  private final Set<URI> failedUrls = ConcurrentHashMap.newKeySet();
+  private final CompletableFuture<Long> startScrapeDelayNanos;
 
   /**
    * Starts sampling.
@@ -48,10 +55,21 @@ final class ResourceMonitor implements AutoCloseable {
     this.deployment = deployment;
     this.period = period;
     this.monitorsServers = monitorsServers;
-    // The first sample of a counter is its whole value, and belongs to no second of the run.
-    scrapeReplicas(deployment.getReplicaUrls(), 0);
+    List<AdminClient> emulators = monitorsServers ? deployment.getEmulators() : List.of();
+    storeMonitor =
+        new StoreMonitor(
+            emulators.stream().<StoreMonitor.HistorySource>map(admin -> admin::getHistory).toList(),
+            period,
+            usage);
     long startSecond = period.startEpochSecond();
-    runAtSecond(startSecond, () -> scrapeReplicas(deployment.getReplicaUrls(), startSecond - 1));
+    CompletableFuture<Boolean> started = new CompletableFuture<>();
+    runAtSecond(startSecond, () -> started.complete(true));
+    // The first sample of a counter is its whole value, and belongs to no second of the run.
+    // Scrapes must not overlap, since an older value after a newer one looks like a restart.
+    startScrapeDelayNanos =
+        CompletableFuture.allOf(scrapeReplicas(deployment.getReplicaUrls(), 0), started)
+            .thenCompose(unused -> scrapeReplicas(deployment.getReplicaUrls(), startSecond - 1))
+            .thenApply(unused -> EpochClock.getNanos() - period.getStartNanos());
     for (long second = startSecond; second <= period.getEndEpochSecond(); second++) {
       long previousSecond = second - 1;
       runAtSecond(second, () -> sampleSecond(previousSecond));
@@ -68,10 +86,12 @@ final class ResourceMonitor implements AutoCloseable {
     timer.shutdown();
     timer.awaitTermination(
         period.durationSeconds() + period.warmUpSeconds() + 60, TimeUnit.SECONDS);
+    long startDelayNanos = startScrapeDelayNanos.join();
     scrapeReplicas(deployment.getReplicaUrls(), period.startEpochSecond()).join();
-    // A slow scrape from the start of the period must not change usage while it is serialized.
-    scrapers.shutdown();
-    scrapers.awaitTermination(1, TimeUnit.MINUTES);
+    if (monitorsServers && deployment.getLocalCluster() == null) {
+      addScrapeWarnings(Math.max(startDelayNanos, EpochClock.getNanos() - period.getEndNanos()));
+    }
+    storeMonitor.finish();
     return usage;
   }
 
@@ -79,6 +99,19 @@ final class ResourceMonitor implements AutoCloseable {
   public void close() {
     timer.shutdownNow();
     scrapers.shutdownNow();
+    storeMonitor.close();
+  }
+
+  /** Local replicas need none, since the operating system reports their CPU time. */
+  private void addScrapeWarnings(long delayNanos) {
+    String prefix = "cpu.replicas_us_per_write, seals and replica_counters are inexact: ";
+    long delaySeconds = delayNanos / NANOS_PER_SECOND;
+    if (delaySeconds > 1 + period.durationSeconds() * MAX_SCRAPE_DELAY_FRACTION) {
+      usage.addWarning(prefix + "replicas were scraped up to " + delaySeconds + " s late");
+    }
+    if (!failedUrls.isEmpty()) {
+      usage.addWarning(prefix + "a scrape failed for " + failedUrls.size() + " of the replicas");
+    }
   }
 
   private void runAtSecond(long epochSecond, Runnable task) {
@@ -87,15 +120,6 @@ final class ResourceMonitor implements AutoCloseable {
   }
 
   private void sampleSecond(long second) {
-    for (AdminClient emulator :
-        monitorsServers ? deployment.getEmulators() : List.<AdminClient>of()) {
-      try {
-        recordStore(emulator, second);
-      } catch (IOException e) {
-        // The emulator is down, or the store is not an emulator.
-        LOG.debug("no store counters", e);
-      }
-    }
     Duration ownCpuTime = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
     recordCpuTime(GENERATOR_CPU, this, ownCpuTime, second);
     for (ServerProcess process : deployment.getReplicaProcesses()) {
@@ -114,27 +138,12 @@ final class ResourceMonitor implements AutoCloseable {
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  private void recordStore(AdminClient emulator, long second) throws IOException {
-    Stats stats = emulator.getStats();
-    Map<String, Long> counters = new HashMap<>();
-    stats.requests().forEach((kind, count) -> counters.put(kind.name(), count));
-    counters.put("bytes_in", stats.bytesIn());
-    counters.put("bytes_out", stats.bytesOut());
-    recordCounters(Group.STORE, emulator, counters, second);
-    Map<String, Long> byDirectory = new HashMap<>();
-    for (var directory : stats.requestsByDirectory().entrySet()) {
-      directory
-          .getValue()
-          .forEach((kind, count) -> byDirectory.put(directory.getKey() + "." + kind, count));
-    }
-    recordCounters(Group.STORE_DIRECTORY, emulator, byDirectory, second);
-  }
-
   private void recordReplica(URI url, long second) {
     try {
       recordCounters(
           Group.REPLICA, url, deployment.getOperationsClient().getReplicaCounters(url), second);
     } catch (IOException e) {
+      failedUrls.add(url);
       LOG.warn("The report lacks a replica's counters: {}", e.getMessage());
     }
   }

@@ -1,6 +1,8 @@
 package io.orgledger.testkit.bench;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -21,6 +23,17 @@ public final class ResourceUsage {
   @JsonProperty
   private final Map<Group, Map<String, TreeMap<Long, Long>>> amounts = new TreeMap<>();
 
+  @JsonProperty private final List<String> warnings = new ArrayList<>();
+
+  /** Records why some amounts are unreliable. */
+  synchronized void addWarning(String warning) {
+    warnings.add(warning);
+  }
+
+  synchronized List<String> getWarnings() {
+    return List.copyOf(warnings);
+  }
+
   synchronized void addAmount(Group group, String name, long epochSecond, long amount) {
     amounts
         .computeIfAbsent(group, unused -> new TreeMap<>())
@@ -29,6 +42,7 @@ public final class ResourceUsage {
   }
 
   void add(ResourceUsage other) {
+    other.getWarnings().forEach(this::addWarning);
     for (var group : other.amounts.entrySet()) {
       for (var series : group.getValue().entrySet()) {
         series

@@ -11,6 +11,7 @@ import java.net.Proxy;
 import java.net.URI;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Blocking requests to the operations endpoints of a replica. */
@@ -18,6 +19,7 @@ public record OperationsClient(@Nullable String bearerToken) {
   public static final OperationsClient ANONYMOUS = new OperationsClient(null);
 
   private static final int TIMEOUT_MILLIS = 5_000;
+  private static final Pattern COUNTER_NAME = Pattern.compile("\\w+_total[ {]");
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** Returns the body of a 200 response, and throws on any other. */
@@ -51,7 +53,7 @@ public record OperationsClient(@Nullable String bearerToken) {
   public Map<String, Long> getReplicaCounters(URI replica) throws IOException {
     Map<String, Long> counters = new TreeMap<>();
     for (String line : getText(replica, "/metrics").lines().toList()) {
-      if (line.matches("\\w+_total[ {].*")) {
+      if (COUNTER_NAME.matcher(line).lookingAt()) {
         int separatorIndex = line.lastIndexOf(' ');
         counters.put(
             line.substring(0, separatorIndex),

@@ -8,6 +8,7 @@ import io.orgledger.api.QueryResult;
 import io.orgledger.api.Write;
 import io.orgledger.api.WriteResult;
 import io.orgledger.client.OrgledgerClient;
+import io.orgledger.internal.membership.View;
 import io.orgledger.ledger.usage.Usage;
 import io.orgledger.ledger.usage.UsageEvent;
 import io.orgledger.ledger.usage.UsageReport;
@@ -19,14 +20,16 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Sends through a Java client of the worker's own. An attempt includes the client's retries. */
+/** Sends through a Java client. An attempt includes the client's retries. */
 public final class ClientTransport implements Transport {
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
+  private static final int MAX_BUFFERED_WRITE_COUNT = 64;
 
   private final OrgledgerClient client;
   private final EventLoop eventLoop;
   private final String meter;
   private final BiConsumer<Operation, Answer> onAnswer;
+  private final List<Operation> bufferedWrites = new ArrayList<>();
 
   private ClientTransport(
       OrgledgerClient client,
@@ -39,16 +42,22 @@ public final class ClientTransport implements Transport {
     this.onAnswer = onAnswer;
   }
 
-  /** Returns a factory of clients that start from the given peer addresses. */
+  /**
+   * Returns a factory of clients that start from the peer addresses of all replicas. Each worker
+   * has its own client, so that no client thread limits the throughput. In a large fleet the
+   * connections cost more than that gains, so all workers share one.
+   */
   public static Transport.Factory createFactory(Collection<String> seeds, @Nullable String token) {
-    return (eventLoop, meter, onAnswer) -> {
-      var builder = OrgledgerClient.newBuilder().setCallbackExecutor(eventLoop);
-      seeds.forEach(builder::addSeed);
-      if (token != null) {
-        builder.setToken(token);
-      }
-      return new ClientTransport(builder.build(), eventLoop, meter, onAnswer);
-    };
+    OrgledgerClient shared = View.isLargeFleet(seeds.size()) ? createClient(seeds, token) : null;
+    return (eventLoop, meter, onAnswer) ->
+        new ClientTransport(
+            shared != null ? shared : createClient(seeds, token), eventLoop, meter, onAnswer);
+  }
+
+  private static OrgledgerClient createClient(Collection<String> seeds, @Nullable String token) {
+    var builder = OrgledgerClient.newBuilder().setCallbackExecutor(Runnable::run);
+    seeds.forEach(builder::addSeed);
+    return (token == null ? builder : builder.setToken(token)).build();
   }
 
   @Override
@@ -57,9 +66,23 @@ public final class ClientTransport implements Transport {
     if (first.event == null) {
       client
           .query(KeySpace.getKey(first.keyIndex), Usage.READ, Empty.INSTANCE, ATTEMPT_TIMEOUT)
-          .thenAccept(result -> onAnswer.accept(first, toAnswer(result)));
+          .thenAcceptAsync(result -> onAnswer.accept(first, toAnswer(result)), eventLoop);
+    } else {
+      bufferedWrites.addAll(operations);
+      if (bufferedWrites.size() >= MAX_BUFFERED_WRITE_COUNT) {
+        flush();
+      }
+    }
+  }
+
+  /** Submits the writes of one tick together, which wakes the client's thread once. */
+  @Override
+  public void flush() {
+    if (bufferedWrites.isEmpty()) {
       return;
     }
+    List<Operation> operations = List.copyOf(bufferedWrites);
+    bufferedWrites.clear();
     List<Write<Empty>> writes = new ArrayList<>(operations.size());
     for (Operation operation : operations) {
       Event event = requireNonNull(operation.event);

@@ -17,6 +17,10 @@ public final class EpochClock {
     return System.nanoTime() + OFFSET_NANOS;
   }
 
+  public static long getSecond() {
+    return getNanos() / NANOS_PER_SECOND;
+  }
+
   public static long toNanos(Instant time) {
     return ChronoUnit.NANOS.between(Instant.EPOCH, time);
   }

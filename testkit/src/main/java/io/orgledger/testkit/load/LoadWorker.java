@@ -140,6 +140,7 @@ final class LoadWorker {
           flushBatch(nowNanos);
         }
       }
+      transport.flush();
       if (source == null && outstandingCount == 0) {
         recorder.finishPhase();
         phase.complete(null);

@@ -12,6 +12,9 @@ public interface Transport {
   /** Called about once a millisecond during a phase. */
   default void poll(long nowNanos) {}
 
+  /** Sends what {@link #send} has buffered. Called after the last send of each tick. */
+  default void flush() {}
+
   /** Releases what the event loop does not own. Called on another thread, before that stops. */
   default void close() {}
 
