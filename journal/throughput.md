@@ -185,7 +185,13 @@ writes/s on 6 cores, it saved 347,000, refused at a p99 of 98 ms, and recovered 
 Its stack trace was lost. Reading every iteration in the load generator, the client and the verifier
 found no way to raise it, and two retry storms of 60 s (150,000 writes/s to one key on 128 MB heaps,
 through HTTP and through the client) did not. One race was found and closed: a slow scrape of a replica's
-counters could change the usage maps while `--result-file` serialized them. It may not have been the cause.
+counters could change the usage maps while `--result-file` serialized them. It was not the cause.
+
+That reading assumed that Netty runs a connect listener on the channel's event loop. When the socket cannot be opened,
+as at the limit of open files, there is no channel, and the listener runs on Netty's global thread. It then changed the
+worker's connection set, retry queue and histograms. With `ulimit -n 400` and `--rate 15000`, two of two runs ended within
+seconds, with a NullPointerException from the corrupted retry queue. The connection set is iterated every 50 ms, which would
+give the original exception; without its stack trace that remains an inference. The failure is now handled on the worker's thread.
 
 ## Third pass: page faults, the collector and the protocol thread
 

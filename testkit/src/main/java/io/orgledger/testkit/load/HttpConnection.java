@@ -4,6 +4,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -73,16 +74,24 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
           }
         };
     var connectFuture = bootstrap.handler(initializer).connect();
-    channel = connectFuture.channel();
-    connectFuture.addListener(
-        unused -> {
-          target.handleConnectAttemptEnd();
-          if (connectFuture.isSuccess()) {
-            writeRequest(connectFuture.channel());
-          } else {
-            handleClose(String.valueOf(connectFuture.cause()));
-          }
-        });
+    if (connectFuture.isDone()) {
+      // A socket that could not be opened, as at the limit of open files, has no event loop. Netty
+      // would run a listener on its global thread, which must not access the worker's state.
+      bootstrap.config().group().execute(() -> finishConnect(connectFuture));
+    } else {
+      channel = connectFuture.channel();
+      connectFuture.addListener(unused -> finishConnect(connectFuture));
+    }
+  }
+
+  private void finishConnect(ChannelFuture connectFuture) {
+    target.handleConnectAttemptEnd();
+    if (connectFuture.isSuccess()) {
+      channel = connectFuture.channel();
+      writeRequest(channel);
+    } else {
+      handleClose(String.valueOf(connectFuture.cause()));
+    }
   }
 
   private void writeRequest(Channel connected) {
