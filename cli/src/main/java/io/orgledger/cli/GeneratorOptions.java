@@ -1,5 +1,6 @@
 package io.orgledger.cli;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.orgledger.cli.Flags.SecondsConverter;
 import io.orgledger.testkit.bench.Deployment;
 import io.orgledger.testkit.load.ClientTransport;
@@ -9,6 +10,7 @@ import io.orgledger.testkit.load.LoadSettings;
 import io.orgledger.testkit.load.Series;
 import io.orgledger.testkit.load.Transport;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -87,8 +89,21 @@ final class GeneratorOptions {
   Transport.Factory createTransports(Deployment deployment) throws IOException {
     return switch (loadInterface) {
       case HTTP ->
-          new HttpSettings(deployment::getReplicaUrls, connectionCount / threadCount, apiToken);
+          new HttpSettings(
+              deployment::getReplicaUrls, getConnectionLimit() / threadCount, apiToken);
       case CLIENT -> ClientTransport.createFactory(deployment.fetchMembers().values(), apiToken);
     };
+  }
+
+  /** Leaves an eighth of the free file descriptors for the monitors, logs and result files. */
+  private int getConnectionLimit() {
+    if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system) {
+      long freeCount = system.getMaxFileDescriptorCount() - system.getOpenFileDescriptorCount();
+      // An unlimited maximum is reported as -1.
+      if (freeCount > 0) {
+        return (int) Math.min(connectionCount, freeCount - freeCount / 8);
+      }
+    }
+    return connectionCount;
   }
 }
