@@ -23,8 +23,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's peer port. It sends over connections that it opens on first use, and receives over
- * those that it accepts, so two replicas never have to agree on which connection to keep.
+ * A replica's peer port. It sends over the connection that carried the peer's latest message, and
+ * opens one if there is none. Answers then carry the acknowledgements of both TCP and {@link
+ * FrameSocket}, and after two simultaneous connects the replicas converge without an agreement.
  */
 public final class TcpNetwork implements Network, AutoCloseable {
   private static final int ACCEPT_BACKLOG = 4_096;
@@ -120,7 +121,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
   public void send(String address, PeerMessage message) {
     Connection<PeerMessage> connection = connectionsByAddress.get(address);
     if (connection == null) {
-      connection = transport.connect(address, new PeerListener(address));
+      connection = new PeerListener(address).connection;
       connectionsByAddress.put(address, connection);
     }
     if (connection.send(message)) {
@@ -165,17 +166,25 @@ public final class TcpNetwork implements Network, AutoCloseable {
   }
 
   private void acceptPeer(FrameSocket socket) {
-    transport
-        .createInboundConnection(new PeerListener(null))
-        .attachSocket(socket, Connection.MAX_FRAME_BYTES);
+    new PeerListener(null).connection.attachSocket(socket, Connection.MAX_FRAME_BYTES);
   }
 
   private final class PeerListener implements Connection.Listener<PeerMessage> {
-    /** Null for an accepted connection, which carries nothing that this replica sent. */
-    private final @Nullable String address;
+    private final Connection<PeerMessage> connection;
 
+    /** Null for an accepted connection until the peer sends a message of its own. */
+    private @Nullable String address;
+
+    /** An urgent message has a queue of its own, and so may be delivered after the close. */
+    private boolean closed;
+
+    /** Connects to {@code address}, or awaits an accepted socket if it is null. */
     PeerListener(@Nullable String address) {
       this.address = address;
+      connection =
+          address == null
+              ? transport.createInboundConnection(/* isFromClient= */ false, this)
+              : transport.connect(address, this);
     }
 
     @Override
@@ -190,6 +199,12 @@ public final class TcpNetwork implements Network, AutoCloseable {
 
     @Override
     public void onMessage(PeerMessage message) {
+      if (address == null && !message.getRelayed() && !message.getSender().getAddress().isEmpty()) {
+        address = message.getSender().getAddress();
+      }
+      if (address != null && !closed) {
+        connectionsByAddress.put(address, connection);
+      }
       Listener currentListener = listener;
       if (currentListener != null) {
         currentListener.onMessage(message);
@@ -198,10 +213,11 @@ public final class TcpNetwork implements Network, AutoCloseable {
 
     @Override
     public void onClosed(CloseCause cause, String reason) {
+      closed = true;
       if (address == null) {
         return;
       }
-      connectionsByAddress.remove(address);
+      connectionsByAddress.remove(address, connection);
       failureCounter.increment();
       if (cause == CloseCause.DENIED || cause == CloseCause.UNREACHABLE) {
         warningLog.logWarning("cannot connect to peer {}: {}", address, reason);

@@ -35,8 +35,8 @@ public final class Transport {
   private final ByteString secret;
   private final @Nullable String serverName;
   private final NetClient netClient;
-  private final AtomicLong outboundQueuedBytes = new AtomicLong();
-  private final AtomicLong inboundQueuedBytes = new AtomicLong();
+  private final AtomicLong queuedBytesToReplicas = new AtomicLong();
+  private final AtomicLong queuedBytesToClients = new AtomicLong();
 
   // Network thread.
   private final Set<FrameSocket> sockets = new HashSet<>();
@@ -77,7 +77,7 @@ public final class Transport {
 
   /** Starts to connect. The connection queues messages until it is authenticated. */
   public <T> Connection<T> connect(String address, Connection.Listener<T> listener) {
-    Connection<T> connection = new Connection<>(loop, outboundQueuedBytes, listener);
+    Connection<T> connection = new Connection<>(loop, queuedBytesToReplicas, listener);
     context.runOnContext(
         unused -> {
           addConnection(connection);
@@ -117,8 +117,8 @@ public final class Transport {
   }
 
   /** Returns a connection for an accepted socket. Network thread. */
-  <T> Connection<T> createInboundConnection(Connection.Listener<T> listener) {
-    Connection<T> connection = new Connection<>(loop, inboundQueuedBytes, listener);
+  <T> Connection<T> createInboundConnection(boolean isFromClient, Connection.Listener<T> listener) {
+    Connection<T> connection = new Connection<>(loop, isFromClient ? queuedBytesToClients : queuedBytesToReplicas, listener);
     addConnection(connection);
     return connection;
   }
