@@ -21,14 +21,18 @@ import org.jspecify.annotations.Nullable;
  * checksum of TCP misses some damage, which a handoff would then store. Network thread only.
  *
  * <p>TCP retransmits with exponential backoff, so a connection stays dead long after a partition
- * heals. Each side therefore answers received bytes within one tick, by a bare length of -1 if it
+ * heals. Each side therefore answers received bytes within three ticks, by a bare length of -1 if it
  * has nothing else to send, and closes a connection whose writes stay unanswered. Time is counted
  * in ticks, so a pause of this process does not count as a timeout of the other side.
  */
 final class FrameSocket {
   static final long TICK_MILLIS = 250;
 
-  private static final int STALL_TICK_COUNT = 6;
+  private static final int STALL_TICK_COUNT = 8;
+
+  /** A side that has sent frames waits this long for another, which saves a bare acknowledgement. */
+  private static final int ACKNOWLEDGEMENT_TICK_COUNT = 3;
+
   private static final int HANDSHAKE_TICK_COUNT = 20;
   private static final int MAX_HANDSHAKE_FRAME_BYTES = 256;
   private static final int ACKNOWLEDGEMENT = -1;
@@ -46,6 +50,7 @@ final class FrameSocket {
   private boolean acknowledgementDue;
   private boolean awaitingAnswer;
   private int waitTickCount;
+  private int acknowledgementWaitTickCount;
 
   /** Receives each frame. An exception closes the socket. */
   interface FrameHandler {
@@ -74,6 +79,7 @@ final class FrameSocket {
     authenticated = true;
     awaitingAnswer = false;
     waitTickCount = 0;
+    acknowledgementWaitTickCount = 0;
   }
 
   void setPaused(boolean paused) {
@@ -105,6 +111,7 @@ final class FrameSocket {
       throw new UncheckedIOException(e);
     }
     acknowledgementDue = false;
+    acknowledgementWaitTickCount = ACKNOWLEDGEMENT_TICK_COUNT - 1;
     awaitingAnswer = true;
     return socket.writeMessage(Unpooled.wrappedBuffer(bytes));
   }
@@ -133,8 +140,10 @@ final class FrameSocket {
       }
       return;
     }
-    // A paused reader is alive: it keeps acknowledging, and cannot see the other side's answers.
-    if ((acknowledgementDue || paused) && !outputClosed) {
+    if (acknowledgementDue && acknowledgementWaitTickCount > 0) {
+      acknowledgementWaitTickCount--;
+    } else if ((acknowledgementDue || paused) && !outputClosed) {
+      // A paused reader is alive: it keeps acknowledging, and cannot see the other side's answers.
       acknowledgementDue = false;
       socket.writeMessage(Unpooled.copyInt(ACKNOWLEDGEMENT));
     }
