@@ -1,10 +1,11 @@
 package io.orgledger.internal.ownership;
 
+import java.util.ArrayList;
+import java.util.List;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.membership.View;
 import io.orgledger.internal.proto.Proposal;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -17,6 +18,13 @@ final class HandoffCredits {
   private static final int MAX_CREDITS = 256;
 
   private static final int MAX_QUEUED_PROPOSALS = 8192;
+
+  /**
+   * Two replicas of a large fleet exchange only a few keys. Granted one at a time, each key would
+   * have packets of its own for the credit, the offer and the acknowledgement.
+   */
+  private static final int LARGE_FLEET_GROUP_SIZE = 16;
+
   private static final long CREDIT_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
   /** A drain proposes its last key after 3 s, and needs 0.5 s from its credit to the exit. */
@@ -35,13 +43,19 @@ final class HandoffCredits {
     this.owner = owner;
   }
 
-  void receiveProposal(long holderLogId, Proposal proposal) {
+  void receiveProposals(long holderLogId, List<Proposal> proposals) {
+    if (!proposals.isEmpty()) {
+      proposals.forEach(proposal -> queueProposal(holderLogId, proposal));
+      grantCredits();
+    }
+  }
+
+  private void queueProposal(long holderLogId, Proposal proposal) {
     Map<String, QueuedProposal> queue = proposal.getDraining() ? drainProposals : joinProposals;
     if (queue.size() < MAX_QUEUED_PROPOSALS && isAcceptable(proposal)) {
       QueuedProposal repeated = queue.get(proposal.getKey());
       long arrivalNanos = repeated == null ? owner.getNanos() : repeated.arrivalNanos();
       queue.put(proposal.getKey(), new QueuedProposal(holderLogId, proposal, arrivalNanos));
-      grantCredits();
     }
   }
 
@@ -86,13 +100,22 @@ final class HandoffCredits {
     while (creditsByKey.size() < MAX_CREDITS
         && !queue.isEmpty()
         && owner.pacer.tryAcquirePermit(getCause(queue.values().iterator().next()))) {
-      Iterator<QueuedProposal> iterator = queue.values().iterator();
-      QueuedProposal queued = iterator.next();
-      iterator.remove();
-      if (isAcceptable(queued.proposal())) {
-        grantCredit(queued);
-      }
+      grantGroup(queue);
     }
+  }
+
+  /** Grants the first proposal of {@code queue}, which has a permit, and others of its holder. */
+  private void grantGroup(Map<String, QueuedProposal> queue) {
+    QueuedProposal first = queue.values().iterator().next();
+    List<Proposal> group =
+        queue.values().stream()
+            .limit(owner.getView().isLarge() ? LARGE_FLEET_GROUP_SIZE : 1)
+            .takeWhile(queued -> queued.holderLogId() == first.holderLogId())
+            .map(QueuedProposal::proposal)
+            .toList();
+    group.forEach(proposal -> queue.remove(proposal.getKey()));
+    owner.pacer.borrowPermits(getCause(first), group.size() - 1);
+    sendCredits(first.holderLogId(), group.stream().filter(this::isAcceptable).toList());
   }
 
   private MovePacer.Cause getCause(QueuedProposal queued) {
@@ -104,19 +127,21 @@ final class HandoffCredits {
         : MovePacer.Cause.OVERDUE_DRAIN;
   }
 
-  private void grantCredit(QueuedProposal queued) {
-    String key = queued.proposal().getKey();
-    creditsByKey.put(key, new Credit(queued.holderLogId(), owner.getNanos()));
-    owner
-        .context
-        .stateStore()
-        .warmCache(
-            key,
-            queued.proposal().getWarmHint(),
-            () -> {
-              if (owner.isActive() && !owner.isDraining()) {
-                owner.outbox.getMessage(queued.holderLogId(), key.length()).addReadyKeys(key);
+  /** Sends the credits in one message, once the cache is warm for all their keys. */
+  private void sendCredits(long holderLogId, List<Proposal> proposals) {
+    List<String> warmKeys = new ArrayList<>();
+    for (Proposal proposal : proposals) {
+      creditsByKey.put(proposal.getKey(), new Credit(holderLogId, owner.getNanos()));
+      Runnable onWarm =
+          () -> {
+            warmKeys.add(proposal.getKey());
+            if (warmKeys.size() == proposals.size() && owner.isActive() && !owner.isDraining()) {
+              for (String key : warmKeys) {
+                owner.outbox.getMessage(holderLogId, key.length()).addReadyKeys(key);
               }
-            });
+            }
+          };
+      owner.context.stateStore().warmCache(proposal.getKey(), proposal.getWarmHint(), onWarm);
+    }
   }
 }

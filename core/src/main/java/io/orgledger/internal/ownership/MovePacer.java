@@ -90,6 +90,14 @@ final class MovePacer {
     return true;
   }
 
+  /** Admits {@code count} takeovers now, and delays later ones instead. */
+  void borrowPermits(Cause cause, int count) {
+    permits -= count * cause.cost;
+    if (cause == Cause.OVERDUE_DRAIN) {
+      drainPermits -= count;
+    }
+  }
+
   private void scheduleSample(boolean busy) {
     long startNanos = owner.getNanos();
     long delayNanos = busy ? BUSY_SAMPLE_NANOS : IDLE_SAMPLE_NANOS;

@@ -199,7 +199,7 @@ public final class Owner {
 
   void onMessage(long senderLogId, OwnershipMessage message) {
     message.getOffersList().forEach(offers::receiveOffer);
-    message.getProposalsList().forEach(proposal -> credits.receiveProposal(senderLogId, proposal));
+    credits.receiveProposals(senderLogId, message.getProposalsList());
     message.getReadyKeysList().forEach(key -> handoffs.receiveCredit(senderLogId, key));
     message.getLookupsList().forEach(lookup -> lookups.answerLookup(senderLogId, lookup));
     message.getLocationsList().forEach(lookups::receiveLocations);
