@@ -1,12 +1,12 @@
 package io.orgledger.internal.ownership;
 
-import java.util.ArrayList;
-import java.util.List;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.membership.View;
 import io.orgledger.internal.proto.Proposal;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**

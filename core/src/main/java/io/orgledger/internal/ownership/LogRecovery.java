@@ -118,7 +118,7 @@ final class LogRecovery {
     busy = true;
     KeyLister.listKeys(
         records.image(),
-        owner::schedule,
+        owner,
         listings -> {
           busy = false;
           image = records.image();
@@ -207,7 +207,15 @@ final class LogRecovery {
           listing.key(),
           new Outstanding(listing, getSuccessorLogId(listing), owner.getNanos(), repeatCount));
     }
-    readLog(batch, records -> sendOffers(batch, records));
+    readLog(
+        batch,
+        records -> {
+          sendOffers(batch, records);
+          if (!batch.isEmpty() && owner.getView().isInMassRecovery()) {
+            // The ticks of a saturated replica are late.
+            offerBatch(selectBatch());
+          }
+        });
   }
 
   private void sendOffers(List<KeyListing> batch, LogReader.@Nullable Records records) {

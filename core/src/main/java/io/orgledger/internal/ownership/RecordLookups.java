@@ -3,6 +3,7 @@ package io.orgledger.internal.ownership;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.log.LogReader.RecordQuery;
 import io.orgledger.internal.log.RecordReads;
@@ -20,10 +21,16 @@ import java.util.function.Consumer;
  * Locates records of a sealed log through its recoverer, which has the indexes. After a mass
  * failure this spares every survivor reading the indexes of every sealed log. A lookup that gets no
  * usable answer fails, and its takeover then reads the log itself.
+ *
+ * <p>Early in a mass recovery the key's offer is about to bring the records, at no cost in store
+ * requests. A lookup is then sent only if that offer is late.
  */
 final class RecordLookups {
   private static final long RESEND_NANOS = MILLISECONDS.toNanos(1000);
   private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(3000);
+
+  /** The time after a seal within which a recoverer normally has sent all offers ahead. */
+  private static final long OFFER_WAIT_NANOS = MILLISECONDS.toNanos(3000);
 
   /** A slow replica sees all its lookups time out, and has no heap for the indexes of all logs. */
   private static final int MAX_LOADING_LOGS = 2;
@@ -40,11 +47,12 @@ final class RecordLookups {
     final Consumer<StoredHead> onFailure;
     final long startNanos;
     long recovererLogId;
-    long sentNanos;
+    long nextSendNanos;
 
     Lookup(
         Owner owner,
         StoredHead stored,
+        long delayNanos,
         Consumer<List<Delta>> onRecords,
         Consumer<StoredHead> onFailure) {
       // Not a counter, since a late answer may be for an earlier log of this replica.
@@ -52,7 +60,8 @@ final class RecordLookups {
       this.stored = stored;
       this.onRecords = onRecords;
       this.onFailure = onFailure;
-      startNanos = owner.getNanos();
+      startNanos = owner.getNanos() + delayNanos;
+      nextSendNanos = startNanos;
     }
 
     long getLogId() {
@@ -78,12 +87,17 @@ final class RecordLookups {
   }
 
   /** Reads the records that follow the snapshot of {@code stored}, whose log is sealed. */
-  void readRecords(
+  Scheduler.Cancellable readRecords(
       StoredHead stored, Consumer<List<Delta>> onRecords, Consumer<StoredHead> onFailure) {
-    Lookup lookup = new Lookup(owner, stored, onRecords, onFailure);
+    long sealAgeNanos = owner.recoverer.getSealAgeNanos(stored.head().getLogId());
+    long delayNanos =
+        owner.getView().isInMassRecovery() ? Math.max(0, OFFER_WAIT_NANOS - sealAgeNanos) : 0;
+    Lookup lookup = new Lookup(owner, stored, delayNanos, onRecords, onFailure);
     lookupsById.put(lookup.id, lookup);
-    lookupCount.increment();
-    sendLookup(lookup);
+    if (delayNanos == 0) {
+      sendLookup(lookup);
+    }
+    return () -> lookupsById.remove(lookup.id);
   }
 
   void runTick() {
@@ -94,7 +108,7 @@ final class RecordLookups {
               || owner.logReaders.countLoadingLogs() < MAX_LOADING_LOGS)) {
         lookupsById.remove(lookup.id);
         failLookup(lookup);
-      } else if (nowNanos - lookup.sentNanos >= RESEND_NANOS) {
+      } else if (nowNanos - lookup.nextSendNanos >= 0) {
         sendLookup(lookup);
       }
     }
@@ -102,15 +116,17 @@ final class RecordLookups {
 
   void onViewChanged() {
     for (Lookup lookup : lookupsById.values()) {
-      if (owner.getPreferredLogId(lookup.getLogId()) != lookup.recovererLogId) {
+      if (lookup.recovererLogId != 0
+          && owner.getPreferredLogId(lookup.getLogId()) != lookup.recovererLogId) {
         sendLookup(lookup);
       }
     }
   }
 
   private void sendLookup(Lookup lookup) {
+    lookupCount.add(lookup.recovererLogId == 0 ? 1 : 0);
     lookup.recovererLogId = owner.getPreferredLogId(lookup.getLogId());
-    lookup.sentNanos = owner.getNanos();
+    lookup.nextSendNanos = owner.getNanos() + RESEND_NANOS;
     if (lookup.recovererLogId != 0) {
       RecordQuery query = lookup.stored.getRecordQuery();
       owner

@@ -50,6 +50,12 @@ final class Recoverer {
     return sealedNanosByLogId.size() > owner.context.settings().maxDirectlyReadLogs();
   }
 
+  /** Returns for how long the view has had the log as sealed; 0 if it does not. */
+  long getSealAgeNanos(long logId) {
+    long nowNanos = owner.getNanos();
+    return nowNanos - sealedNanosByLogId.getOrDefault(logId, nowNanos);
+  }
+
   void runTick() {
     startRecoveries();
     recoveries.values().forEach(LogRecovery::runTick);

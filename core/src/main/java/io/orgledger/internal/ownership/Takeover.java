@@ -3,6 +3,7 @@ package io.orgledger.internal.ownership;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.execution.OperationRunner;
 import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.log.StoredHead;
@@ -88,6 +89,11 @@ final class Takeover {
   private long forwardingStartNanos;
   private @Nullable String unusableEtag;
 
+  /** While a lookup runs, the head that it is for; an offer with the records then replaces it. */
+  private @Nullable PendingLookup pendingLookup;
+
+  private record PendingLookup(StoredHead stored, Scheduler.Cancellable lookup) {}
+
   Takeover(Owner owner, String key) {
     this.owner = owner;
     this.key = key;
@@ -152,6 +158,10 @@ final class Takeover {
     }
     if (offer.hasHead() && state != State.WRITING_HEAD) {
       carryForward(new StoredHead(offer.getHead(), offer.getHeadEtag()), List.of(), Cause.RELEASED);
+    } else if (pendingLookup != null
+        && offer.getHasRecords()
+        && isForRound(offer, pendingLookup.stored().head())) {
+      carryForward(pendingLookup.stored(), offer.getDeltasList(), Cause.SEALED);
     } else if (!isRunning()) {
       readHead();
     }
@@ -174,6 +184,14 @@ final class Takeover {
   private void transitionTo(State newState) {
     state = newState;
     stepNumber++;
+    if (pendingLookup != null) {
+      pendingLookup.lookup().cancel();
+      pendingLookup = null;
+    }
+  }
+
+  private static boolean isForRound(Offer offer, Head head) {
+    return offer.getLogId() == head.getLogId() && offer.getRound() == head.getRound();
   }
 
   private <T> Consumer<T> inThisStep(Consumer<T> callback) {
@@ -278,10 +296,7 @@ final class Takeover {
   private void inspectHead(StoredHead stored) {
     Head head = stored.head();
     Offer offer =
-        offers.stream()
-            .filter(o -> o.getLogId() == head.getLogId() && o.getRound() == head.getRound())
-            .findFirst()
-            .orElse(null);
+        offers.stream().filter(candidate -> isForRound(candidate, head)).findFirst().orElse(null);
     if (owner.isDraining() && offer == null) {
       finish(router::route);
     } else if (head.getLogId() == 0) {
@@ -297,10 +312,13 @@ final class Takeover {
         && owner.getView().isLive(head.getLogId())) {
       forwardCalls(head.getLogId());
     } else if (owner.lookups.shouldAskRecoverer(head.getLogId())) {
-      owner.lookups.readRecords(
-          stored,
-          inThisStep(deltas -> carryForward(stored, deltas, Cause.SEALED)),
-          inThisStep(this::readLog));
+      pendingLookup =
+          new PendingLookup(
+              stored,
+              owner.lookups.readRecords(
+                  stored,
+                  inThisStep(deltas -> carryForward(stored, deltas, Cause.SEALED)),
+                  inThisStep(this::readLog)));
     } else {
       readLog(stored);
     }

@@ -98,7 +98,8 @@ final class ClientServer {
   /** One client connection. */
   private final class Session implements Connection.Listener<ClientFrame> {
     private final Level level;
-    private final Connection<ClientFrame> connection = transport.createInboundConnection(/* isFromClient= */ true, this);
+    private final Connection<ClientFrame> connection =
+        transport.createInboundConnection(/* isFromClient= */ true, this);
     private ReplicaFrame.@Nullable Builder batch;
     private int batchBytes;
     private boolean closed;

@@ -21,16 +21,18 @@ import org.jspecify.annotations.Nullable;
  * checksum of TCP misses some damage, which a handoff would then store. Network thread only.
  *
  * <p>TCP retransmits with exponential backoff, so a connection stays dead long after a partition
- * heals. Each side therefore answers received bytes within three ticks, by a bare length of -1 if it
- * has nothing else to send, and closes a connection whose writes stay unanswered. Time is counted
- * in ticks, so a pause of this process does not count as a timeout of the other side.
+ * heals. Each side therefore answers received bytes within three ticks, by a bare length of -1 if
+ * it has nothing else to send, and closes a connection whose writes stay unanswered. Time is
+ * counted in ticks, so a pause of this process does not count as a timeout of the other side.
  */
 final class FrameSocket {
   static final long TICK_MILLIS = 250;
 
   private static final int STALL_TICK_COUNT = 8;
 
-  /** A side that has sent frames waits this long for another, which saves a bare acknowledgement. */
+  /**
+   * A side that has sent frames waits this long for another, which saves a bare acknowledgement.
+   */
   private static final int ACKNOWLEDGEMENT_TICK_COUNT = 3;
 
   private static final int HANDSHAKE_TICK_COUNT = 20;

@@ -118,7 +118,9 @@ public final class Transport {
 
   /** Returns a connection for an accepted socket. Network thread. */
   <T> Connection<T> createInboundConnection(boolean isFromClient, Connection.Listener<T> listener) {
-    Connection<T> connection = new Connection<>(loop, isFromClient ? queuedBytesToClients : queuedBytesToReplicas, listener);
+    Connection<T> connection =
+        new Connection<>(
+            loop, isFromClient ? queuedBytesToClients : queuedBytesToReplicas, listener);
     addConnection(connection);
     return connection;
   }

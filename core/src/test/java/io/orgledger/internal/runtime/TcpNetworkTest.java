@@ -11,6 +11,7 @@ import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.network.Network;
 import io.orgledger.internal.proto.HandshakeChallenge;
 import io.orgledger.internal.proto.HandshakeResult;
+import io.orgledger.internal.proto.MemberRecord;
 import io.orgledger.internal.proto.PeerMessage;
 import io.orgledger.internal.proto.Ping;
 import io.vertx.core.buffer.Buffer;
@@ -103,6 +104,68 @@ class TcpNetworkTest {
         .containsExactlyInAnyOrder(createMessage(4 << 20), new Failure(draining.address, false));
     other.sendMessages(draining.address, List.of(createMessage(1)));
     assertThat(other.events.take()).isEqualTo(new Failure(draining.address, true));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void answersOverTheAcceptedConnectionUnlessTheMessageWasRelayed(boolean relayed)
+      throws Exception {
+    Peer sender = new Peer(SECRET, null, false);
+    Peer receiver = new Peer(SECRET, null, false);
+    Peer named = new Peer(SECRET, null, false);
+    MemberRecord member = MemberRecord.newBuilder().setAddress(named.address).build();
+    sender.sendMessages(
+        receiver.address,
+        List.of(PeerMessage.newBuilder().setSender(member).setRelayed(relayed).build()));
+    receiver.events.take();
+
+    receiver.sendMessages(named.address, List.of(createMessage(1)));
+
+    assertThat((relayed ? named : sender).events.take()).isEqualTo(createMessage(1));
+  }
+
+  @Test
+  void reportsTheLossOfAnAcceptedConnectionAndThenConnects() throws Exception {
+    Peer sender = new Peer(SECRET, null, false);
+    Peer receiver = new Peer(SECRET, null, false);
+    MemberRecord member = MemberRecord.newBuilder().setAddress(sender.address).build();
+    sender.sendMessages(
+        receiver.address, List.of(PeerMessage.newBuilder().setSender(member).build()));
+    receiver.events.take();
+
+    sender.loop.close();
+
+    assertThat(receiver.events.take()).isEqualTo(new Failure(sender.address, false));
+    receiver.sendMessages(sender.address, List.of(createMessage(1)));
+    assertThat(receiver.events.take()).isEqualTo(new Failure(sender.address, true));
+  }
+
+  @Test
+  void sendsNoBareAcknowledgementBetweenFrequentMessages() throws Exception {
+    Peer sender = new Peer(SECRET, null, false);
+    Peer receiver = new Peer(SECRET, null, false);
+    List<Integer> writeSizes = new CopyOnWriteArrayList<>();
+    String proxyAddress =
+        startProxy(
+            receiver,
+            new CopyOnWriteArrayList<>(),
+            bytes -> {
+              writeSizes.add(bytes.length());
+              return bytes;
+            });
+    MemberRecord member = MemberRecord.newBuilder().setAddress(sender.address).build();
+
+    for (int index = 0; index < 8; index++) {
+      sender.sendMessages(
+          proxyAddress, List.of(PeerMessage.newBuilder().setSender(member).build()));
+      receiver.events.take();
+      receiver.sendMessages(sender.address, List.of(createMessage(1)));
+      sender.events.take();
+      Thread.sleep(FrameSocket.TICK_MILLIS);
+    }
+
+    // A stall of this thread may cause a few.
+    assertThat(writeSizes).filteredOn(size -> size == Integer.BYTES).hasSizeLessThan(4);
   }
 
   @Test

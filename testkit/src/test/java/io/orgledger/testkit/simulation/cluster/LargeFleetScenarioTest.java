@@ -27,6 +27,9 @@ class LargeFleetScenarioTest {
   private static final int REPLICA_COUNT = 74;
   private static final int CRASH_COUNT = 7;
 
+  /** More than the logs that a successor reads itself. */
+  private static final int LOOKUP_CRASH_COUNT = 9;
+
   private static final String WITHDRAWAL_COUNTER = "seals_total{reason=\"withdrawn\"}";
 
   private final Scenario scenario = new Scenario(ClusterSettings.DEFAULT);
@@ -52,12 +55,60 @@ class LargeFleetScenarioTest {
     scenario.world.runFor(Duration.ofSeconds(1));
     writeKeys(keys);
 
-    assertThat(
-            replicas.subList(CRASH_COUNT, REPLICA_COUNT).stream()
-                .mapToLong(replica -> replica.getMetric("record_lookups_total"))
-                .sum())
-        .isLessThan(keys.size() / 100);
+    assertThat(countLookups(CRASH_COUNT)).isLessThan(keys.size() / 100);
     assertThat(scenario.readStoredVersion(keys.get(0))).isEqualTo(2);
+  }
+
+  @Test
+  void awaitsOffersThatArriveAfterTheirRequests() {
+    List<SimulatedReplica> crashed = replicas.subList(0, LOOKUP_CRASH_COUNT);
+    List<String> keys = findKeys(crashed, 2_000);
+    writeKeys(keys);
+
+    crashed.forEach(replica -> replica.getProcess().crash());
+    writeKeys(keys);
+
+    assertThat(countLookups(crashed.size())).isLessThan(keys.size() / 100);
+    assertThat(keys).allMatch(key -> scenario.readStoredVersion(key) == 2);
+  }
+
+  @Test
+  void looksUpRecordsWhoseOffersAreLost() {
+    List<SimulatedReplica> crashed = replicas.subList(0, LOOKUP_CRASH_COUNT);
+    List<String> keys = findKeys(crashed, 200);
+    writeKeys(keys);
+    scenario
+        .world
+        .getNetwork()
+        .setDropFilter((source, target, message) -> message.getOwnership().getOffersCount() > 0);
+
+    crashed.forEach(replica -> replica.getProcess().crash());
+    scenario.world.runFor(Duration.ofMillis(700));
+    writeKeys(keys);
+
+    assertThat(countLookups(crashed.size())).isGreaterThan(keys.size() / 2);
+    assertThat(keys).allMatch(key -> scenario.readStoredVersion(key) == 2);
+  }
+
+  private long countLookups(int crashCount) {
+    return replicas.subList(crashCount, REPLICA_COUNT).stream()
+        .mapToLong(replica -> replica.getMetric("record_lookups_total"))
+        .sum();
+  }
+
+  @Test
+  void grantsCreditsInGroups() {
+    SimulatedReplica draining = replicas.get(0);
+    List<String> keys = findKeys(List.of(draining), 800);
+    writeKeys(keys);
+    IntSummaryStatistics creditCounts = countItemsPerMessage(OwnershipMessage::getReadyKeysCount);
+
+    draining.drain(TIMEOUT);
+    scenario.waitUntil(() -> keys.stream().noneMatch(draining::holdsKey));
+
+    // Each successor gets about 11 keys.
+    assertThat(creditCounts.getAverage()).isGreaterThan(7);
+    assertThat(creditCounts.getSum()).isEqualTo(keys.size());
   }
 
   @Test
