@@ -91,8 +91,8 @@ public final class ProxyNetwork implements LocalCluster.Routing, AutoCloseable {
   }
 
   /**
-   * Cuts the links for which {@code predicate} holds, and restores all others. A replica sends only
-   * over connections that it opened, so a link is the connections from source to destination. All
+   * Cuts the links for which {@code predicate} holds, and restores all others. A link is the
+   * connections from source to destination, and what the source sends over the reverse ones. All
    * links are cut just before this method returns.
    */
   public void cutLinks(BiPredicate<String, String> predicate) {
@@ -104,7 +104,10 @@ public final class ProxyNetwork implements LocalCluster.Routing, AutoCloseable {
   public synchronized void restoreLinks() {
     isCut = null;
     for (Route route : routes) {
-      route.proxy().getConnections().forEach(connection -> connection.setBlocked(false));
+      for (TcpProxy.Connection connection : route.proxy().getConnections()) {
+        connection.setReplyBlocked(false);
+        connection.setBlocked(false);
+      }
     }
   }
 
@@ -171,6 +174,11 @@ public final class ProxyNetwork implements LocalCluster.Routing, AutoCloseable {
                         connection,
                         unused -> owners.findOwner(connection.sourcePort, connection.proxyPort));
             String destination = route.isToStore() ? STORE : route.name();
+            connection.setReplyBlocked(
+                predicate != null
+                    && source != null
+                    && !route.isToStore()
+                    && predicate.test(destination, source));
             connection.setBlocked(
                 predicate != null && source != null && predicate.test(source, destination));
           });

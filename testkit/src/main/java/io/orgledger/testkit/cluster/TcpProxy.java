@@ -84,6 +84,7 @@ final class TcpProxy implements AutoCloseable {
     private boolean isDialed;
     private @Nullable Channel outbound;
     private boolean isBlocked = true;
+    private boolean isReplyBlocked;
 
     private Connection(Channel inbound) {
       this.inbound = inbound;
@@ -101,6 +102,17 @@ final class TcpProxy implements AutoCloseable {
                 if (!blocked && !isDialed) {
                   connectToTarget();
                 }
+                updateReading();
+              });
+    }
+
+    /** Blocks only what the target sends. Callable from any thread. */
+    Future<?> setReplyBlocked(boolean blocked) {
+      return inbound
+          .eventLoop()
+          .submit(
+              () -> {
+                isReplyBlocked = blocked;
                 updateReading();
               });
     }
@@ -129,7 +141,7 @@ final class TcpProxy implements AutoCloseable {
     private void updateReading() {
       if (outbound != null) {
         inbound.config().setAutoRead(!isBlocked && outbound.isWritable());
-        outbound.config().setAutoRead(!isBlocked && inbound.isWritable());
+        outbound.config().setAutoRead(!isBlocked && !isReplyBlocked && inbound.isWritable());
       }
     }
 
