@@ -35,11 +35,13 @@ final class LogRecovery {
   /**
    * In a mass recovery, requests reach most keys before a paced offer would. An offer that is
    * already queued saves its takeover a lookup and the reads of the runs, and the successors pace
-   * themselves. So the window and the batches then grow with the fleet (journal/scale.md).
+   * themselves. So the window then grows with the fleet (journal/scale.md).
    */
   private static final int MASS_RECOVERY_OFFERS_PER_SUCCESSOR = 64;
 
-  private static final long MASS_RECOVERY_BATCH_PER_SUCCESSOR = 4L;
+  /** Each batch costs a packet for every successor, so small records allow larger batches. */
+  private static final long MASS_RECOVERY_BATCH_BYTES = 8 << 20;
+
   private static final int MAX_BATCH_SIZE = 1024;
 
   /** A batch costs one read of each run, so it waits for this much of the window to be free. */
@@ -62,6 +64,8 @@ final class LogRecovery {
   private @Nullable LogImage image;
   private View offeredView = View.EMPTY;
   private long lastBatchNanos;
+  private long readKeyCount;
+  private long readBytes;
   private boolean busy;
 
   private record Outstanding(
@@ -156,10 +160,12 @@ final class LogRecovery {
   private List<KeyListing> selectBatch() {
     long nowNanos = owner.getNanos();
     List<KeyListing> batch = new ArrayList<>();
+    long aheadCount = getAheadBatchSize();
     // Urgent keys have a window of their own, so that stalled offers cannot hold them back.
-    int limit =
+    long limit =
         Math.min(
-            MAX_BATCH_SIZE, getWindowSize() + MAX_OUTSTANDING_OFFERS - outstandingOffers.size());
+            Math.max(MAX_BATCH_SIZE, aheadCount),
+            getWindowSize() + MAX_OUTSTANDING_OFFERS - outstandingOffers.size());
     while (batch.size() < limit
         && !keysWithTimers.isEmpty()
         && isUrgent(keysWithTimers.element())) {
@@ -174,11 +180,10 @@ final class LogRecovery {
     if (allowance > 0) {
       lastBatchNanos = nowNanos;
     }
-    allowance =
-        Math.max(allowance, MASS_RECOVERY_BATCH_PER_SUCCESSOR * countMassRecoverySuccessors());
+    allowance = Math.max(allowance, aheadCount);
     int freeCount = getWindowSize() - outstandingOffers.size();
     if (owner.stability.isSettled() && freeCount >= MIN_FREE_OFFERS) {
-      limit = (int) Math.min(Math.min(limit, freeCount), batch.size() + allowance);
+      limit = Math.min(Math.min(limit, freeCount), batch.size() + allowance);
       while (batch.size() < limit && !waitingKeys.isEmpty()) {
         KeyListing listing = waitingKeys.values().iterator().next();
         waitingKeys.remove(listing.key());
@@ -186,6 +191,13 @@ final class LogRecovery {
       }
     }
     return batch;
+  }
+
+  /** Returns the number of offers to send regardless of the rate; 0 outside a mass recovery. */
+  private long getAheadBatchSize() {
+    return owner.getView().isInMassRecovery()
+        ? Math.max(MAX_BATCH_SIZE, MASS_RECOVERY_BATCH_BYTES * readKeyCount / (readBytes + 1))
+        : 0;
   }
 
   private int getWindowSize() {
@@ -235,6 +247,8 @@ final class LogRecovery {
               .setUrgent(isUrgent(listing));
       List<Delta> deltas = records == null ? List.of() : records.getDeltas(listing.key());
       long sizeBytes = deltas.stream().mapToLong(Delta::getSerializedSize).sum();
+      readKeyCount += records == null ? 0 : 1;
+      readBytes += sizeBytes;
       if (records != null && sizeBytes <= owner.context.settings().maxOfferBytes()) {
         builder.setHasRecords(true).addAllDeltas(deltas);
       }

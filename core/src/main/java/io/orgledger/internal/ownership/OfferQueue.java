@@ -24,6 +24,9 @@ final class OfferQueue {
   /** In a mass recovery this lets the acknowledgements to one recoverer share a message. */
   private static final long ACKNOWLEDGEMENT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** The delay repeats while offers are queued, but ends before a recoverer repeats them. */
+  private static final int MAX_ACKNOWLEDGEMENT_DELAY_COUNT = 3;
+
   private final Owner owner;
   private final List<Acknowledgement> delayedAcknowledgements = new ArrayList<>();
   private final Map<String, Offer> urgentOffers = new LinkedHashMap<>();
@@ -111,14 +114,22 @@ final class OfferQueue {
       return;
     }
     if (delayedAcknowledgements.isEmpty()) {
-      owner.schedule(
-          ACKNOWLEDGEMENT_DELAY_NANOS,
-          () -> {
-            delayedAcknowledgements.forEach(this::transmitAcknowledgement);
-            delayedAcknowledgements.clear();
-          });
+      delayAcknowledgements(MAX_ACKNOWLEDGEMENT_DELAY_COUNT);
     }
     delayedAcknowledgements.add(acknowledgement);
+  }
+
+  private void delayAcknowledgements(int maxDelayCount) {
+    owner.schedule(
+        ACKNOWLEDGEMENT_DELAY_NANOS,
+        () -> {
+          if (maxDelayCount > 1 && !backgroundOffers.isEmpty()) {
+            delayAcknowledgements(maxDelayCount - 1);
+          } else {
+            delayedAcknowledgements.forEach(this::transmitAcknowledgement);
+            delayedAcknowledgements.clear();
+          }
+        });
   }
 
   private void transmitAcknowledgement(Acknowledgement acknowledgement) {

@@ -3,13 +3,14 @@ package io.orgledger.internal.ownership;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.base.Metrics;
-import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.log.LogReader.RecordQuery;
 import io.orgledger.internal.log.RecordReads;
 import io.orgledger.internal.log.StoredHead;
 import io.orgledger.internal.membership.Member;
 import io.orgledger.internal.proto.Delta;
+import io.orgledger.internal.proto.Head;
+import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.proto.RecordLocations;
 import io.orgledger.internal.proto.RecordLookup;
 import java.util.LinkedHashMap;
@@ -40,7 +41,7 @@ final class RecordLookups {
   private final Metrics.Counter lookupCount;
   private final Metrics.Counter failureCount;
 
-  private static final class Lookup {
+  static final class Lookup {
     final long id;
     final StoredHead stored;
     final Consumer<List<Delta>> onRecords;
@@ -87,17 +88,39 @@ final class RecordLookups {
   }
 
   /** Reads the records that follow the snapshot of {@code stored}, whose log is sealed. */
-  Scheduler.Cancellable readRecords(
-      StoredHead stored, Consumer<List<Delta>> onRecords, Consumer<StoredHead> onFailure) {
+  Lookup readRecords(
+      StoredHead stored,
+      boolean isOffered,
+      Consumer<List<Delta>> onRecords,
+      Consumer<StoredHead> onFailure) {
     long sealAgeNanos = owner.recoverer.getSealAgeNanos(stored.head().getLogId());
     long delayNanos =
-        owner.getView().isInMassRecovery() ? Math.max(0, OFFER_WAIT_NANOS - sealAgeNanos) : 0;
+        owner.getView().isInMassRecovery() && !isOffered
+            ? Math.max(0, OFFER_WAIT_NANOS - sealAgeNanos)
+            : 0;
     Lookup lookup = new Lookup(owner, stored, delayNanos, onRecords, onFailure);
     lookupsById.put(lookup.id, lookup);
     if (delayNanos == 0) {
       sendLookup(lookup);
     }
-    return () -> lookupsById.remove(lookup.id);
+    return lookup;
+  }
+
+  /** Completes {@code lookup} with the records of {@code offer}, or stops awaiting them. */
+  void applyOffer(Lookup lookup, Offer offer) {
+    if (!lookupsById.containsKey(lookup.id) || !isForRound(offer, lookup.stored.head())) {
+      return;
+    }
+    if (offer.getHasRecords()) {
+      lookupsById.remove(lookup.id);
+      lookup.onRecords.accept(offer.getDeltasList());
+    } else if (lookup.recovererLogId == 0) {
+      sendLookup(lookup);
+    }
+  }
+
+  static boolean isForRound(Offer offer, Head head) {
+    return offer.getLogId() == head.getLogId() && offer.getRound() == head.getRound();
   }
 
   void runTick() {

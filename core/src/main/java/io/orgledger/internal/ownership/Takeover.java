@@ -3,7 +3,6 @@ package io.orgledger.internal.ownership;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.execution.OperationRunner;
 import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.log.StoredHead;
@@ -88,11 +87,7 @@ final class Takeover {
   private long activityNanos;
   private long forwardingStartNanos;
   private @Nullable String unusableEtag;
-
-  /** While a lookup runs, the head that it is for; an offer with the records then replaces it. */
-  private @Nullable PendingLookup pendingLookup;
-
-  private record PendingLookup(StoredHead stored, Scheduler.Cancellable lookup) {}
+  private RecordLookups.@Nullable Lookup lookup;
 
   Takeover(Owner owner, String key) {
     this.owner = owner;
@@ -158,10 +153,8 @@ final class Takeover {
     }
     if (offer.hasHead() && state != State.WRITING_HEAD) {
       carryForward(new StoredHead(offer.getHead(), offer.getHeadEtag()), List.of(), Cause.RELEASED);
-    } else if (pendingLookup != null
-        && offer.getHasRecords()
-        && isForRound(offer, pendingLookup.stored().head())) {
-      carryForward(pendingLookup.stored(), offer.getDeltasList(), Cause.SEALED);
+    } else if (lookup != null) {
+      owner.lookups.applyOffer(lookup, offer);
     } else if (!isRunning()) {
       readHead();
     }
@@ -184,14 +177,7 @@ final class Takeover {
   private void transitionTo(State newState) {
     state = newState;
     stepNumber++;
-    if (pendingLookup != null) {
-      pendingLookup.lookup().cancel();
-      pendingLookup = null;
-    }
-  }
-
-  private static boolean isForRound(Offer offer, Head head) {
-    return offer.getLogId() == head.getLogId() && offer.getRound() == head.getRound();
+    lookup = null;
   }
 
   private <T> Consumer<T> inThisStep(Consumer<T> callback) {
@@ -296,7 +282,10 @@ final class Takeover {
   private void inspectHead(StoredHead stored) {
     Head head = stored.head();
     Offer offer =
-        offers.stream().filter(candidate -> isForRound(candidate, head)).findFirst().orElse(null);
+        offers.stream()
+            .filter(candidate -> RecordLookups.isForRound(candidate, head))
+            .findFirst()
+            .orElse(null);
     if (owner.isDraining() && offer == null) {
       finish(router::route);
     } else if (head.getLogId() == 0) {
@@ -312,13 +301,12 @@ final class Takeover {
         && owner.getView().isLive(head.getLogId())) {
       forwardCalls(head.getLogId());
     } else if (owner.lookups.shouldAskRecoverer(head.getLogId())) {
-      pendingLookup =
-          new PendingLookup(
+      lookup =
+          owner.lookups.readRecords(
               stored,
-              owner.lookups.readRecords(
-                  stored,
-                  inThisStep(deltas -> carryForward(stored, deltas, Cause.SEALED)),
-                  inThisStep(this::readLog)));
+              /* isOffered= */ offer != null,
+              inThisStep(deltas -> carryForward(stored, deltas, Cause.SEALED)),
+              inThisStep(this::readLog));
     } else {
       readLog(stored);
     }
