@@ -46,3 +46,11 @@ and 575 under `chaos`; at 74 they counted none, as intended, and no withdrawal. 
 
 Three stack traces appeared in the replicas' logs, and no check was affected: Vert.x failed to register an accepted connection
 during one start and one shutdown, and rejected a task at the end of one warm-up.
+
+Twelve restarts under a stream of new connections reproduced both: 24 failed registrations and one rejected task.
+
+- The rejected task was this project's fault. `TcpNetwork.close` did not wait for the listening socket, and Vert.x does not wait for a close that
+  is already in progress, so the threads stopped first. It now waits.
+- The failed registration is the order inside Vert.x 5.2's `NetServerImpl`, which has no handlers just after the bind and just before the close.
+  Netty closes such a connection before any byte is read. Preventing the warning needs a custom Vert.x transport that would close
+  the same connection, so the launcher's logger configuration drops it. An application that embeds the library can still see it.

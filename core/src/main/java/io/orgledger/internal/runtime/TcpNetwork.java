@@ -20,6 +20,7 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TcpNetwork implements Network, AutoCloseable {
   private static final int ACCEPT_BACKLOG = 4_096;
+  private static final int CLOSE_TIMEOUT_SECONDS = 1;
 
   private final EventLoop loop;
   private final Transport transport;
@@ -139,7 +141,15 @@ public final class TcpNetwork implements Network, AutoCloseable {
   @Override
   public void close() {
     transport.flushConnections();
-    server.close();
+    // Closing the loop does not wait for a close that is in progress, and would stop its threads.
+    // The timeout covers a loop that a fatal error has closed meanwhile.
+    server
+        .close()
+        .otherwiseEmpty()
+        .toCompletionStage()
+        .toCompletableFuture()
+        .completeOnTimeout(null, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .join();
   }
 
   /** These show that a replica is alive, so they must not wait for its backlog. */

@@ -169,6 +169,18 @@ class TcpNetworkTest {
   }
 
   @Test
+  void releasesPortBeforeCloseReturns() throws Exception {
+    for (int count = 0; count < 20; count++) {
+      Peer peer = new Peer(SECRET, null, false);
+      int port = peer.network.getPort();
+
+      peer.network.close();
+
+      new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+    }
+  }
+
+  @Test
   void deliversNothingWithAnotherSecret() throws Exception {
     Peer sender = new Peer("other-secret", null, false);
     Peer receiver = new Peer(SECRET, null, false);
