@@ -25,7 +25,7 @@ final class Checkpointer {
   /** The pause between two scans for each held key, which keeps scanning below 1% of a core. */
   private static final long SCAN_PAUSE_NANOS_PER_KEY = MICROSECONDS.toNanos(100);
 
-  /** The same while the log is over its limit and no checkpoint is queued. */
+  /** The same while the log is over its limit and no checkpoint is queued, or states load fast. */
   private static final long URGENT_SCAN_PAUSE_NANOS_PER_KEY = MICROSECONDS.toNanos(10);
 
   private static final long FAILURE_PAUSE_NANOS = SECONDS.toNanos(5);
@@ -36,12 +36,20 @@ final class Checkpointer {
   /** Writes are refused while one key's logged writes exceed this, so that handoffs stay small. */
   private static final long MAX_KEY_LOG_BYTES = 24 << 20;
 
+  /** The least excess of the states' memory at which further states are refused. */
+  private static final long MIN_MEMORY_EXCESS_BYTES = 16 << 20;
+
   private final Owner owner;
   private final OwnershipSettings settings;
   private final Set<HeldKey> queue = new LinkedHashSet<>();
   private int runningCount;
   private long logBytes;
   private long memoryBytes;
+  private long loadedBytesSinceScan;
+
+  /** A state that has been idle since this time is unloaded as soon as its checkpoint ends. */
+  private long evictionNanos;
+
   private long lastScanNanos;
   private long lastLogScanNanos;
 
@@ -57,6 +65,7 @@ final class Checkpointer {
     settings = owner.context.settings();
     lastScanNanos = owner.getNanos();
     lastLogScanNanos = lastScanNanos;
+    evictionNanos = lastScanNanos;
     owner.context.metrics().setGauge("log_bytes", () -> logBytes);
     owner.context.metrics().setGauge("state_memory_bytes", () -> memoryBytes);
   }
@@ -65,6 +74,24 @@ final class Checkpointer {
   boolean isLogFull(KeyState state) {
     return logBytes > settings.maxLogBytes() + Math.max(settings.maxLogBytes(), MAX_KEY_LOG_BYTES)
         || state.getLogBytes() > MAX_KEY_LOG_BYTES;
+  }
+
+  /** Returns whether a request may not load a state, because unloading has fallen behind. */
+  boolean isMemoryFull() {
+    long limit = getMemoryLimit();
+    return memoryBytes - limit > Math.max(limit / 3, MIN_MEMORY_EXCESS_BYTES);
+  }
+
+  /** A held key needs 0.6 KB besides its state, so the most keys leave the states half. */
+  private long getMemoryLimit() {
+    double keyFraction = Math.min(1, (double) owner.getHeldKeys().size() / settings.maxHeldKeys());
+    return settings.maxMemoryBytes() - (long) (settings.maxMemoryBytes() * keyFraction / 2);
+  }
+
+  void onStateLoaded(HeldKey held) {
+    long stateBytes = getMemoryBytes(held);
+    memoryBytes += stateBytes;
+    loadedBytesSinceScan += stateBytes;
   }
 
   void removeKey(HeldKey held) {
@@ -101,7 +128,11 @@ final class Checkpointer {
   void runTick() {
     long nowNanos = owner.getNanos();
     long keyCount = owner.getHeldKeys().size();
-    if (nowNanos - lastScanNanos >= SCAN_PAUSE_NANOS_PER_KEY * keyCount) {
+    boolean isLoadingFast =
+        memoryBytes > getMemoryLimit()
+            && loadedBytesSinceScan > settings.maxMemoryBytes() * HEADROOM_FRACTION;
+    long pauseNanos = isLoadingFast ? URGENT_SCAN_PAUSE_NANOS_PER_KEY : SCAN_PAUSE_NANOS_PER_KEY;
+    if (nowNanos - lastScanNanos >= pauseNanos * keyCount) {
       lastScanNanos = nowNanos;
       scanKeys(nowNanos);
     } else if (logBytes > settings.maxLogBytes()
@@ -123,6 +154,7 @@ final class Checkpointer {
 
   private void scanKeys(long nowNanos) {
     memoryBytes = 0;
+    loadedBytesSinceScan = 0;
     for (HeldKey held : owner.getHeldKeys()) {
       memoryBytes += getMemoryBytes(held);
       if (held.checkpointDueNanos != null && nowNanos - held.checkpointDueNanos >= 0) {
@@ -133,13 +165,21 @@ final class Checkpointer {
     for (HeldKey held :
         selectExcess(
             memoryBytes,
-            settings.maxMemoryBytes(),
+            getMemoryLimit(),
             Checkpointer::getMemoryBytes,
             key -> key.getLastUseNanos() - nowNanos)) {
-      if (!held.tryUnloadState()) {
+      evictionNanos = held.getLastUseNanos();
+      if (!tryUnloadState(held)) {
         queue.add(held);
       }
     }
+  }
+
+  private boolean tryUnloadState(HeldKey held) {
+    long stateBytes = getMemoryBytes(held);
+    boolean isUnloaded = held.tryUnloadState();
+    memoryBytes -= isUnloaded ? stateBytes : 0;
+    return isUnloaded;
   }
 
   /** Returns the keys of lowest {@code rank} whose sizes bring {@code total} below the limit. */
@@ -254,6 +294,9 @@ final class Checkpointer {
       onWrite(held, owner.getNanos());
     } else {
       held.checkpointDueNanos = null;
+      if (held.getLastUseNanos() - evictionNanos <= 0) {
+        tryUnloadState(held);
+      }
     }
   }
 }

@@ -289,7 +289,7 @@ final class HeldKey {
 
   /** Reads an unloaded state back from the head, then runs the blocked calls. */
   private void reloadState() {
-    if (reloading || !listing.isServing()) {
+    if (reloading || !listing.isServing() || refuseIfMemoryFull()) {
       return;
     }
     reloading = true;
@@ -298,13 +298,22 @@ final class HeldKey {
         GetRequest.of(headName),
         result -> {
           reloading = false;
-          if (listing.isServing()) {
+          if (listing.isServing() && !refuseIfMemoryFull()) {
             openReloadedHead(headName, result);
           }
           List<Runnable> callbacks = reloadCallbacks;
           reloadCallbacks = new ArrayList<>(0);
           callbacks.forEach(Runnable::run);
         });
+  }
+
+  /** Returns whether the blocked calls were refused. A reload for a timer is never refused. */
+  private boolean refuseIfMemoryFull() {
+    boolean isRefused = reloadCallbacks.isEmpty() && owner.checkpointer.isMemoryFull();
+    if (isRefused) {
+      unblockCalls(call -> router.refuseCall(call, Refusals.MEMORY_FULL));
+    }
+    return isRefused;
   }
 
   private void openReloadedHead(String headName, GetResult result) {
@@ -315,6 +324,7 @@ final class HeldKey {
       listing.replaceState(
           StoredHead.decode(getKey(), found).replayDeltas(owner.context.stateStore(), List.of()));
       lastUseNanos = owner.getNanos();
+      owner.checkpointer.onStateLoaded(this);
       unblockCalls(router::route);
     } catch (CorruptObjectException e) {
       owner.log.confirmOpen(() -> failBlockedCalls(String.valueOf(e.getMessage())));

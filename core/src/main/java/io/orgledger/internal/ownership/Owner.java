@@ -101,6 +101,7 @@ public final class Owner {
   /** Starts the background work, once the log's root exists. */
   public void start() {
     context.metrics().setGauge("held_keys", () -> active ? heldKeys.size() : 0);
+    context.metrics().setGauge("max_held_keys", context.settings()::maxHeldKeys);
     context.metrics().setGauge("custody_keys", () -> active ? custody.getKeyCount() : 0);
     context
         .metrics()
@@ -281,9 +282,18 @@ public final class Owner {
     return heldKeys.values();
   }
 
+  /** Returns why a request may not start a round here, or null if it may. */
+  @Nullable Response findTakeoverRefusal(boolean hadHolder) {
+    if (!hadHolder && heldKeys.size() >= context.settings().maxHeldKeys()) {
+      return Refusals.TOO_MANY_KEYS;
+    }
+    return checkpointer.isMemoryFull() ? Refusals.MEMORY_FULL : null;
+  }
+
   void addHeldKey(HeldKey held) {
     heldKeys.put(held.getKey(), held);
     heldKeyIndex.addKey(held);
+    checkpointer.onStateLoaded(held);
     timers.updateKey(held);
     handoffs.considerKey(held);
   }

@@ -16,6 +16,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param maxOfferBytes size of records above which a successor reads them from the store
  * @param maxDirectlyReadLogs number of sealed logs above which a successor asks their recoverers
  *     for byte ranges, and reads no indexes
+ * @param maxHeldKeys number of held keys at which keys that have never had a holder are refused
  */
 public record OwnershipSettings(
     long checkpointPeriodNanos,
@@ -26,7 +27,8 @@ public record OwnershipSettings(
     long settleNanos,
     int recoveryKeysPerSecond,
     int maxOfferBytes,
-    int maxDirectlyReadLogs) {
+    int maxDirectlyReadLogs,
+    int maxHeldKeys) {
 
   /** Returns the defaults for a replica that may use {@code heapBytes}. */
   public static OwnershipSettings forHeap(long heapBytes) {
@@ -39,7 +41,8 @@ public record OwnershipSettings(
         SECONDS.toNanos(1),
         500,
         4 << 20,
-        8);
+        8,
+        (int) Math.min(heapBytes >> 12, Integer.MAX_VALUE));
   }
 
   public OwnershipSettings withCheckpointPeriodNanos(long nanos) {
@@ -52,6 +55,7 @@ public record OwnershipSettings(
         settleNanos,
         recoveryKeysPerSecond,
         maxOfferBytes,
-        maxDirectlyReadLogs);
+        maxDirectlyReadLogs,
+        maxHeldKeys);
   }
 }

@@ -11,6 +11,12 @@ final class Refusals {
       createUnavailable("overloaded", "the replica or the key has too many pending requests");
   static final Response LOG_FULL =
       createUnavailable("overloaded", "writes arrive faster than checkpoints complete");
+  static final Response MEMORY_FULL =
+      createUnavailable("overloaded", "keys are loaded faster than idle ones can be unloaded");
+  static final Response TOO_MANY_KEYS =
+      createUnavailable(
+          "too_many_keys",
+          "the key's owner holds as many keys as its heap allows; add replicas or raise -Xmx");
   static final Response TIMEOUT = createUnavailable("timeout", "no answer within the timeout");
   static final Response NO_OWNER = createUnavailable("no_owner", "no replica holds the key");
   static final Response CUT_OFF =

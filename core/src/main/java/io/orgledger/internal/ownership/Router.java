@@ -48,6 +48,7 @@ public final class Router {
   private final Metrics.Counter forwardNanos;
   private final Metrics.Counter overloadCount;
   private final Metrics.Counter cutOffCount;
+  private final Metrics.Counter tooManyKeysCount;
   private List<Call> arrivedCalls = new ArrayList<>();
   private boolean routingScheduled;
 
@@ -67,6 +68,7 @@ public final class Router {
     forwardCount = metrics.getCounter("forwards_total");
     forwardNanos = metrics.getCounter("forward_nanoseconds_total");
     overloadCount = metrics.getCounter("refused_requests_total{reason=\"overloaded\"}");
+    tooManyKeysCount = metrics.getCounter("refused_requests_total{reason=\"too_many_keys\"}");
     cutOffCount = metrics.getCounter(CallSweeper.CUT_OFF_COUNTER);
     responder = new CallResponder(pending, forwardedCalls, outbox);
 
@@ -324,6 +326,12 @@ public final class Router {
     boolean retained = pending.tryAddResult(call, response.getResult().size());
     overloadCount.add(retained ? 0 : 1);
     return retained;
+  }
+
+  /** Counts and sends a refusal for lack of memory. */
+  void refuseCall(Call call, Response refusal) {
+    (refusal.equals(Refusals.TOO_MANY_KEYS) ? tooManyKeysCount : overloadCount).increment();
+    completeCall(call, refusal);
   }
 
   void completeCall(Call call, Response response) {

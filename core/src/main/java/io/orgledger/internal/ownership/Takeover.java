@@ -377,6 +377,15 @@ final class Takeover {
   }
 
   private void writeHead(Head previous, @Nullable String etag, KeyState keyState, Cause cause) {
+    // An offer is never refused, since the key's timers and its log's retirement depend on it.
+    Response refusal =
+        offers.isEmpty()
+            ? owner.findTakeoverRefusal(/* hadHolder= */ previous.getLogId() != 0)
+            : null;
+    if (refusal != null) {
+      finish(call -> router.refuseCall(call, refusal));
+      return;
+    }
     transitionTo(State.WRITING_HEAD);
     PastRounds pastRounds = PastRounds.fromHead(previous);
     // The versions of an imported key were saved by no round of this bucket.

@@ -45,7 +45,8 @@ class MemoryBoundTest {
                       SECONDS.toNanos(1),
                       500,
                       4 << 20,
-                      /* maxDirectlyReadLogs= */ 6),
+                      /* maxDirectlyReadLogs= */ 6,
+                      /* maxHeldKeys= */ Integer.MAX_VALUE),
                   StateSettings.DEFAULT),
               ClusterSettings.DEFAULT.listInterval(),
               Duration.ZERO));

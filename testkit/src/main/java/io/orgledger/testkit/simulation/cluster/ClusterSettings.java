@@ -34,7 +34,8 @@ public record ClusterSettings(EngineSettings engine, Duration listInterval, Dura
                   SECONDS.toNanos(1),
                   500,
                   4 << 20,
-                  /* maxDirectlyReadLogs= */ 6),
+                  /* maxDirectlyReadLogs= */ 6,
+                  /* maxHeldKeys= */ Integer.MAX_VALUE),
               StateSettings.TINY),
           DEFAULT.listInterval,
           Duration.ZERO);

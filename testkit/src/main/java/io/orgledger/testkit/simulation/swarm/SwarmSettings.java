@@ -73,7 +73,8 @@ final class SwarmSettings {
         /* settleNanos= */ sampler.sampleMillis(10, 1000).toNanos(),
         /* recoveryKeysPerSecond= */ sampler.sampleMagnitude(5, 500),
         /* maxOfferBytes= */ sampler.sampleElement(MAX_OFFER_SIZES),
-        /* maxDirectlyReadLogs= */ sampler.sampleElement(List.of(0, 1, 6)));
+        /* maxDirectlyReadLogs= */ sampler.sampleElement(List.of(0, 1, 6)),
+        /* maxHeldKeys= */ Integer.MAX_VALUE);
   }
 
   private static StateSettings sampleState(Sampler sampler) {

@@ -10,9 +10,12 @@ import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.StoreLatency;
+import io.orgledger.testkit.simulation.cluster.SimulatedCluster.ClientWrite;
+import io.orgledger.testkit.simulation.model.Action;
 import io.orgledger.testkit.simulation.model.Action.Kind;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -85,23 +88,93 @@ class RegressionScenarioTest {
         .doesNotContain(ObjectNames.getRootName(0));
   }
 
+  @Test
+  void refusesNewKeysAtHeldKeyLimitAndStillRecoversExistingOnes() {
+    Scenario scenario =
+        new Scenario(createSettings(ClusterSettings.TINY, 1 << 20, /* maxHeldKeys= */ 1));
+    SimulatedReplica a = scenario.startReplica("a");
+    SimulatedReplica b = scenario.startReplica("b");
+    String keyOfB = Scenario.findKeys("b", "a", "d").findFirst().orElseThrow();
+    String newKey = Scenario.findKeys("d", "b", "a").findFirst().orElseThrow();
+    scenario.saveWrites(a, 1);
+    scenario.saveWrite(a, scenario.createWrite(keyOfB));
+
+    Call refused = scenario.sendWrite(a, scenario.createWrite(newKey));
+
+    assertThat(refused.getResponse().getStatus()).isEqualTo(Status.STATUS_UNAVAILABLE);
+    assertThat(refused.getResponse().getErrorCode()).isEqualTo("too_many_keys");
+    assertThat(refused.getLatency()).isLessThan(Duration.ofSeconds(1));
+    assertThat(b.getMetric("refused_requests_total{reason=\"too_many_keys\"}")).isEqualTo(1);
+    assertThat(scenario.store.getObjects()).doesNotContainKey(ObjectNames.getHeadName(newKey));
+
+    a.getProcess().crash();
+    scenario.saveWrites(b, 1);
+    assertThat(b.getMetric("held_keys")).isEqualTo(2);
+
+    scenario.startReplica("d");
+    scenario.saveWrite(b, scenario.createWrite(newKey));
+  }
+
+  @Test
+  void boundsStateMemoryWhenSweepOutpacesCheckpoints() {
+    ClusterSettings defaults = ClusterSettings.DEFAULT;
+    Scenario scenario = new Scenario(createSettings(defaults, 1 << 20, Integer.MAX_VALUE));
+    SimulatedReplica a = scenario.startReplica("a");
+
+    // The first sweep creates the keys, and the second reloads them.
+    for (int valueBytes : List.of(6000, 10)) {
+      List<ClientWrite> writes =
+          IntStream.range(0, 5000)
+              .mapToObj(
+                  index ->
+                      scenario.cluster.createWrite(
+                          "key-" + index, Action.Kind.PUT, valueBytes % 8, valueBytes, true))
+              .toList();
+      long peakBytes = 0;
+      for (int attempt = 0; !writes.isEmpty(); attempt++) {
+        assertThat(attempt).isLessThan(20);
+        List<Call> calls =
+            writes.stream()
+                .map(write -> scenario.cluster.submitWrite(a, write, Scenario.TIMEOUT))
+                .toList();
+        do {
+          scenario.world.runFor(Duration.ofMillis(500));
+          peakBytes = Math.max(peakBytes, a.getMetric("state_memory_bytes"));
+        } while (!calls.stream().allMatch(Call::isDone));
+        writes =
+            IntStream.range(0, calls.size())
+                .filter(index -> !calls.get(index).isAcknowledged())
+                .mapToObj(writes::get)
+                .toList();
+      }
+      assertThat(peakBytes).isBetween(10L << 20, 19L << 20);
+      scenario.waitUntil(() -> a.getMetric("state_memory_bytes") <= 1 << 20);
+    }
+  }
+
   private static ClusterSettings createSettingsWithoutMemory() {
-    EngineSettings tiny = ClusterSettings.TINY.engine();
-    OwnershipSettings limits = tiny.ownership();
+    return createSettings(ClusterSettings.TINY, /* maxMemoryBytes= */ 1, Integer.MAX_VALUE);
+  }
+
+  private static ClusterSettings createSettings(
+      ClusterSettings base, long maxMemoryBytes, int maxHeldKeys) {
+    EngineSettings engine = base.engine();
+    OwnershipSettings limits = engine.ownership();
     OwnershipSettings ownership =
         new OwnershipSettings(
             limits.checkpointPeriodNanos(),
             limits.checkpointBytes(),
             limits.maxLogBytes(),
-            /* maxMemoryBytes= */ 1,
+            maxMemoryBytes,
             limits.maxPendingRequests(),
             limits.settleNanos(),
             limits.recoveryKeysPerSecond(),
             limits.maxOfferBytes(),
-            limits.maxDirectlyReadLogs());
+            limits.maxDirectlyReadLogs(),
+            maxHeldKeys);
     return new ClusterSettings(
-        new EngineSettings(tiny.log(), ownership, tiny.state()),
-        ClusterSettings.TINY.listInterval(),
+        new EngineSettings(engine.log(), ownership, engine.state()),
+        base.listInterval(),
         Duration.ZERO);
   }
 }
