@@ -9,6 +9,7 @@ import io.orgledger.api.StateView;
 import io.orgledger.api.StoreReader;
 import io.orgledger.internal.execution.Messages;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link StoreReader}. */
@@ -21,27 +22,25 @@ public final class DirectStoreReader implements StoreReader {
 
   @Override
   public <I, R> CompletableFuture<QueryResult<R>> query(String key, Query<I, R> query, I input) {
-    return workers.submit(
-        "read key " + Messages.checkKey(key),
-        operation ->
-            StoredKey.load(
-                operation,
-                key,
-                stored ->
-                    stored.read(
-                        (view, pins) -> runQuery(query, input, view, stored.round),
-                        operation::complete)));
+    return readKey(
+        key,
+        (operation, stored) ->
+            stored.read(
+                (view, pins) -> runQuery(query, input, view, stored.round), operation::complete));
   }
 
   @Override
   public CompletableFuture<Void> scanKey(String key, KeyVisitor visitor) {
+    return readKey(
+        key,
+        (operation, stored) -> stored.preloadPages(new KeyScan(operation, stored, visitor)::start));
+  }
+
+  private <T> CompletableFuture<T> readKey(
+      String key, BiConsumer<StoreOperation<T>, StoredKey> reader) {
     return workers.submit(
         "read key " + Messages.checkKey(key),
-        operation ->
-            StoredKey.load(
-                operation,
-                key,
-                stored -> stored.preloadPages(new KeyScan(operation, stored, visitor)::start)));
+        operation -> StoredKey.load(operation, key, stored -> reader.accept(operation, stored)));
   }
 
   @Override

@@ -138,7 +138,7 @@ final class BlockingShard {
       if (!(result instanceof Failed failure)) {
         return result;
       }
-      if (S3ObjectStore.isPermanent(failure)
+      if (S3Replies.isPermanent(failure)
           || System.nanoTime() - startNanos > RETRY_TIMEOUT_NANOS
           || Thread.currentThread().isInterrupted()) {
         throw Futures.newFailure("cannot " + fullAction + ": " + failure.reason());

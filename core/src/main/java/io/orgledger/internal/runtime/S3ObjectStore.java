@@ -41,8 +41,6 @@ final class S3ObjectStore implements ObjectStore {
   /** Shorter than servers' idle timeouts, so that a request does not race the server's close. */
   private static final int KEEP_ALIVE_SECONDS = 15;
 
-  private static final String STATUS_REASON_PREFIX = "status ";
-
   private final EventLoop loop;
   private final Shard shard;
   private final S3Signer signer;
@@ -110,15 +108,6 @@ final class S3ObjectStore implements ObjectStore {
         .build();
   }
 
-  /** Returns whether the cause is the configuration, such as a wrong bucket, region or key. */
-  static boolean isPermanent(Failed failure) {
-    // S3 reports an upload that was too slow with status 400, and expects a retry.
-    return failure
-        .reason()
-        .matches(
-            "(?s)" + STATUS_REASON_PREFIX + "(30[18]|40[013-5]|501)\\b(?! RequestTimeout\\b).*");
-  }
-
   @Override
   public void get(GetRequest request, Consumer<GetResult> callback) {
     sendRequest(
@@ -136,7 +125,7 @@ final class S3ObjectStore implements ObjectStore {
           return builder;
         },
         ByteString.EMPTY,
-        reply -> parseGetReply(request, reply),
+        reply -> S3Replies.parseGetReply(request, reply),
         failure -> failure,
         callback);
   }
@@ -158,7 +147,7 @@ final class S3ObjectStore implements ObjectStore {
           return builder;
         },
         body,
-        reply -> parsePutReply(condition, reply),
+        reply -> S3Replies.parsePutReply(condition, reply),
         failure -> failure,
         callback);
   }
@@ -179,7 +168,7 @@ final class S3ObjectStore implements ObjectStore {
               : builder.putRawQueryParameter("continuation-token", continuationToken);
         },
         ByteString.EMPTY,
-        this::parseListReply,
+        reply -> S3Replies.parseListReply(shard.prefix(), reply),
         failure -> failure,
         callback);
   }
@@ -201,85 +190,9 @@ final class S3ObjectStore implements ObjectStore {
                 .putRawQueryParameter("delete", "")
                 .putHeader("Content-MD5", Md5Utils.md5AsBase64(body.toByteArray())),
         body,
-        S3ObjectStore::parseDeleteReply,
+        S3Replies::parseDeleteReply,
         failure -> false,
         callback);
-  }
-
-  private static @Nullable GetResult parseGetReply(GetRequest request, Reply reply) {
-    // A server may answer 200 to a range that covers the whole object.
-    boolean isWholeObjectExpected =
-        request.length() == 0 || (request.offset() == 0 && reply.body().size() <= request.length());
-    boolean hasExpectedBytes =
-        reply.status() == 200
-            ? isWholeObjectExpected
-            : reply.status() == 206 && request.length() > 0;
-    if (hasExpectedBytes && reply.etag() != null) {
-      return new Found(reply.body(), reply.etag());
-    }
-    if (reply.status() == 416 && request.length() > 0) {
-      // The range starts past the end. The caller reports the short read; a retry cannot help.
-      return new Found(ByteString.EMPTY, "");
-    }
-    if (reply.status() == 304 && request.ifNoneMatch() != null) {
-      return new NotModified();
-    }
-    return isNoSuchKey(reply) ? new Absent() : null;
-  }
-
-  private static @Nullable PutResult parsePutReply(PutCondition condition, Reply reply) {
-    if (reply.status() == 200 && reply.etag() != null) {
-      return new Accepted(reply.etag());
-    }
-    boolean isRejected =
-        reply.status() == 412 || (condition.ifMatch() != null && isNoSuchKey(reply));
-    return isRejected ? new Rejected() : null;
-  }
-
-  private @Nullable ListResult parseListReply(Reply reply) {
-    S3Xml document = S3Xml.parseDocument(reply.body());
-    boolean isComplete = document.getText("IsTruncated").equals("false");
-    String token = document.getText("NextContinuationToken");
-    if (reply.status() != 200
-        || !document.rootName().equals("ListBucketResult")
-        || (!isComplete && token.isEmpty())) {
-      return null;
-    }
-    List<String> names =
-        document.getTexts("Key").stream()
-            .map(key -> key.substring(shard.prefix().length()))
-            .toList();
-    return new Listed(names, isComplete ? null : token);
-  }
-
-  /** DeleteObjects reports the failure of a key inside a response with status 200. */
-  private static @Nullable Boolean parseDeleteReply(Reply reply) {
-    S3Xml document = S3Xml.parseDocument(reply.body());
-    boolean isDeleted =
-        reply.status() == 200
-            && document.rootName().equals("DeleteResult")
-            && document.getTexts("Code").stream().allMatch("NoSuchKey"::equals);
-    return isDeleted ? true : null;
-  }
-
-  /**
-   * A missing bucket, or a proxy, also answers 404, and neither shows that the object is absent.
-   */
-  private static boolean isNoSuchKey(Reply reply) {
-    return reply.status() == 404
-        && S3Xml.parseDocument(reply.body()).getText("Code").equals("NoSuchKey");
-  }
-
-  private static Failed describeReply(Reply reply) {
-    S3Xml error = S3Xml.parseDocument(reply.body());
-    String reason =
-        STATUS_REASON_PREFIX
-            + reply.status()
-            + " "
-            + error.getText("Code")
-            + " "
-            + error.getText("Message");
-    return new Failed(reason.strip(), reply.status() == 503 || reply.status() == 429);
   }
 
   private Future<List<InetAddress>> resolveHost() {
@@ -338,7 +251,7 @@ final class S3ObjectStore implements ObjectStore {
       Reply reply, Function<Reply, @Nullable T> replyParser, Function<Failed, T> failureMapper) {
     T result = replyParser.apply(reply);
     return result == null
-        ? reportFailure(describeReply(reply), failureMapper)
+        ? reportFailure(S3Replies.describeReply(reply), failureMapper)
         : new Outcome<>(result, reply.body().size(), false);
   }
 

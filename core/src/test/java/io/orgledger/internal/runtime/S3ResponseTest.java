@@ -77,9 +77,9 @@ class S3ResponseTest {
   @Test
   void retriesOnlyTransientErrorsAtStartUp() {
     assertThat(List.of("400 RequestTimeout Idle", "409 ConditionalRequestConflict", "503 SlowDown"))
-        .noneMatch(reason -> S3ObjectStore.isPermanent(new Failed("status " + reason, false)));
+        .noneMatch(reason -> S3Replies.isPermanent(new Failed("status " + reason, false)));
     assertThat(List.of("301 PermanentRedirect", "400 ExpiredToken", "403", "404 NoSuchBucket"))
-        .allMatch(reason -> S3ObjectStore.isPermanent(new Failed("status " + reason, false)));
+        .allMatch(reason -> S3Replies.isPermanent(new Failed("status " + reason, false)));
   }
 
   @Test

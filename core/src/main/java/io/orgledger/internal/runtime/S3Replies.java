@@ -1,0 +1,108 @@
+package io.orgledger.internal.runtime;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.runtime.S3Exchange.Reply;
+import io.orgledger.internal.store.ObjectStore.Absent;
+import io.orgledger.internal.store.ObjectStore.Accepted;
+import io.orgledger.internal.store.ObjectStore.Failed;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.ObjectStore.GetResult;
+import io.orgledger.internal.store.ObjectStore.ListResult;
+import io.orgledger.internal.store.ObjectStore.Listed;
+import io.orgledger.internal.store.ObjectStore.NotModified;
+import io.orgledger.internal.store.ObjectStore.PutCondition;
+import io.orgledger.internal.store.ObjectStore.PutResult;
+import io.orgledger.internal.store.ObjectStore.Rejected;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Interprets S3 responses. A parser returns null for a reply that is not a documented outcome. */
+final class S3Replies {
+  private static final String STATUS_REASON_PREFIX = "status ";
+
+  private S3Replies() {}
+
+  /** Returns whether the cause is the configuration, such as a wrong bucket, region or key. */
+  static boolean isPermanent(Failed failure) {
+    // S3 reports an upload that was too slow with status 400, and expects a retry.
+    return failure
+        .reason()
+        .matches(
+            "(?s)" + STATUS_REASON_PREFIX + "(30[18]|40[013-5]|501)\\b(?! RequestTimeout\\b).*");
+  }
+
+  static @Nullable GetResult parseGetReply(GetRequest request, Reply reply) {
+    // A server may answer 200 to a range that covers the whole object.
+    boolean isWholeObjectExpected =
+        request.length() == 0 || (request.offset() == 0 && reply.body().size() <= request.length());
+    boolean hasExpectedBytes =
+        reply.status() == 200
+            ? isWholeObjectExpected
+            : reply.status() == 206 && request.length() > 0;
+    if (hasExpectedBytes && reply.etag() != null) {
+      return new Found(reply.body(), reply.etag());
+    }
+    if (reply.status() == 416 && request.length() > 0) {
+      // The range starts past the end. The caller reports the short read; a retry cannot help.
+      return new Found(ByteString.EMPTY, "");
+    }
+    if (reply.status() == 304 && request.ifNoneMatch() != null) {
+      return new NotModified();
+    }
+    return isNoSuchKey(reply) ? new Absent() : null;
+  }
+
+  static @Nullable PutResult parsePutReply(PutCondition condition, Reply reply) {
+    if (reply.status() == 200 && reply.etag() != null) {
+      return new Accepted(reply.etag());
+    }
+    boolean isRejected =
+        reply.status() == 412 || (condition.ifMatch() != null && isNoSuchKey(reply));
+    return isRejected ? new Rejected() : null;
+  }
+
+  static @Nullable ListResult parseListReply(String shardPrefix, Reply reply) {
+    S3Xml document = S3Xml.parseDocument(reply.body());
+    boolean isComplete = document.getText("IsTruncated").equals("false");
+    String token = document.getText("NextContinuationToken");
+    if (reply.status() != 200
+        || !document.rootName().equals("ListBucketResult")
+        || (!isComplete && token.isEmpty())) {
+      return null;
+    }
+    List<String> names =
+        document.getTexts("Key").stream().map(key -> key.substring(shardPrefix.length())).toList();
+    return new Listed(names, isComplete ? null : token);
+  }
+
+  /** DeleteObjects reports the failure of a key inside a response with status 200. */
+  static @Nullable Boolean parseDeleteReply(Reply reply) {
+    S3Xml document = S3Xml.parseDocument(reply.body());
+    boolean isDeleted =
+        reply.status() == 200
+            && document.rootName().equals("DeleteResult")
+            && document.getTexts("Code").stream().allMatch("NoSuchKey"::equals);
+    return isDeleted ? true : null;
+  }
+
+  /**
+   * A missing bucket, or a proxy, also answers 404, and neither shows that the object is absent.
+   */
+  private static boolean isNoSuchKey(Reply reply) {
+    return reply.status() == 404
+        && S3Xml.parseDocument(reply.body()).getText("Code").equals("NoSuchKey");
+  }
+
+  static Failed describeReply(Reply reply) {
+    S3Xml error = S3Xml.parseDocument(reply.body());
+    String reason =
+        STATUS_REASON_PREFIX
+            + reply.status()
+            + " "
+            + error.getText("Code")
+            + " "
+            + error.getText("Message");
+    return new Failed(reason.strip(), reply.status() == 503 || reply.status() == 429);
+  }
+}
