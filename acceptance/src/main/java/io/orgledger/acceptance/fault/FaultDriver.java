@@ -91,7 +91,12 @@ public final class FaultDriver {
                 Tasks.sleepMillis(1400);
                 runWhileKilled(List.of(replicas.get(1)), hold);
               });
-      case CUT_INBOUND_PEER_LINK -> runWhileCut(List.of(first.peerLink()), hold);
+      case CUT_INBOUND_PEER_LINK -> {
+        PeerMessageFilter filter = cluster.getPeerMessageFilter();
+        filter.holdMessages(first.process().getPid(), first.peerLink().getTargetPort());
+        hold.run();
+        filter.releaseMessages();
+      }
       case CUT_ALL_PEER_LINKS ->
           runWhileCut(replicas.stream().map(Replica::peerLink).toList(), hold);
       case CUT_STORE_LINK -> runWhileCut(List.of(first.storeLink()), hold);

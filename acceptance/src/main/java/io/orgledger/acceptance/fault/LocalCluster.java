@@ -60,6 +60,7 @@ public final class LocalCluster implements AutoCloseable {
   private final int storePort = findFreePort();
   private final ManagedProcess store;
   private final List<Replica> replicas = new CopyOnWriteArrayList<>();
+  private final PeerMessageFilter peerMessageFilter = new PeerMessageFilter();
   private final HttpClient adminClient =
       HttpClient.newBuilder()
           .version(HttpClient.Version.HTTP_1_1)
@@ -89,8 +90,8 @@ public final class LocalCluster implements AutoCloseable {
       String name = "replica-" + index;
       int peerPort = findFreePort();
       String httpAddress = HOST + ":" + findFreePort();
-      TcpProxy peerLink = new TcpProxy(peerPort);
-      TcpProxy storeLink = new TcpProxy(storePort);
+      TcpProxy peerLink = new TcpProxy(peerPort, peerMessageFilter);
+      TcpProxy storeLink = new TcpProxy(storePort, TcpProxy.OutputFilter.NONE);
       List<String> arguments =
           new ArrayList<>(
               List.of(
@@ -134,6 +135,10 @@ public final class LocalCluster implements AutoCloseable {
 
   List<Replica> getReplicas() {
     return replicas;
+  }
+
+  PeerMessageFilter getPeerMessageFilter() {
+    return peerMessageFilter;
   }
 
   ManagedProcess getStore() {

@@ -1,5 +1,7 @@
 package io.orgledger.acceptance.fault;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -19,6 +21,10 @@ final class ManagedProcess {
 
   void startProcess() {
     process = startChild(builder);
+  }
+
+  long getPid() {
+    return requireNonNull(process).pid();
   }
 
   /** Sends SIGKILL, and waits for the exit. */

@@ -3,6 +3,7 @@ package io.orgledger.acceptance.fault;
 import io.orgledger.acceptance.workload.Tasks;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -17,9 +18,24 @@ final class TcpProxy implements AutoCloseable {
 
   private final ServerSocket listener;
   private final int targetPort;
+  private final OutputFilter filter;
   private boolean isCut;
 
-  TcpProxy(int targetPort) throws IOException {
+  /** Supplies the streams that write to the two ends of a connection. */
+  interface OutputFilter {
+    OutputFilter NONE = new OutputFilter() {};
+
+    default OutputStream openTargetOutput(Socket target) throws IOException {
+      return target.getOutputStream();
+    }
+
+    default OutputStream openSourceOutput(Socket source) throws IOException {
+      return source.getOutputStream();
+    }
+  }
+
+  TcpProxy(int targetPort, OutputFilter filter) throws IOException {
+    this.filter = filter;
     this.targetPort = targetPort;
     listener = new ServerSocket(0, BACKLOG, InetAddress.getLoopbackAddress());
     Tasks.startTask(this::acceptConnections);
@@ -27,6 +43,10 @@ final class TcpProxy implements AutoCloseable {
 
   int getPort() {
     return listener.getLocalPort();
+  }
+
+  int getTargetPort() {
+    return targetPort;
   }
 
   synchronized void setCut(boolean newIsCut) {
@@ -56,17 +76,18 @@ final class TcpProxy implements AutoCloseable {
         Socket target = new Socket(InetAddress.getLoopbackAddress(), targetPort)) {
       source.setTcpNoDelay(true);
       target.setTcpNoDelay(true);
-      var responses = Tasks.startTask(() -> copyBytes(target, source));
-      copyBytes(source, target);
+      OutputStream sourceOutput = filter.openSourceOutput(source);
+      var responses = Tasks.startTask(() -> copyBytes(target, sourceOutput));
+      copyBytes(source, filter.openTargetOutput(target));
       responses.join();
     } catch (IOException e) {
       // The target is down, which the source learns from its closed connection.
     }
   }
 
-  private void copyBytes(Socket source, Socket target) {
+  private void copyBytes(Socket source, OutputStream output) {
     byte[] buffer = new byte[BUFFER_BYTES];
-    try (var unused = target.getOutputStream()) {
+    try (output) {
       InputStream input = source.getInputStream();
       while (true) {
         int byteCount = input.read(buffer);
@@ -74,7 +95,7 @@ final class TcpProxy implements AutoCloseable {
         if (byteCount < 0) {
           return;
         }
-        target.getOutputStream().write(buffer, 0, byteCount);
+        output.write(buffer, 0, byteCount);
       }
     } catch (IOException e) {
       // One side has closed the connection, and closing the stream closes the other.
