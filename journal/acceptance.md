@@ -54,3 +54,16 @@ Twelve restarts under a stream of new connections reproduced both: 24 failed reg
 - The failed registration is the order inside Vert.x 5.2's `NetServerImpl`, which has no handlers just after the bind and just before the close.
   Netty closes such a connection before any byte is read. Preventing the warning needs a custom Vert.x transport that would close
   the same connection, so the launcher's logger configuration drops it. An application that embeds the library can still see it.
+
+## Cutting the messages to one replica
+
+This fault cut the proxy on the replica's advertised port. That held every message to it only while connections were one-way.
+With two-way connections, in a cut of 3.8 s, the replica sealed itself, opened its own connections, and rejoined 1.3 s later,
+before the cut ended.
+
+| Option | Outcome |
+| --- | --- |
+| Also cut the connections that the replica opened, or only their replies | Not built. No handshake completes, so the replica's own messages stop too, and the fault becomes symmetric |
+| Hold each frame to the replica, pass the handshakes that it starts, and acknowledge in place of the held frames | Chosen, although the proxy must now know the framing, and needs `/proc`. With the same seed the replica rejoined only after the cut |
+
+Neither that run nor the one with the earlier fault had a violation.
