@@ -38,11 +38,12 @@ ours: eight packets for a request and its answer. A drain or a recovery also pai
 | Option | Outcome |
 | --- | --- |
 | The lower address wins a simultaneous connect | Not built. It needs a rule for the loser's queued messages, and a change of the protocol |
-| Send over the connection that carried the peer's latest message | Chosen. It converges without an agreement, and released replicas already read their outbound connections |
+| Send everything over the connection that carried the latest message from that address (2d370db) | A reviewer broke it twice. A replica that advertised another's address received that one's pings, and got it sealed 8 times in 40 s. A replica with an unreachable address stayed in the fleet |
+| The same by log id, and only for ownership messages | Chosen. It converges without an agreement, and released replicas already read their outbound connections. Pings and acks still test the advertised address |
 
 Acknowledgements first left at the next tick, with a timeout of six. Waiting for three lets the next request of a client carry them.
 
-On 102 one-core machines the two changes together took a replica from 8,740 to 7,620 TCP segments a second, and its core from 39% to 35% busy (medians, one run each).
+On 102 one-core machines the delay and the second option together took a replica from 8,740 to 7,620 TCP segments a second, and its core from 39% to 35% busy (medians, one run each).
 The count includes the segments of the machines' tunnels, about 1,200 when idle. The changes were not measured separately.
 
 The fault injectors had relied on one-way connections: cutting those that a replica had opened no longer silenced it.

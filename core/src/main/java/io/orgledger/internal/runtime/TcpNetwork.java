@@ -24,9 +24,12 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's peer port. It sends over the connection that carried the peer's latest message, and
- * opens one if there is none. Answers then carry the acknowledgements of both TCP and {@link
- * FrameSocket}, and after two simultaneous connects the replicas converge without an agreement.
+ * A replica's peer port. It opens a connection to an address on first use.
+ *
+ * <p>An ownership message instead uses the connection that carried the latest one from its target.
+ * An answer then needs no second handshake, and carries the acknowledgements of TCP and {@link
+ * FrameSocket}. Pings and acks never do that, since they must prove that the advertised address
+ * works.
  */
 public final class TcpNetwork implements Network, AutoCloseable {
   private static final int ACCEPT_BACKLOG = 4_096;
@@ -37,6 +40,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
   private final NetServer server;
   private final boolean isLoopback;
   private final Map<String, Connection<PeerMessage>> connectionsByAddress = new HashMap<>();
+  private final Map<Long, PeerListener> listenersByLogId = new HashMap<>();
   private final WarningLog warningLog = new WarningLog(TcpNetwork.class);
   private final Metrics.Counter sentCounter;
   private final Metrics.Counter sentByteCounter;
@@ -121,11 +125,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
 
   @Override
   public void send(String address, PeerMessage message) {
-    Connection<PeerMessage> connection = connectionsByAddress.get(address);
-    if (connection == null) {
-      connection = new PeerListener(address).connection;
-      connectionsByAddress.put(address, connection);
-    }
+    Connection<PeerMessage> connection = selectConnection(address, message);
     if (connection.send(message)) {
       sentCounter.increment();
       sentByteCounter.add(message.getSerializedSize());
@@ -135,6 +135,21 @@ public final class TcpNetwork implements Network, AutoCloseable {
     } else {
       droppedCounter.increment();
     }
+  }
+
+  private Connection<PeerMessage> selectConnection(String address, PeerMessage message) {
+    PeerListener latest =
+        message.hasOwnership() && message.getDestinationAddress().isEmpty()
+            ? listenersByLogId.get(message.getTargetLogId())
+            : null;
+    if (latest == null) {
+      return connectionsByAddress.computeIfAbsent(
+          address, unused -> new PeerListener(address).connection);
+    }
+    if (latest.address == null) {
+      latest.address = address;
+    }
+    return latest.connection;
   }
 
   /** Delivers queued messages for up to 1 s, then stops listening. Not on the event loop. */
@@ -182,11 +197,10 @@ public final class TcpNetwork implements Network, AutoCloseable {
   private final class PeerListener implements Connection.Listener<PeerMessage> {
     private final Connection<PeerMessage> connection;
 
-    /** Null for an accepted connection until the peer sends a message of its own. */
+    /** Null for an accepted connection until it carries something that this replica sent. */
     private @Nullable String address;
 
-    /** An urgent message has a queue of its own, and so may be delivered after the close. */
-    private boolean closed;
+    private long senderLogId;
 
     /** Connects to {@code address}, or awaits an accepted socket if it is null. */
     PeerListener(@Nullable String address) {
@@ -209,11 +223,10 @@ public final class TcpNetwork implements Network, AutoCloseable {
 
     @Override
     public void onMessage(PeerMessage message) {
-      if (address == null && !message.getRelayed() && !message.getSender().getAddress().isEmpty()) {
-        address = message.getSender().getAddress();
-      }
-      if (address != null && !closed) {
-        connectionsByAddress.put(address, connection);
+      if (message.hasOwnership() && !message.getRelayed()) {
+        listenersByLogId.remove(senderLogId, this);
+        senderLogId = message.getSender().getLogId();
+        listenersByLogId.put(senderLogId, this);
       }
       Listener currentListener = listener;
       if (currentListener != null) {
@@ -223,7 +236,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
 
     @Override
     public void onClosed(CloseCause cause, String reason) {
-      closed = true;
+      listenersByLogId.remove(senderLogId, this);
       if (address == null) {
         return;
       }

@@ -12,6 +12,7 @@ import io.orgledger.internal.network.Network;
 import io.orgledger.internal.proto.HandshakeChallenge;
 import io.orgledger.internal.proto.HandshakeResult;
 import io.orgledger.internal.proto.MemberRecord;
+import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.PeerMessage;
 import io.orgledger.internal.proto.Ping;
 import io.vertx.core.buffer.Buffer;
@@ -106,37 +107,52 @@ class TcpNetworkTest {
     assertThat(other.events.take()).isEqualTo(new Failure(draining.address, true));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void answersOverTheAcceptedConnectionUnlessTheMessageWasRelayed(boolean relayed)
-      throws Exception {
+  @Test
+  void answersOnlyOwnershipMessagesOfTheSameLogOverAnAcceptedConnection() throws Exception {
     Peer sender = new Peer(SECRET, null, false);
     Peer receiver = new Peer(SECRET, null, false);
-    Peer named = new Peer(SECRET, null, false);
-    MemberRecord member = MemberRecord.newBuilder().setAddress(named.address).build();
-    sender.sendMessages(
-        receiver.address,
-        List.of(PeerMessage.newBuilder().setSender(member).setRelayed(relayed).build()));
+    Peer advertised = new Peer(SECRET, null, false);
+    PeerMessage relayed = createOwnershipMessage(3, 2).toBuilder().setRelayed(true).build();
+    sender.sendMessages(receiver.address, List.of(createOwnershipMessage(1, 2), relayed));
     receiver.events.take();
+    receiver.events.take();
+    PeerMessage answer = createOwnershipMessage(2, 1);
+    List<PeerMessage> others =
+        List.of(
+            createOwnershipMessage(2, 3),
+            answer.toBuilder().setPing(Ping.getDefaultInstance()).build(),
+            answer.toBuilder().setDestinationAddress(sender.address).build());
 
-    receiver.sendMessages(named.address, List.of(createMessage(1)));
+    receiver.sendMessages(advertised.address, List.of(answer));
+    receiver.sendMessages(advertised.address, others);
 
-    assertThat((relayed ? named : sender).events.take()).isEqualTo(createMessage(1));
+    assertThat(sender.events.take()).isEqualTo(answer);
+    for (PeerMessage message : others) {
+      assertThat(advertised.events.take()).isEqualTo(message);
+    }
+  }
+
+  private static PeerMessage createOwnershipMessage(long senderLogId, long targetLogId) {
+    return PeerMessage.newBuilder()
+        .setSender(MemberRecord.newBuilder().setLogId(senderLogId))
+        .setTargetLogId(targetLogId)
+        .setOwnership(OwnershipMessage.getDefaultInstance())
+        .build();
   }
 
   @Test
   void reportsTheLossOfAnAcceptedConnectionAndThenConnects() throws Exception {
     Peer sender = new Peer(SECRET, null, false);
     Peer receiver = new Peer(SECRET, null, false);
-    MemberRecord member = MemberRecord.newBuilder().setAddress(sender.address).build();
-    sender.sendMessages(
-        receiver.address, List.of(PeerMessage.newBuilder().setSender(member).build()));
+    sender.sendMessages(receiver.address, List.of(createOwnershipMessage(1, 2)));
     receiver.events.take();
+    receiver.sendMessages(sender.address, List.of(createOwnershipMessage(2, 1)));
+    sender.events.take();
 
     sender.loop.close();
 
     assertThat(receiver.events.take()).isEqualTo(new Failure(sender.address, false));
-    receiver.sendMessages(sender.address, List.of(createMessage(1)));
+    receiver.sendMessages(sender.address, List.of(createOwnershipMessage(2, 1)));
     assertThat(receiver.events.take()).isEqualTo(new Failure(sender.address, true));
   }
 
@@ -153,13 +169,11 @@ class TcpNetworkTest {
               writeSizes.add(bytes.length());
               return bytes;
             });
-    MemberRecord member = MemberRecord.newBuilder().setAddress(sender.address).build();
 
     for (int index = 0; index < 8; index++) {
-      sender.sendMessages(
-          proxyAddress, List.of(PeerMessage.newBuilder().setSender(member).build()));
+      sender.sendMessages(proxyAddress, List.of(createOwnershipMessage(1, 2)));
       receiver.events.take();
-      receiver.sendMessages(sender.address, List.of(createMessage(1)));
+      receiver.sendMessages(sender.address, List.of(createOwnershipMessage(2, 1)));
       sender.events.take();
       Thread.sleep(FrameSocket.TICK_MILLIS);
     }

@@ -92,7 +92,7 @@ public final class ProxyNetwork implements LocalCluster.Routing, AutoCloseable {
 
   /**
    * Cuts the links for which {@code predicate} holds, and restores all others. A link is the
-   * connections from source to destination, and what the source sends over the reverse ones. All
+   * connections from source to destination, and the source's messages on the reverse ones. All
    * links are cut just before this method returns.
    */
   public void cutLinks(BiPredicate<String, String> predicate) {
@@ -124,6 +124,7 @@ public final class ProxyNetwork implements LocalCluster.Routing, AutoCloseable {
             eventLoops,
             port,
             targetPort,
+            !isToStore,
             connection -> admitConnection(name, isToStore, connection));
     routes.add(new Route(name, isToStore, proxy));
     return proxy;

@@ -32,12 +32,19 @@ final class TcpProxy implements AutoCloseable {
       ChannelFutureListener.CLOSE_ON_FAILURE;
 
   private final InetSocketAddress target;
+  private final boolean isToPeer;
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
   private final Channel listener;
 
   /** {@code onAccept} receives each new connection, which stays blocked until it is unblocked. */
-  TcpProxy(EventLoopGroup eventLoops, int port, int targetPort, Consumer<Connection> onAccept)
+  TcpProxy(
+      EventLoopGroup eventLoops,
+      int port,
+      int targetPort,
+      boolean isToPeer,
+      Consumer<Connection> onAccept)
       throws IOException {
+    this.isToPeer = isToPeer;
     target = new InetSocketAddress(InetAddress.getLoopbackAddress(), targetPort);
     ChannelFuture binding =
         new ServerBootstrap()
@@ -84,7 +91,7 @@ final class TcpProxy implements AutoCloseable {
     private boolean isDialed;
     private @Nullable Channel outbound;
     private boolean isBlocked = true;
-    private boolean isReplyBlocked;
+    private final ReplyFilter replyFilter = new ReplyFilter();
 
     private Connection(Channel inbound) {
       this.inbound = inbound;
@@ -106,15 +113,9 @@ final class TcpProxy implements AutoCloseable {
               });
     }
 
-    /** Blocks only what the target sends. Callable from any thread. */
+    /** Holds the messages of a target that is a peer port. Callable from any thread. */
     Future<?> setReplyBlocked(boolean blocked) {
-      return inbound
-          .eventLoop()
-          .submit(
-              () -> {
-                isReplyBlocked = blocked;
-                updateReading();
-              });
+      return inbound.eventLoop().submit(() -> replyFilter.setHolding(blocked));
     }
 
     private void connectToTarget() {
@@ -130,6 +131,9 @@ final class TcpProxy implements AutoCloseable {
           unused -> {
             if (attempt.isSuccess()) {
               outbound = attempt.channel();
+              if (isToPeer) {
+                outbound.pipeline().addFirst(replyFilter);
+              }
               inbound.pipeline().addLast(new Relay(attempt.channel()));
               updateReading();
             } else {
@@ -141,7 +145,7 @@ final class TcpProxy implements AutoCloseable {
     private void updateReading() {
       if (outbound != null) {
         inbound.config().setAutoRead(!isBlocked && outbound.isWritable());
-        outbound.config().setAutoRead(!isBlocked && !isReplyBlocked && inbound.isWritable());
+        outbound.config().setAutoRead(!isBlocked && inbound.isWritable());
       }
     }
 

@@ -1,0 +1,55 @@
+package io.orgledger.testkit.cluster;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds the messages that a replica sends over an accepted peer connection. The handshake and the
+ * acknowledgements pass, so the connection goes on carrying the other direction.
+ */
+final class ReplyFilter extends ChannelInboundHandlerAdapter {
+  private static final int HANDSHAKE_FRAME_COUNT = 2;
+  private static final int ACKNOWLEDGEMENT = -1;
+
+  // Netty's frame decoders would read on after a partial frame, although the connection is blocked.
+  private final ByteBuf receivedBytes = Unpooled.buffer();
+  private ByteBuf heldBytes = Unpooled.buffer();
+  private @Nullable ChannelHandlerContext context;
+  private long frameCount;
+  private boolean isHolding;
+
+  void setHolding(boolean holding) {
+    isHolding = holding;
+    if (!holding && context != null && heldBytes.isReadable()) {
+      context.fireChannelRead(heldBytes);
+      heldBytes = Unpooled.buffer();
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext readContext, Object data) {
+    context = readContext;
+    receivedBytes.writeBytes((ByteBuf) data);
+    ((ByteBuf) data).release();
+    ByteBuf passedBytes = Unpooled.buffer();
+    while (receivedBytes.isReadable(Integer.BYTES)) {
+      int length = receivedBytes.getInt(receivedBytes.readerIndex());
+      // A frame is its length, its message and a checksum.
+      int byteCount = length == ACKNOWLEDGEMENT ? Integer.BYTES : length + 2 * Integer.BYTES;
+      if (!receivedBytes.isReadable(byteCount)) {
+        break;
+      }
+      if (length != ACKNOWLEDGEMENT && ++frameCount > HANDSHAKE_FRAME_COUNT && isHolding) {
+        heldBytes.writeBytes(receivedBytes, byteCount);
+        passedBytes.writeInt(ACKNOWLEDGEMENT);
+      } else {
+        passedBytes.writeBytes(receivedBytes, byteCount);
+      }
+    }
+    receivedBytes.discardReadBytes();
+    readContext.fireChannelRead(passedBytes);
+  }
+}
