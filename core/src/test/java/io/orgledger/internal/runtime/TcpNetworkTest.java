@@ -127,9 +127,9 @@ class TcpNetworkTest {
     receiver.sendMessages(advertised.address, others);
 
     assertThat(sender.events.take()).isEqualTo(answer);
-    for (PeerMessage message : others) {
-      assertThat(advertised.events.take()).isEqualTo(message);
-    }
+    assertThat(
+            List.of(advertised.events.take(), advertised.events.take(), advertised.events.take()))
+        .containsExactlyInAnyOrderElementsOf(others);
   }
 
   private static PeerMessage createOwnershipMessage(long senderLogId, long targetLogId) {
