@@ -58,8 +58,8 @@ Twelve restarts under a stream of new connections reproduced both: 24 failed reg
 ## Cutting the messages to one replica
 
 This fault cut the proxy on the replica's advertised port. That held every message to it only while connections were one-way.
-With two-way connections, in a cut of 3.8 s, the replica sealed itself, opened its own connections, and rejoined 1.3 s later,
-before the cut ended.
+At fb23810, where all messages used two-way connections, the replica sealed itself in a cut of 3.8 s and rejoined 1.3 s later,
+before the cut ended. Since 2a19cfe only ownership messages use them, but those would still pass such a cut.
 
 | Option | Outcome |
 | --- | --- |
