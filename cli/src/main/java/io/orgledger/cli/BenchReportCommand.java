@@ -4,6 +4,7 @@ import io.orgledger.testkit.bench.RunResult;
 import io.orgledger.testkit.bench.TotalsVerifier;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -40,6 +41,13 @@ final class BenchReportCommand implements Callable<Integer> {
       description = "Only merge the figures, and report them as unverified.")
   boolean skipsVerification;
 
+  @Option(
+      names = "--period",
+      arity = "2",
+      paramLabel = "SECOND",
+      description = "Report only the time between these two seconds of the measured period.")
+  List<Long> periodSeconds = new ArrayList<>();
+
   @Spec CommandSpec spec;
 
   @Override
@@ -47,6 +55,9 @@ final class BenchReportCommand implements Callable<Integer> {
     store.disableInstanceMetadata();
     RunResult run =
         partial ? RunResult.mergePartialFiles(resultFiles) : RunResult.mergeFiles(resultFiles);
+    if (!periodSeconds.isEmpty()) {
+      run = run.selectPeriod(periodSeconds.get(0), periodSeconds.get(1) - periodSeconds.get(0));
+    }
     if (skipsVerification) {
       return report.printReport(run, null, null);
     }

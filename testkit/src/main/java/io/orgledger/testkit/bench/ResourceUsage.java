@@ -53,6 +53,13 @@ public final class ResourceUsage {
     }
   }
 
+  ResourceUsage copyWithout(Group group) {
+    ResourceUsage copy = new ResourceUsage();
+    copy.add(this);
+    copy.amounts.remove(group);
+    return copy;
+  }
+
   /** Returns each name's sum over the seconds {@code [startSecond, endSecond)}. */
   synchronized Map<String, Long> getSums(Group group, long startSecond, long endSecond) {
     Map<String, Long> sums = new TreeMap<>();

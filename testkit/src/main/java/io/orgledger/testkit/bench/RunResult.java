@@ -34,6 +34,31 @@ public record RunResult(
     JSON.writeValue(file.toFile(), this);
   }
 
+  /** Returns this result with the part of its period from {@code offsetSeconds} on. */
+  public RunResult selectPeriod(long offsetSeconds, long durationSeconds) {
+    if (offsetSeconds < 0
+        || durationSeconds < 1
+        || durationSeconds > period.durationSeconds() - offsetSeconds) {
+      throw new IllegalArgumentException(
+          "%d s from second %d are not within the measured %d s"
+              .formatted(durationSeconds, offsetSeconds, period.durationSeconds()));
+    }
+    var part =
+        new MeasuredPeriod(
+            period.startEpochSecond() + offsetSeconds,
+            durationSeconds,
+            period.warmUpSeconds() + offsetSeconds);
+    return new RunResult(
+        seed,
+        part,
+        measurements,
+        expectedTotals,
+        usage.copyWithout(ResourceUsage.Group.REPLICA),
+        timeline,
+        gc,
+        crashes);
+  }
+
   /** Merges the result files of a run, which must have each partition once. */
   public static RunResult mergeFiles(List<Path> files) throws IOException {
     RunResult merged = mergePartialFiles(files);

@@ -51,6 +51,17 @@ final class ReportTest {
   }
 
   @Test
+  void reportsPartOfThePeriod() throws IOException {
+    RunResult run = RunResult.mergeFiles(List.of(writePartition(0), writePartition(1)));
+
+    JsonNode report = Report.createReport(run.selectPeriod(2, 4), null, null);
+
+    assertThat(report.at("/writes/acknowledged").asLong()).isEqualTo(800);
+    assertThat(report.path("seconds")).hasSize(4);
+    assertThatThrownBy(() -> run.selectPeriod(8, 4)).hasMessageContaining("measured 10 s");
+  }
+
+  @Test
   void refusesToMergeWhenPartitionIsMissingOrRepeated() throws IOException {
     Path first = writePartition(0);
     Path second = writePartition(1);

@@ -33,7 +33,9 @@ class PartitionTest {
     var accepted = new LinkedBlockingQueue<TcpProxy.Connection>();
     int port = FreePorts.findPort();
     try (var server = new ServerSocket(0, 1, LOOPBACK);
-        var proxy = new TcpProxy(eventLoops, port, server.getLocalPort(), accepted::add);
+        var proxy =
+            new TcpProxy(
+                eventLoops, port, server.getLocalPort(), /* isToPeer= */ false, accepted::add);
         var client = new Socket(LOOPBACK, port)) {
       TcpProxy.Connection connection = accepted.take();
       assertThat(proxy.getConnections()).containsExactly(connection);

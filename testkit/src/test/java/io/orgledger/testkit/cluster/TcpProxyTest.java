@@ -23,7 +23,8 @@ class TcpProxyTest {
     int port = FreePorts.findPort();
     try (var server = new ServerSocket(0, 1, loopback);
         var unused =
-            new TcpProxy(eventLoops, port, server.getLocalPort(), true, accepted::complete);
+            new TcpProxy(
+                eventLoops, port, server.getLocalPort(), /* isToPeer= */ true, accepted::complete);
         var source = new Socket(loopback, port)) {
       accepted.get().setReplyBlocked(true).get();
       accepted.get().setBlocked(false).get();
