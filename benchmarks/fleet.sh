@@ -63,30 +63,29 @@ record_event() {
 start_replica() {
   local slot=${1:-0}
   record_event start
+  touch "$RESULT_DIRECTORY/replica-$slot.log"
   JAVA_OPTS="-Xms512m -Xmx512m -Xlog:gc:file=$RESULT_DIRECTORY/gc-$slot.log:utctime ${JAVA_OPTS:-}" \
     taskset -c "$slot" "$launcher" replica "${store_flags[@]}" --name "replica-$replica_index-$slot" \
     --listen "0.0.0.0:$((7100 + slot))" --advertise "$HOST_PREFIX$MACHINE_INDEX:$((7100 + slot))" \
     --http "0.0.0.0:$((8080 + slot))" >>"$RESULT_DIRECTORY/replica-$slot.log" 2>&1 &
   local pid=$!
   echo "$pid" >"$WORK_DIRECTORY/replica-$slot.pid"
-  # A curl for every poll would slow the start on a single core.
-  until { : <>"/dev/tcp/127.0.0.1/$((8080 + slot))"; } 2>/dev/null &&
-    curl -sf --noproxy '*' -o /dev/null "http://127.0.0.1:$((8080 + slot))/readyz"; do
-    kill -0 "$pid"
-    sleep 0.1
-  done
+  # Polling /readyz would slow the start on a single core.
+  grep -q -m1 ' is ready: ' <(tail --pid "$pid" -n0 -f "$RESULT_DIRECTORY/replica-$slot.log" 2>/dev/null)
+  curl -sf --noproxy '*' -o /dev/null "http://127.0.0.1:$((8080 + slot))/readyz"
   record_event ready
 }
 
 signal_replicas() {
   record_event "$1"
-  cat "$WORK_DIRECTORY"/replica-?.pid | xargs kill -s "$1"
+  cat "$WORK_DIRECTORY"/replica-?.pid | xargs kill -s "$1" || record_event missing
 }
 
 stop_replicas() {
   signal_replicas "$1"
   for file in "$WORK_DIRECTORY"/replica-?.pid; do
-    tail -s 0.05 --pid "$(<"$file")" -f /dev/null
+    # The link disappears at the exit, even if the process is reaped much later.
+    while [ -e "/proc/$(<"$file")/exe" ]; do sleep 0.1; done
     rm "$file"
   done
   record_event exit
@@ -126,7 +125,7 @@ case ${1:-}:$role in
     "$launcher" bench preload "${store_flags[@]}" "${key_flags[@]}"
     ;;
   start-replicas:replica) [ -f "$WORK_DIRECTORY/replica-0.pid" ] || start_replica ;;
-  start-replicas:shared) for slot in 0 1 2 3; do start_replica "$slot"; done ;;
+  start-replicas:shared) for slot in 0 1 2 3; do start_replica "$slot" & done && wait ;;
   load:generator)
     send_load "$2" "$3" bench --no-preload --latency s3-standard \
       --result-file "$WORK_DIRECTORY/part-$2.json"
