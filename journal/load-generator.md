@@ -35,3 +35,6 @@ That met the need, so no other HTTP client was built. Single events at 110,000/s
   the steady puts are many and fall during a fault. The report now also gives the figure by directory.
 - Preloading on one event loop took more than 10 s for 564 MB. With eight it takes 14 s for 940 MB on the shared
   machine, JVM start included, and 58 CPU-seconds. That is still slow, and large data sets need several machines.
+- Polling the emulators' totals once a second assigned each difference to the second in which the poll was due. With 54 emulators
+  and a saturated generator the polls fell behind, and the cost covered an unknown period. The emulators now count per second
+  themselves, and the report warns about seconds that it lacks.
