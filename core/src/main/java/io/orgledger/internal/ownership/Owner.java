@@ -292,8 +292,8 @@ public final class Owner {
 
   void addHeldKey(HeldKey held) {
     heldKeys.put(held.getKey(), held);
-    heldKeyIndex.addKey(held);
     checkpointer.onStateLoaded(held);
+    heldKeyIndex.addKey(held);
     timers.updateKey(held);
     handoffs.considerKey(held);
   }
