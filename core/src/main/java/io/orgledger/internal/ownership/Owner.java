@@ -205,6 +205,7 @@ public final class Owner {
     message.getLookupsList().forEach(lookup -> lookups.answerLookup(senderLogId, lookup));
     message.getLocationsList().forEach(lookups::receiveLocations);
     message.getPrefetchHintsList().forEach(prefetches::receiveHint);
+    prefetches.receiveAnswers(senderLogId, message.getAnswersList());
     for (Acquired acquired : message.getAcquiredList()) {
       custody.onAcquired(acquired.getKey(), acquired.getRound());
       recoverer.onAcquired(acquired);

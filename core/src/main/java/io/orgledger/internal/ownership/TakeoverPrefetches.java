@@ -5,8 +5,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.log.StoredHead;
+import io.orgledger.internal.proto.Answer;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.PrefetchHint;
+import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
@@ -94,6 +96,20 @@ final class TakeoverPrefetches {
     entriesByKey.put(key, entry);
     waitingEntries.add(entry);
     startReads();
+  }
+
+  /**
+   * Cancels the remaining reads for a suspect that saves writes again. An overloaded member is
+   * suspected for a moment, and reading its keys would add seconds of work to the overload.
+   */
+  void receiveAnswers(long senderLogId, List<Answer> answers) {
+    if (runningCount > 0
+        && logsById.containsKey(senderLogId)
+        && answers.stream()
+            .anyMatch(answer -> answer.getResponse().getStatus() == Status.STATUS_SAVED)) {
+      waitingEntries.removeIf(entry -> entry.logId == senderLogId);
+      entriesByKey.values().removeIf(entry -> entry.logId == senderLogId && entry.stored == null);
+    }
   }
 
   /** Returns whether the indexes of the log are in memory, or are being read. */

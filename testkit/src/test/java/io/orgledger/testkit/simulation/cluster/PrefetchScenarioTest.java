@@ -92,6 +92,23 @@ class PrefetchScenarioTest {
   }
 
   @Test
+  void cancelsRemainingReadsOnceSuspectSavesWrites() {
+    List<String> keys = Scenario.findKeys("a", "b", "c").limit(1000).toList();
+    submitWrites(entryPoint, keys).forEach(scenario::waitForResponse);
+    holder.getProcess().pause();
+    List<Call> calls = submitWrites(entryPoint, keys);
+    scenario.waitUntil(() -> successor.getMetric("takeover_prefetches_total") > 0);
+
+    holder.getProcess().resume();
+    scenario.saveWrites(successor, 1);
+    calls.forEach(scenario::waitForResponse);
+    scenario.world.runFor(Duration.ofSeconds(2));
+
+    assertThat(scenario.getHead().getLogId()).isEqualTo(holderLogId);
+    assertThat(successor.getMetric("takeover_prefetches_total")).isLessThan(keys.size());
+  }
+
+  @Test
   void prefetchesNothingInStoreOutage() {
     // An idle entry point would notice the outage only after its first hint.
     String localKey = Scenario.findKeys("c", "a", "b").findFirst().orElseThrow();
@@ -103,6 +120,14 @@ class PrefetchScenarioTest {
     scenario.world.runFor(Duration.ofSeconds(5));
 
     assertThat(successor.getMetric("takeover_prefetches_total")).isZero();
+  }
+
+  private List<Call> submitWrites(SimulatedReplica replica, List<String> keys) {
+    return keys.stream()
+        .map(
+            key ->
+                scenario.cluster.submitWrite(replica, scenario.createWrite(key), Scenario.TIMEOUT))
+        .toList();
   }
 
   private void waitForPrefetch() {
