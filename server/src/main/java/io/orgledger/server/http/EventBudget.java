@@ -29,6 +29,12 @@ public final class EventBudget {
   /** Spans several commits, whose answers arrive together. */
   private static final long WINDOW_NANOS = MILLISECONDS.toNanos(250);
 
+  /**
+   * Per window, which halves the limit in 3.4 s. A limit that followed a short stall would cause
+   * refusals, whose retries would lower the rate further.
+   */
+  private static final double LIMIT_DECAY_FACTOR = 0.95;
+
   private final LongSupplier clock;
   private final int[] countsByOrgHash = new int[COUNTER_COUNT];
   private final int maxLimit;
@@ -39,7 +45,7 @@ public final class EventBudget {
   private long windowStartNanos;
   private long windowAnswerCount;
   private int windowMinEventCount;
-  private long previousBacklogLimit;
+  private long recentLimit;
 
   EventBudget(int maxLimit, LongSupplier clock) {
     this.maxLimit = maxLimit;
@@ -69,12 +75,10 @@ public final class EventBudget {
 
   private void updateLimit(long nowNanos) {
     long backlogLimit = windowAnswerCount * MAX_BACKLOG_NANOS / (nowNanos - windowStartNanos);
-    // The higher of two windows, so that one slow commit does not cause refusals.
-    long recentLimit = Math.max(backlogLimit, previousBacklogLimit);
+    recentLimit = Math.max(backlogLimit, (long) (recentLimit * LIMIT_DECAY_FACTOR));
     boolean hasLastingBacklog = windowMinEventCount > orgLimit;
     limit =
         hasLastingBacklog ? (int) Math.max(minLimit, Math.min(maxLimit, recentLimit)) : maxLimit;
-    previousBacklogLimit = backlogLimit;
     windowStartNanos = nowNanos;
     windowAnswerCount = 0;
     windowMinEventCount = eventCount;

@@ -56,6 +56,20 @@ class EventBudgetTest {
     }
   }
 
+  @Test
+  void lowersTheLimitOnlyAfterAStallOfSeveralSeconds() {
+    addEventsOfDistinctOrgs(LIMIT / 2);
+    IntStream.range(0, LIMIT).forEach(index -> budget.removeEvent(budget.addEvent("quick")));
+    // The limit starts at 192, and the seventeenth window lowers it below the 80 waiting events.
+    for (int window = 0; window < 16; window++) {
+      advanceWindow();
+      assertThatCode(budget::checkCapacity).doesNotThrowAnyException();
+    }
+
+    advanceWindow();
+    assertThatThrownBy(budget::checkCapacity).isInstanceOf(Problem.class);
+  }
+
   private void advanceWindow() {
     nowNanos += 250_000_000;
   }
