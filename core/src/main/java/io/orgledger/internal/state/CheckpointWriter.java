@@ -164,7 +164,11 @@ final class CheckpointWriter {
     int remainingCount = capture.idCount() - start;
     int runCount = (remainingCount - 1) / context.settings.idPageCount() + 1;
     flushedIdCount += remainingCount / runCount;
-    IdRecords sorted = capture.ids().sort(start, flushedIdCount);
+    IdRecords unsorted = capture.ids().copyRange(start, flushedIdCount);
+    context.scheduler.computeAsync(unsorted::sort, this::writeIdRun);
+  }
+
+  private void writeIdRun(IdRecords sorted) {
     IdRunWriter writer =
         new IdRunWriter(
             key,

@@ -16,7 +16,7 @@ final class IdReader {
   private final PageStore pages;
   private final IdBuffer buffer;
   private List<IdRun> runs = List.of();
-  private RecentIdRuns recentRuns = new RecentIdRuns(runs, 0);
+  private RecentIdRuns recentRuns = RecentIdRuns.EMPTY;
 
   IdReader(String key, PageStore pages, IdBuffer buffer) {
     this.key = key;
@@ -27,7 +27,7 @@ final class IdReader {
   /** Until the next call, lookups treat the runs that are recent at {@code ageSeconds} as such. */
   void setRuns(List<IdRun> newRuns, long ageSeconds) {
     runs = newRuns;
-    recentRuns = new RecentIdRuns(newRuns, ageSeconds);
+    recentRuns = newRuns.isEmpty() ? RecentIdRuns.EMPTY : new RecentIdRuns(newRuns, ageSeconds);
   }
 
   int prefetchRuns() {

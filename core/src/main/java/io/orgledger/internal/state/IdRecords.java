@@ -158,14 +158,25 @@ final class IdRecords implements Page {
     }
   }
 
-  /** Returns the records from {@code start} to {@code end}, ordered by sort key. */
-  IdRecords sort(int start, int end) {
+  /** Returns the records from {@code start} to {@code end}, which later appends do not affect. */
+  IdRecords copyRange(int start, int end) {
+    IdRecords copy = new IdRecords(0);
+    copy.bytes = Arrays.copyOfRange(bytes, start * RECORD_BYTES, end * RECORD_BYTES);
+    copy.count = end - start;
+    for (int index = start; index < Math.min(end, results.length); index++) {
+      copy.setResult(index - start, getResult(index));
+    }
+    return copy;
+  }
+
+  /** Returns the records ordered by sort key. */
+  IdRecords sort() {
     // Sorting primitives is several times faster than sorting with a comparator, so the record's
     // index replaces the low bits of its key, and an insertion sort orders the rare ties.
-    long indexMask = Long.highestOneBit(end - start) * 2 - 1;
-    long[] order = new long[end - start];
+    long indexMask = Long.highestOneBit(count) * 2 - 1;
+    long[] order = new long[count];
     for (int index = 0; index < order.length; index++) {
-      order[index] = (getSortKey(start + index) & ~indexMask) | index;
+      order[index] = (getSortKey(index) & ~indexMask) | index;
     }
     Arrays.sort(order);
     for (int index = 1; index < order.length; index++) {
@@ -173,8 +184,8 @@ final class IdRecords implements Page {
       int slot = index;
       while (slot > 0
           && (order[slot - 1] ^ moved) <= indexMask
-          && getSortKey(start + (int) (order[slot - 1] & indexMask))
-              > getSortKey(start + (int) (moved & indexMask))) {
+          && getSortKey((int) (order[slot - 1] & indexMask))
+              > getSortKey((int) (moved & indexMask))) {
         order[slot] = order[slot - 1];
         slot--;
       }
@@ -182,7 +193,7 @@ final class IdRecords implements Page {
     }
     IdRecords sorted = new IdRecords(order.length);
     for (long entry : order) {
-      sorted.append(this, start + (int) (entry & indexMask));
+      sorted.append(this, (int) (entry & indexMask));
     }
     return sorted;
   }

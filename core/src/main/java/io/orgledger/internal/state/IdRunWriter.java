@@ -30,6 +30,8 @@ final class IdRunWriter {
   private long targetBytes;
   private boolean cancelled;
 
+  private record EncodedPage(IdRun.Page reference, PageStore.NewPage object) {}
+
   /** A position in a sorted input. */
   private static final class Input {
     final Iterator<PageAddress> unreadPages;
@@ -120,10 +122,23 @@ final class IdRunWriter {
   }
 
   private void advance() {
-    if (cancelled) {
-      context.pages.delete(writtenPages);
-      return;
-    }
+    long pageId = context.pages.createPageId();
+    context.scheduler.computeAsync(
+        () -> mergeInputs(pageId),
+        nextStep -> {
+          if (cancelled) {
+            context.pages.delete(writtenPages);
+          } else {
+            nextStep.run();
+          }
+        });
+  }
+
+  /**
+   * Merges until a page must be read or written, and returns that step for the protocol thread. It
+   * may run on any thread, since nothing else uses the inputs and the output meanwhile.
+   */
+  private Runnable mergeInputs(long pageId) {
     Input[] sources = inputs.toArray(new Input[0]);
     while (true) {
       Input next = null;
@@ -131,17 +146,15 @@ final class IdRunWriter {
         if (input.sortKey != EXHAUSTED) {
           next = next == null || input.sortKey < next.sortKey ? input : next;
         } else if (input.unreadPages.hasNext()) {
-          readPage(input);
-          return;
+          return () -> readPage(input);
         }
       }
       if (next == null && output.getCount() == 0) {
-        onWritten.accept(run.build());
-        return;
+        return () -> onWritten.accept(run.build());
       }
       if (next == null || isPageComplete(next.sortKey)) {
-        context.scheduler.execute(this::writePage);
-        return;
+        EncodedPage page = encodePage(pageId);
+        return () -> writePage(page);
       }
       output.append(next.records, next.index);
       next.seek(next.index + 1);
@@ -171,8 +184,7 @@ final class IdRunWriter {
         });
   }
 
-  private void writePage() {
-    long pageId = context.pages.createPageId();
+  private EncodedPage encodePage(long pageId) {
     IdFilter.Builder filter = IdPageFilter.encode(output);
     ByteString blocks = encodeBlocks(pageId, filter);
     ByteString filterFrame =
@@ -190,12 +202,16 @@ final class IdRunWriter {
     } catch (CorruptObjectException e) {
       throw new IllegalStateException("key " + key + ": encoded an invalid filter", e);
     }
-    run.addPages(page).setSizeBytes(run.getSizeBytes() + output.getSizeBytes());
+    return new EncodedPage(
+        page, new PageStore.NewPage(address, contents, filterFrame.concat(blocks)));
+  }
+
+  private void writePage(EncodedPage page) {
+    run.addPages(page.reference()).setSizeBytes(run.getSizeBytes() + output.getSizeBytes());
     remainingBytes -= output.getSizeBytes();
-    writtenPages.add(address);
+    writtenPages.add(page.object().address());
     startPage();
-    context.pages.write(
-        new PageStore.NewPage(address, contents, filterFrame.concat(blocks)), this::advance);
+    context.pages.write(page.object(), this::advance);
   }
 
   /** Returns the block frames of the output, and adds their sizes to {@code filter}. */

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * misses, and this reaches a filter in three of them instead of eleven.
  */
 final class RecentIdRuns {
+  /** Most keys have no run. They share this object, which therefore stays in the CPU cache. */
+  static final RecentIdRuns EMPTY = new RecentIdRuns(List.of(), 0);
+
   /** The index of the oldest run that was recent when this object was created. */
   final int firstRunIndex;
 
