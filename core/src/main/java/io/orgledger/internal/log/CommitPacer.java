@@ -1,11 +1,21 @@
 package io.orgledger.internal.log;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 /** Decides when the next root put starts, trading latency against cost. */
 final class CommitPacer {
   /** A put with this many writes costs two cents per million writes, so waiting saves nothing. */
   private static final int FULL_BATCH_WRITES = 256;
+
+  /**
+   * Above this rate CPU limits a replica, and even full batches wait: a key's writes in one put
+   * share a record. Only a store that is faster than S3 Standard ends a put within that wait.
+   */
+  private static final double BUSY_WRITES_PER_SECOND = 50_000;
+
+  /** Reached at twice that rate. */
+  private static final long MAX_BUSY_INTERVAL_NANOS = MILLISECONDS.toNanos(35);
 
   /** Below this many writes per put the interval grows, up to twice its setting. */
   private static final double ECONOMIC_BATCH_WRITES = 16;
@@ -43,7 +53,7 @@ final class CommitPacer {
   /** Returns the time until a put with {@code writeCount} writes may start; at most 0 for now. */
   long getDelayNanos(int writeCount, long nowNanos) {
     if (isBatchFull(writeCount)) {
-      return 0;
+      return Math.max(0, lastStartNanos + getBusyIntervalNanos() - nowNanos);
     }
     long interval = settings.commitIntervalNanos();
     if (averageWrites >= INTERACTIVE_BATCH_WRITES) {
@@ -51,6 +61,12 @@ final class CommitPacer {
       interval = Math.max(interval, Math.min(2 * interval, economicInterval));
     }
     return lastStartNanos + interval - nowNanos;
+  }
+
+  private long getBusyIntervalNanos() {
+    double writesPerSecond = averageWrites * SECONDS.toNanos(1) / Math.max(1, averageSpacingNanos);
+    double fraction = Math.max(0, Math.min(1, writesPerSecond / BUSY_WRITES_PER_SECOND - 1));
+    return Math.min(settings.commitIntervalNanos(), (long) (fraction * MAX_BUSY_INTERVAL_NANOS));
   }
 
   /** Returns how much longer a put should wait for a spill, whose batches it would else repeat. */

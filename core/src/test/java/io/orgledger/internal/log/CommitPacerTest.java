@@ -1,11 +1,30 @@
 package io.orgledger.internal.log;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CommitPacerTest {
+  @ParameterizedTest
+  @CsvSource({"50, 40000, 0", "50, 75000, 17", "50, 200000, 35", "10, 200000, 10"})
+  void delaysAFullBatchOnlyOnABusyReplica(
+      long intervalMillis, int writesPerSecond, long expectedMillis) {
+    var pacer =
+        new CommitPacer(
+            LogSettings.DEFAULT.withCommitIntervalNanos(MILLISECONDS.toNanos(intervalMillis)), 0);
+    for (int index = 0; index < 100; index++) {
+      pacer.recordStart(writesPerSecond / 100, MILLISECONDS.toNanos(10L * index));
+    }
+
+    long delayNanos = pacer.getDelayNanos(1000, pacer.getLastStartNanos());
+
+    assertThat(NANOSECONDS.toMillis(delayNanos)).isEqualTo(expectedMillis);
+  }
+
   @Test
   void waitsOnlyForALargeSpillAndAtMost25MillisAfterTheLastPut() {
     var pacer = new CommitPacer(LogSettings.DEFAULT, 0);
