@@ -24,7 +24,7 @@ final class OfferQueue {
   /** In a mass recovery this lets the acknowledgements to one recoverer share a message. */
   private static final long ACKNOWLEDGEMENT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** The delay repeats while offers are queued, but ends before a recoverer repeats them. */
+  /** The delay repeats while offers are queued. A recoverer repeats an offer after 12 s. */
   private static final int MAX_ACKNOWLEDGEMENT_DELAY_COUNT = 3;
 
   private final Owner owner;

@@ -2,9 +2,10 @@ package io.orgledger.testkit.cluster;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the messages that a replica sends over an accepted peer connection. The handshake and the
@@ -17,21 +18,37 @@ final class ReplyFilter extends ChannelInboundHandlerAdapter {
   // Netty's frame decoders would read on after a partial frame, although the connection is blocked.
   private final ByteBuf receivedBytes = Unpooled.buffer();
   private ByteBuf heldBytes = Unpooled.buffer();
-  private @Nullable ChannelHandlerContext context;
+  private final Channel destination;
   private long frameCount;
   private boolean isHolding;
+  private boolean isCloseHeld;
+
+  ReplyFilter(Channel destination) {
+    this.destination = destination;
+  }
 
   void setHolding(boolean holding) {
     isHolding = holding;
-    if (!holding && context != null && heldBytes.isReadable()) {
-      context.fireChannelRead(heldBytes);
+    if (!holding && heldBytes.isReadable()) {
+      // The pipeline of a closed channel has no handlers left.
+      destination
+          .writeAndFlush(heldBytes)
+          .addListener(
+              isCloseHeld ? ChannelFutureListener.CLOSE : ChannelFutureListener.CLOSE_ON_FAILURE);
       heldBytes = Unpooled.buffer();
     }
   }
 
   @Override
-  public void channelRead(ChannelHandlerContext readContext, Object data) {
-    context = readContext;
+  public void channelInactive(ChannelHandlerContext context) {
+    isCloseHeld = heldBytes.isReadable();
+    if (!isCloseHeld) {
+      context.fireChannelInactive();
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object data) {
     receivedBytes.writeBytes((ByteBuf) data);
     ((ByteBuf) data).release();
     ByteBuf passedBytes = Unpooled.buffer();
@@ -50,6 +67,6 @@ final class ReplyFilter extends ChannelInboundHandlerAdapter {
       }
     }
     receivedBytes.discardReadBytes();
-    readContext.fireChannelRead(passedBytes);
+    context.fireChannelRead(passedBytes);
   }
 }

@@ -91,10 +91,11 @@ final class TcpProxy implements AutoCloseable {
     private boolean isDialed;
     private @Nullable Channel outbound;
     private boolean isBlocked = true;
-    private final ReplyFilter replyFilter = new ReplyFilter();
+    private final ReplyFilter replyFilter;
 
     private Connection(Channel inbound) {
       this.inbound = inbound;
+      replyFilter = new ReplyFilter(inbound);
       sourcePort = ((InetSocketAddress) inbound.remoteAddress()).getPort();
       proxyPort = ((InetSocketAddress) inbound.localAddress()).getPort();
     }

@@ -38,6 +38,7 @@ class TcpProxyTest {
         source.getOutputStream().write(9);
 
         assertThat(target.getInputStream().read()).isEqualTo(9);
+        target.shutdownOutput();
         assertThat(received.readLong()).isEqualTo(1);
         assertThat(received.readLong()).isEqualTo(2);
         assertThat(received.readInt()).isEqualTo(-1);
