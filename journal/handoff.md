@@ -93,3 +93,11 @@ stretched the 150 steps to 5.3 s (calculated). That is the presumed cause of the
 - That a drain could refuse local requests once its keys had left. HTTP was still open for two more
   store round trips, and 133 requests were refused in one drain. `Replica.handOffKeys` now precedes
   closing the server, and the log is sealed last.
+
+## Credits in groups
+
+In a fleet of 400, two replicas exchange about 12 keys in a join or a drain. The pacer granted them a few at a time, and each grant then had its own
+credit, offer and acknowledgement. A successor now grants up to 16 keys of one holder together, and repays the permits afterwards. In
+`LargeFleetScenarioTest` that by itself raises the keys per credit message from 2.7 to over 7. The price is that one slow page read delays 15 other credits; no write waits for those.
+
+With [shared connections](peer-transport.md) too, the bracketed handoff p99 of restarts at 400 replicas was 354 ms at 794bea1, against 737 ms at 96b6101 (one run each, on different machines).

@@ -53,9 +53,29 @@ Each run changed several things, so their separate gains are not known. Every to
 - **A joiner has every member as a client**, since requests reach it through the previous owners. In C a slow one refused 676,000 requests in
   100 s. It withdrew in D, after 6 s.
 
+## Offers before lookups
+
+After run D the slowest hosts still needed 40 s to catch up. Counters showed that a third of all takeovers still made a lookup and read
+their own ranges. The recoverer listed a log in 50 slices with a timer between them, and sent one batch per tick, and a saturated replica's timers wait for its
+whole backlog. So the load that offers would have prevented probably delayed the offers.
+
+One run each; the counts are the median survivor's, in the half minute after the kill. All builds after the first also have
+[fewer packets per message](peer-transport.md).
+
+| Replicas | Build | Lookups | GET | First-second p99 | Slowest write | Fleet p99 below 1 s after |
+| --- | --- | --- | --- | --- | --- | --- |
+| 102 | facfe4f | 856 | 4,123 | 4.2 s | 10.4 s | 10 s |
+| 102 | No slices, no wait for a tick, and a takeover awaits its offer for 3 s (76fbc43) | 117 | 2,942 | 4.2 s | 4.8 s | 4 s |
+| 400 | Also two batches instead of five, acknowledgements after up to 9 s, and no wait after an offer without records (794bea1) | 25 | 2,722 | 4.1 s | 5.6 s | 5 s |
+
+In the last run one generator of 20 missed the start, and one of the two histories was not checked, since its recorder had not finished. The other passed, with promise 5 tested
+11 s after the kill. In the simulator the wait by itself takes the lookups for 2,000 keys from 684 to under 20 (`LargeFleetScenarioTest`).
+
+A takeover that waits keeps its slot, and so leaves the core to the recoverer on the same machine. What remains is one read and one put of each head. A survivor's profile is flat: 15% signing, 21% sending requests, 16% receiving.
+
 ## Choice
 
-Adaptive slots, offers ahead and the lingers. Only a replica that joined within 60 s before a mass recovery seals itself: that returns the fleet to
+Adaptive slots, offers ahead that takeovers wait for, and the lingers. Only a replica that joined within 60 s before a mass recovery seals itself: that returns the fleet to
 a state that it has been in, and the joiners are at most an eighth of it. An older replica that is too slow keeps its keys, and catches up.
 
 ## Wrong guesses
