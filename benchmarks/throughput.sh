@@ -7,7 +7,8 @@
 #   SERVER_CPUS, CLIENT_CPUS  the cores of the cases with three replicas (0-7 and 8-15)
 #   KEY_SIZE_SCALE            1 preloads 16 to 20 GB; the default gives most keys 1 KB
 #   WARM_UP, DURATION         override the times of the case
-#   PEAK_RATE                 the result of the case peak, of which overload offers twice as much
+#   PEAK_RATE                 the capacity, of which overload offers twice as much: the result of the
+#                             case peak, or the goodput of an earlier overload if that was higher
 set -euo pipefail
 
 readonly CASES="single, batch, client (each also with -uniform), steady, saturation,
