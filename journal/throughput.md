@@ -303,8 +303,84 @@ One `overload` run of bb1a03e with 1,800,000 writes/s offered fell to 56,000 wri
 with the ConcurrentModificationException above, so the race that was closed was not its cause. Neither recurred in three
 later runs of that scenario. Fuzzing the histograms found nothing. `throughput.sh` now passes `--stack-trace`.
 
+## Fourth pass: overload, and Zipf keys
+
+The start is 0352e08. The machine was shared, at a load of 15 to 70, and the same code varied by 40% between minutes.
+So most comparisons are **pairs that ran at the same time** on 8 cores each. Differences within a pair below about
+7% are noise. Every figure is one run.
+
+### Overload
+
+Four replicas on 4 cores, with 20,000 keys and the other flags of `peak` and `overload`. The guess was that refusals
+cost too much. It was wrong: sending them took 6% of the HTTP thread. CPU time by thread showed four other causes.
+
+1. **The optimizing compiler took 36 to 51% of the replicas' CPU for the whole run**, and the rest ran profiling code.
+   With less inlining it falls below 10% after about 20 s. That probably also explains why rates rose throughout earlier runs.
+2. **G1 shrank the young generation to 5% of the heap**, and collected four times a second with pauses no shorter.
+3. **One false suspicion started up to 28,000 store reads.** The successors went on prefetching for 4 to 8 s, and goodput
+   fell by half or more meanwhile. They now cancel the waiting reads when the suspect answers that it saved a write.
+4. **The admission limit followed every stall**, since it remembered 500 ms. It now decays by 5% per window.
+
+| Change | Goodput before; after | Remark |
+| --- | --- | --- |
+| `FreqInlineSize=100`, `InlineSmallCode=1000`, `MaxInlineLevel=9` | 61,000; 208,000 | A pair, 360,000 offered |
+| `G1NewSizePercent=25` | 208,000; 272,000 | Not a pair. Collections fell from 13% of the CPU to 4% |
+| Cancel prefetches | Not measured alone | Six of eleven runs of the start had the reads, two of them with a profiler attached, and none of ten later ones started a prefetch. Only a simulated test exercises it |
+| Decay of the limit | `peak`: 184,000; 212,000 | Not a pair. Refusals in 10 s fell from 179,000 to 475 |
+| **All, `peak`** | 71,000; 206,000 | A pair. Refusals fell from 1,809,000 to 3,400 |
+| **All, `overload`** | 80,000; 226,000 | A pair, 480,000 offered. Refusal p99 fell from 183 to 72 ms, and refusals ended 1 s after the burst |
+
+Goodput is now above `peak`, whose closed loop is bound by latency. The best goodput of any run was 272,000, with 1.3 times
+that offered and a quieter machine; 226,000 is 83% of it. The first two seconds of a burst are still the slowest.
+
+With 512 MB heaps, a pair with `kill` at 1,500 writes/s used 2.4 cores in place of 3.9, at a p99 of 261 ms in place of
+315 ms. In a pair with 50,000 writes/s to one key, both sides fell behind on their 4 cores. The start saved 13,000 writes/s
+and the new code 52,000, with a peak heap of 450 MB in place of 394 MB.
+
+| Rejected | Result |
+| --- | --- |
+| Still less inlining (50, 500, 6) | Warm 10 s sooner; `overload` 243,000 against 237,000, `peak` 193,000 against 212,000 |
+| No uncommon traps (`PerMethodTrapLimit=0`) | 189,000 against 208,000, not a pair |
+| `MaxTenuringThreshold=1` | 267,000 against 272,000 |
+| A backlog of 450 ms | 194,000 against 220,000, and twice the refusal p99 |
+
+### Zipf keys
+
+In `batch`, all three protocol threads ran for 80 to 86% of the time and waited for a core for another 13%, while 1.4 of
+the 8 cores were idle. Their profile is flat: commands 38%, which includes 5 to 7% in id filters; state prefetch 14%;
+answers after a commit 9%; runs 6%. Sorting and merging ids took 3% of the busiest one.
+
+**The variance follows the host.** The generator's CPU per write moved between 3.1 and 6.2 us, and in the same runs two
+replicas on 5 cores moved between 382,000 and 210,000 writes/s. The pairs below have that size.
+
+| Change | Writes/s without; with | Verdict |
+| --- | --- | --- |
+| A busy replica starts its commits 40 ms apart (`batch`), or 35 ms (`client`) | 266,000; 291,000, and 355,000; 375,000 | Kept at 35 ms. The emulator's CPU per write fell by 27% and 9% |
+| Sort, merge and encode ids on the store thread; share the empty run index | Not measured alone | Kept: about 4% of the profile |
+| Prefetch messages from other threads; compute their sizes at creation | 357,000; 332,000 | Removed. Encoding fell from 42% to 33% of the network thread, about 1% of the CPU |
+| Less inlining, together with the next row | 366,000; 352,000 | Only for two or three cores, although it is warm 10 s sooner |
+| `AllocatePrefetchInstr=3` and twice the distance | 312,000; 309,000 | No gain |
+| `UseAVX=2` | 367,000; 374,000, and during a build 255,000; 303,000 | No clear gain |
+| No loop unrolling or loop safepoints | 339,000; 382,000, then 294,000; 282,000 | Not repeatable |
+| 512 requests per turn, against four times the chunk delay | 210,000 and 217,000 | No difference between them |
+
+All kept changes together, against the start. The full cases ran one after the other, fewer than three times each, so
+they include the host's changes; a pair of `batch` gained only 5%. **`batch` still missed its target on this machine.**
+
+| Writes/s (per CPU-second) | Start | New |
+| --- | --- | --- |
+| `batch` | 378,000 (56,800); 347,000 (53,700) | 485,000 (72,600); 394,000 (60,400) |
+| `client` | 486,000 (84,500) | 623,000 (104,400) |
+| `client-uniform` | | 468,000 (76,100) |
+| `single` | | 108,000 (15,200) |
+| Two pairs of `client-uniform` | 244,000; 236,000 | 269,000; 235,000 |
+| A pair of `single` | 48,000 | 51,000 |
+
+The full runs of `client-uniform` and `single` were about 30% below the published ones. The pairs show no regression.
+
 ## Not tried
 
+- A higher scheduling priority for the protocol thread, which the JVM cannot set without privileges.
 - Forwarding a batch's events from the HTTP thread to their owners. It would take about a tenth off the protocol thread,
   but save no CPU, and would need a second implementation of resends and of rule 5.
 - Saving a large batch only in a run. It would save a third of the bytes, and add a store round trip to each write.
