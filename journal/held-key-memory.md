@@ -31,6 +31,23 @@ writes/s had no refusal. Their p99 was 138 and 145 ms, against 127 and 150 ms be
   nothing. It needs a head that names no log, as after an import, and a check of that step in the model. It would remove the limit for keys without timers.
 - **Delaying loads in place of refusing them.** A state's size is unknown before its head is read, so the waiting loads could not be admitted by size.
 
+## A sweep with a crash
+
+The refusals do not bound the whole heap. One run at 4210b54, on shared cores, with `max_held_keys` at 65,536:
+
+```sh
+./orgledger bench --replicas 2 --replica-heap 256m --keys 60000 --key-size-scale 0.1 --cold --distribution sweep \
+  --latency none --rate 5000 --scenario kill --fault-after 10s --duration 30s --seed 80245
+```
+
+- Before the kill, the replicas saved 1,500 to 1,800 writes/s. Each had already had two full collections, which left 182 to 213 MB.
+- From 6 s after it, the survivor's heap stayed at 247 MB or more until the run ended, 80 s later. It had 971 full collections, and saved
+  0 to 257 writes/s. No `OutOfMemoryError` occurred, so `-XX:+ExitOnOutOfMemoryError` did not end it.
+- 172,731 writes failed. No total or answer was wrong; 31,453 keys had writes of unknown outcome. The clients retried throughout, so the run does not show whether the replica recovers.
+
+The cause is not isolated: two runs for class histograms were interrupted while they preloaded. Candidates are the takeovers
+that offers start, which are never refused, and the generator's up to 16,384 HTTP connections, whose number a replica does not limit.
+
 ## Open
 
 - Keys of failed replicas are taken past the limit, so a fleet near it can still exhaust the survivors' heaps.
