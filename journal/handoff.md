@@ -100,4 +100,4 @@ In a fleet of 400, two replicas exchange about 12 keys in a join or a drain. The
 credit, offer and acknowledgement. A successor now grants up to 16 keys of one holder together, and repays the permits afterwards. In
 `LargeFleetScenarioTest` that by itself raises the keys per credit message from 2.7 to over 7. The price is that one slow page read delays 15 other credits; no write waits for those.
 
-With [shared connections](peer-transport.md) too, the bracketed handoff p99 of restarts at 400 replicas was 354 ms at 794bea1, against 737 ms at 96b6101 (one run each, on different machines).
+With [shared connections](peer-transport.md) too, the bracketed handoff p99 of restarts at 400 replicas was 354 ms at 794bea1 and 385 ms at 4210b54, before any crash, against 737 ms at 96b6101 (one run each, on different machines).

@@ -81,12 +81,29 @@ finger of nearly all others. The last run of that series passed `check`.
 That fleet then grew to 998 replicas, with a core for each. It had no failed write and no false seal under load, but the 20 generators
 were saturated, and a lost store machine prevented the verification.
 
+## Fourth series
+
+[slow-replica.md](slow-replica.md#offers-before-lookups) and [peer-transport.md](peer-transport.md) have the changes. Two runs at 400 replicas had the same schedule on different machines:
+
+| Commit | Steady p99 | Bracketed handoff p99, seconds 40 to 133 | Kills | Pause | Partition | A third |
+| --- | --- | --- | --- | --- | --- | --- |
+| 794bea1 | 184 ms | 565 ms | 0.63; 0.66 s | 1.99 s | 2.10 s | 4.1 s |
+| 4210b54 | 218 ms | 391 ms | 0.48; 0.68 s | 2.03 s | 2.15 s | 6.8 s |
+
+The second had pings on their own connections again (8,040 against 7,610 TCP segments a second), and busier machines: its slowest emulator lost 45% of its CPU to the host. Which of the
+two made it slower is not known.
+
+The second fleet then grew to 999 replicas, and the measurement failed. Every replica had been restarted, so all page caches were cold, but the start time allowed only 150 s for the write to every key. That took 576 s on the one generator that was examined.
+It is a closed loop with a small window, which collects at the slowest shard, and two emulators had been slow in the earlier cold sweep. That this was the cause is a guess: the logs were not
+collected, and the machine budget ended before a second attempt. The same mistake, a fixed start after a sweep of unknown length, had already cost two rehearsals. Run the sweep by itself first.
+
 ## Open
 
-- After the loss of a third, the slowest hosts need 40 s to catch up.
-- Store requests are 40% of a survivor's profile: 17% signing and 21% sending.
-- A drain on a slow core opens 400 connections in 5 s, and its handoff p99 is about 0.7 s.
+- 1,000 replicas have no complete measurement, and the slow sweep there is unexplained.
+- Store requests are half of a survivor's profile.
+- A start on a slow core takes 4 to 6 s, about half of it the warm-up.
+- Large fleets prefetch nothing for a silent replica, and miss the 2 s target by up to 0.15 s.
 - A drain of more than a sixteenth of a large fleet counts as a mass recovery for a moment, so Java clients linger.
 - With 65 to 100 replicas, five to eight stalled successors fill the window of a drain (calculated).
 - Until all replicas are upgraded from 7fee4aa, a new client may linger until the next membership change (from reading the code).
-- 1,000 replicas need more generator cores, and a poller of the store's counters that has a machine of its own.
+- Replicas and clients of facfe4f close a connection after 1.5 s, so the later acknowledgements of newer ones leave them 0.75 s of margin.
