@@ -67,3 +67,10 @@ before the cut ended. Since 2a19cfe only ownership messages use them, but those 
 | Hold each frame to the replica, pass the handshakes that it starts, and acknowledge in place of the held frames | Chosen, although the proxy must now know the framing, and needs `/proc`. With the same seed the replica rejoined only after the cut |
 
 Neither that run nor the one with the earlier fault had a violation.
+
+## The check at 4210b54
+
+A run on 74 machines gave no verdict, through errors in operating it. Its faults started 95 s into the 240 s of load, so the last three
+came after the load had stopped, which the test does not allow. The machines' budget then ended during the final store reads, before the checker
+ran, and the history was lost with them. Nothing was left for the run on 20 machines, which would have fitted and should have come first.
+Start the recorder from the fault schedule, so that they cannot drift apart.
