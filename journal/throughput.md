@@ -378,6 +378,32 @@ they include the host's changes; a pair of `batch` gained only 5%. **`batch` sti
 
 The full runs of `client-uniform` and `single` were about 30% below the published ones. The pairs show no regression.
 
+## Full cases at 4210b54
+
+[Performance](../docs/performance.md#throughput) has every run of 4210b54. The release facfe4f ran each case below once.
+The three-replica pairs ran at the same time on 16 cores each. Its `overload` and `peak` followed the three runs of
+4210b54 on an idle machine. All totals were exact, and no replica was sealed.
+
+| Writes/s (per CPU-second) | facfe4f | 4210b54 |
+| --- | --- | --- |
+| `batch`, a pair | 377,000 (56,700) | 382,000 (56,800) |
+| `client`, a pair | 418,000 (75,100) | 469,000 (85,000) |
+| `single-uniform`, a pair | 85,000 (12,000) | 85,000 (11,900) |
+| `peak` | 221,000 | 632,000; 530,000; 671,000 |
+| `overload`, 1,342,000 offered | 189,000, with no recovery in the remaining 8 s | 259,000, with recovery in 1 s |
+| `overload`, 1,263,000 offered | | 259,000; 408,000 |
+
+**The three-replica rates are well below those published for 238f8b5**, which were 135,000 to 163,000 for single events,
+372,000 to 602,000 for batches and 492,000 to 738,000 for the client. The pairs show no regression since facfe4f, and most
+peers fell too: Pekko from 42,000 to 58,000 to about 33,000, and batched PostgreSQL under Zipf from about 120,000 to
+66,000 and 79,000. That points to the machine, although unbatched PostgreSQL hardly changed. `batch-uniform` fell most,
+from 560,000 or more to 352,000 or less, and has no pair. Neither has `saturation`, which fell from 1,150,000 to 819,000.
+
+**The overload result of four replicas did not carry over to sixteen.** Goodput was 39 to 61% of the highest `peak`. The three
+runs had GC pauses of up to 235 to 272 ms, against 146 ms at facfe4f, and 67,000 to 79,000 GETs. `saturation` had 206 ms and
+47,000 GETs. An untested hypothesis is that the larger young generation lengthens the pauses, which cause false suspicions,
+whose prefetches are cancelled too late. No run was profiled.
+
 ## Not tried
 
 - A higher scheduling priority for the protocol thread, which the JVM cannot set without privileges.
