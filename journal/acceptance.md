@@ -74,3 +74,7 @@ A run on 74 machines gave no verdict, through errors in operating it. Its faults
 came after the load had stopped, which the test does not allow. The machines' budget then ended during the final store reads, before the checker
 ran, and the history was lost with them. Nothing was left for the run on 20 machines, which would have fitted and should have come first.
 Start the recorder from the fault schedule, so that they cannot drift apart.
+
+The local mode was no substitute. With `--replica-count 74 --writers 148` on 32 cores, the load took over three minutes to start, and
+handshakes and store requests timed out by the thousand. The kernel took 84% of the CPU; the guess is the proxies' two threads per connection.
+I stopped the run two minutes into its seventh fault, a restart of all replicas that had not ended. It has no verdict, and was not repeated.
