@@ -76,5 +76,5 @@ ran, and the history was lost with them. Nothing was left for the run on 20 mach
 Start the recorder from the fault schedule, so that they cannot drift apart.
 
 The local mode was no substitute. With `--replica-count 74 --writers 148` on 32 cores, the load took over three minutes to start, and
-handshakes and store requests timed out by the thousand. The kernel took 84% of the CPU; the guess is the proxies' two threads per connection.
+handshakes and store requests timed out by the thousand. In one sample the test's own process, which runs the proxies, took 25 cores, mostly in the kernel. It was not profiled.
 I stopped the run two minutes into its seventh fault, a restart of all replicas that had not ended. It has no verdict, and was not repeated.
