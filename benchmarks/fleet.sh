@@ -2,11 +2,13 @@
 # Runs one step of the reference-scale benchmark on one machine; docs/benchmarking.md has the order.
 # Run each step on all machines: those that have no part in it return at once.
 #
-# Machine N is named $HOST_PREFIX$N. Generators come first, then emulators, then one-core replica
-# machines, then optional four-core machines with four replicas each.
+# HOST_FILE has one host name per line, and MACHINE_INDEX counts its lines from 0. Generators come
+# first, then emulators, then one-core replica machines, then optional four-core machines with four
+# replicas each.
 set -euo pipefail
 
-: "${MACHINE_INDEX:?}" "${HOST_PREFIX:?}" "${RESULT_DIRECTORY:?}" "${WORK_DIRECTORY:?}"
+: "${MACHINE_INDEX:?}" "${HOST_FILE:?}" "${RESULT_DIRECTORY:?}" "${WORK_DIRECTORY:?}"
+mapfile -t hosts <"$HOST_FILE"
 launcher=${LAUNCHER:-$(dirname "$0")/../orgledger}
 generator_count=${GENERATORS:-20}
 recorder_count=${RECORDERS:-2} # The last generators, which record histories for `check`.
@@ -36,7 +38,7 @@ fi
 
 # Prints the URLs of port $3 on $2 machines from index $1.
 print_urls() {
-  seq -f "http://$HOST_PREFIX%.0f:$3" "$1" $(($1 + $2 - 1))
+  for host in "${hosts[@]:$1:$2}"; do echo "http://$host:$3"; done
 }
 
 print_replica_urls() {
@@ -66,7 +68,7 @@ start_replica() {
   touch "$RESULT_DIRECTORY/replica-$slot.log"
   JAVA_OPTS="-Xms512m -Xmx512m -Xlog:gc:file=$RESULT_DIRECTORY/gc-$slot.log:utctime ${JAVA_OPTS:-}" \
     taskset -c "$slot" "$launcher" replica "${store_flags[@]}" --name "replica-$replica_index-$slot" \
-    --listen "0.0.0.0:$((7100 + slot))" --advertise "$HOST_PREFIX$MACHINE_INDEX:$((7100 + slot))" \
+    --listen "0.0.0.0:$((7100 + slot))" --advertise "${hosts[MACHINE_INDEX]}:$((7100 + slot))" \
     --http "0.0.0.0:$((8080 + slot))" >>"$RESULT_DIRECTORY/replica-$slot.log" 2>&1 &
   local pid=$!
   echo "$pid" >"$WORK_DIRECTORY/replica-$slot.pid"

@@ -46,7 +46,7 @@ public record LoadRun(
       throws IOException, InterruptedException {
     if (writesEveryKey) {
       progress.accept("Writing to every key, so that each is held");
-      generator.writeEveryKey().join();
+      writeEveryKey(generator, progress);
     }
     MeasuredPeriod period = MeasuredPeriod.startAt(startTime, durationSeconds, warmUpSeconds);
     progress.accept(
@@ -59,7 +59,8 @@ public record LoadRun(
     Timeline timeline;
     ResourceUsage usage;
     boolean isFirstPartition = generator.getSettings().keys().partitionIndex() == 0;
-    ScheduledExecutorService printer = startProgressPrinter(generator, period, progress);
+    ScheduledExecutorService printer =
+        startProgressPrinter(generator, period.startEpochSecond(), progress);
     try (var monitor = new ResourceMonitor(deployment, period, isFirstPartition)) {
       CompletableFuture<Void> load = generator.runWorkload(workload, period);
       warmUpTask.run(period);
@@ -72,7 +73,7 @@ public record LoadRun(
     // Finds the keys that moved without traffic. On a given cluster the faults are not known.
     if (writesEveryKey && (!timeline.faults().isEmpty() || deployment.getLocalCluster() == null)) {
       progress.accept("Writing to every key again");
-      generator.writeEveryKey().join();
+      writeEveryKey(generator, progress);
     }
     return new RunResult(
         workload.seed(),
@@ -85,16 +86,25 @@ public record LoadRun(
         deployment.findCrashes());
   }
 
+  private static void writeEveryKey(LoadGenerator generator, Consumer<String> progress) {
+    ScheduledExecutorService printer =
+        startProgressPrinter(generator, EpochClock.getSecond(), progress);
+    try {
+      generator.writeEveryKey().join();
+    } finally {
+      printer.shutdownNow();
+    }
+  }
+
   private static ScheduledExecutorService startProgressPrinter(
-      LoadGenerator generator, MeasuredPeriod period, Consumer<String> progress) {
+      LoadGenerator generator, long startEpochSecond, Consumer<String> progress) {
     AtomicLong previousCount = new AtomicLong(generator.getAcknowledgedCount());
     Runnable printLine =
         () -> {
           long count = generator.getAcknowledgedCount();
           long second = EpochClock.getSecond();
           long rate = (count - previousCount.getAndSet(count)) / PROGRESS_INTERVAL_SECONDS;
-          progress.accept(
-              "  %4d s: %,d writes/s".formatted(second - period.startEpochSecond(), rate));
+          progress.accept("  %4d s: %,d writes/s".formatted(second - startEpochSecond, rate));
         };
     ScheduledExecutorService printer = Executors.newSingleThreadScheduledExecutor();
     printer.scheduleAtFixedRate(
