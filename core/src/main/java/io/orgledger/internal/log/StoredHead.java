@@ -2,6 +2,7 @@ package io.orgledger.internal.log;
 
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Head;
+import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.StateStore;
 import io.orgledger.internal.store.CorruptObjectException;
@@ -20,6 +21,11 @@ public record StoredHead(Head head, String etag) {
       throw new CorruptObjectException(name, "has another key, or round " + head.getRound());
     }
     return new StoredHead(head, found.etag());
+  }
+
+  /** Returns whether {@code offer} is for the round of this head. */
+  public boolean matchesOffer(Offer offer) {
+    return offer.getLogId() == head.getLogId() && offer.getRound() == head.getRound();
   }
 
   /** Returns the query for the records that follow this head's snapshot. */

@@ -42,7 +42,7 @@ final class LogRecovery {
   /** Each batch costs a packet for every successor, so small records allow larger batches. */
   private static final long MASS_RECOVERY_BATCH_BYTES = 8 << 20;
 
-  private static final int MAX_BATCH_SIZE = 1024;
+  private static final int BASE_BATCH_SIZE = 1024;
 
   /** A batch costs one read of each run, so it waits for this much of the window to be free. */
   private static final int MIN_FREE_OFFERS = 64;
@@ -164,7 +164,7 @@ final class LogRecovery {
     // Urgent keys have a window of their own, so that stalled offers cannot hold them back.
     long limit =
         Math.min(
-            Math.max(MAX_BATCH_SIZE, aheadCount),
+            Math.max(BASE_BATCH_SIZE, aheadCount),
             getWindowSize() + MAX_OUTSTANDING_OFFERS - outstandingOffers.size());
     while (batch.size() < limit
         && !keysWithTimers.isEmpty()
@@ -196,24 +196,21 @@ final class LogRecovery {
   /** Returns the number of offers to send regardless of the rate; 0 outside a mass recovery. */
   private long getAheadBatchSize() {
     return owner.getView().isInMassRecovery()
-        ? Math.max(MAX_BATCH_SIZE, MASS_RECOVERY_BATCH_BYTES * readKeyCount / (readBytes + 1))
+        ? Math.max(BASE_BATCH_SIZE, MASS_RECOVERY_BATCH_BYTES * readKeyCount / (readBytes + 1))
         : 0;
   }
 
   private int getWindowSize() {
-    return Math.max(
-        MAX_OUTSTANDING_OFFERS, MASS_RECOVERY_OFFERS_PER_SUCCESSOR * countMassRecoverySuccessors());
-  }
-
-  /** Returns 0 unless the fleet is in a mass recovery. */
-  private int countMassRecoverySuccessors() {
-    return owner.getView().isInMassRecovery() ? owner.getView().getCandidates().size() : 0;
+    View view = owner.getView();
+    return view.isInMassRecovery()
+        ? MASS_RECOVERY_OFFERS_PER_SUCCESSOR * view.getCandidates().size()
+        : MAX_OUTSTANDING_OFFERS;
   }
 
   private void offerBatch(List<KeyListing> batch) {
     // Offers that are sent ahead stay queued for a long time, so they start with the longest
     // timeout.
-    int repeatCount = countMassRecoverySuccessors() > 0 ? MAX_TIMEOUT_DOUBLINGS : 0;
+    int repeatCount = owner.getView().isInMassRecovery() ? MAX_TIMEOUT_DOUBLINGS : 0;
     for (KeyListing listing : batch) {
       outstandingOffers.put(
           listing.key(),

@@ -9,7 +9,6 @@ import io.orgledger.internal.log.RecordReads;
 import io.orgledger.internal.log.StoredHead;
 import io.orgledger.internal.membership.Member;
 import io.orgledger.internal.proto.Delta;
-import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.proto.RecordLocations;
 import io.orgledger.internal.proto.RecordLookup;
@@ -49,6 +48,7 @@ final class RecordLookups {
     final long startNanos;
     long recovererLogId;
     long nextSendNanos;
+    boolean awaitsOffer = true;
 
     Lookup(
         Owner owner,
@@ -108,19 +108,15 @@ final class RecordLookups {
 
   /** Completes {@code lookup} with the records of {@code offer}, or stops awaiting them. */
   void applyOffer(Lookup lookup, Offer offer) {
-    if (!lookupsById.containsKey(lookup.id) || !isForRound(offer, lookup.stored.head())) {
+    if (!lookupsById.containsKey(lookup.id) || !lookup.stored.matchesOffer(offer)) {
       return;
     }
     if (offer.getHasRecords()) {
       lookupsById.remove(lookup.id);
       lookup.onRecords.accept(offer.getDeltasList());
-    } else if (lookup.recovererLogId == 0) {
+    } else if (lookup.awaitsOffer) {
       sendLookup(lookup);
     }
-  }
-
-  static boolean isForRound(Offer offer, Head head) {
-    return offer.getLogId() == head.getLogId() && offer.getRound() == head.getRound();
   }
 
   void runTick() {
@@ -139,7 +135,7 @@ final class RecordLookups {
 
   void onViewChanged() {
     for (Lookup lookup : lookupsById.values()) {
-      if (lookup.recovererLogId != 0
+      if (!lookup.awaitsOffer
           && owner.getPreferredLogId(lookup.getLogId()) != lookup.recovererLogId) {
         sendLookup(lookup);
       }
@@ -147,7 +143,8 @@ final class RecordLookups {
   }
 
   private void sendLookup(Lookup lookup) {
-    lookupCount.add(lookup.recovererLogId == 0 ? 1 : 0);
+    lookupCount.add(lookup.awaitsOffer ? 1 : 0);
+    lookup.awaitsOffer = false;
     lookup.recovererLogId = owner.getPreferredLogId(lookup.getLogId());
     lookup.nextSendNanos = owner.getNanos() + RESEND_NANOS;
     if (lookup.recovererLogId != 0) {

@@ -281,11 +281,7 @@ final class Takeover {
 
   private void inspectHead(StoredHead stored) {
     Head head = stored.head();
-    Offer offer =
-        offers.stream()
-            .filter(candidate -> RecordLookups.isForRound(candidate, head))
-            .findFirst()
-            .orElse(null);
+    Offer offer = offers.stream().filter(stored::matchesOffer).findFirst().orElse(null);
     if (owner.isDraining() && offer == null) {
       finish(router::route);
     } else if (head.getLogId() == 0) {
