@@ -33,6 +33,7 @@ final class Call {
 
   long firstAttemptNanos;
   int failureCount;
+  boolean hinted;
   boolean completed;
 
   private int openAttemptCount;

@@ -7,6 +7,7 @@ import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.membership.View;
 import io.orgledger.internal.proto.ClientFrame;
+import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.ReplicaFrame;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.runtime.ClientProtocol;
@@ -39,6 +40,7 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
   private static final int SILENCE_TICK_COUNT = 10;
   private static final int LONG_SILENCE_TICK_COUNT = 100;
   private static final int RECONNECT_TICK_COUNT = 5;
+  private static final int MAX_HINTS_PER_FRAME = 32;
 
   /** A ping waits behind earlier requests, so each 500 KB of them allows one more tick. */
   private static final int BYTES_PER_TICK = 500_000;
@@ -57,6 +59,9 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
   private static final long LINGER_NANOS = MILLISECONDS.toNanos(200);
 
   private static final int LINGER_TICK_COUNT = 100;
+
+  /** A replica that is not sealed by then is probably silent only towards this client. */
+  private static final int NEW_SILENCE_TICK_COUNT = 30;
 
   private enum State {
     CONNECTING,
@@ -77,6 +82,7 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
   private long unansweredBytes;
   private int silentTickCount;
   private int lingerTickCount;
+  private int newSilenceTickCount;
   private boolean pingPending;
   private boolean silent;
   private boolean denied;
@@ -101,6 +107,11 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
     return silent;
   }
 
+  /** Returns whether the replica stopped answering so recently that its seal may be pending. */
+  boolean isNewlySilent() {
+    return silent && newSilenceTickCount > 0;
+  }
+
   /** Returns whether the last connection failed because of the token. */
   boolean isDenied() {
     return denied;
@@ -120,6 +131,13 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
   void requestView() {
     getBatch().setViewRequested(true);
     pingPending = true;
+  }
+
+  /** Sends {@code hint} if that is possible at once; a lost hint only delays a takeover. */
+  void sendHint(PrefetchHint hint) {
+    if (state == State.READY && getBatch().getPrefetchHintsCount() < MAX_HINTS_PER_FRAME) {
+      getBatch().addPrefetchHints(hint);
+    }
   }
 
   void sendCall(Call call, long nowNanos) {
@@ -163,6 +181,7 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
    * replica.
    */
   void runTick() {
+    newSilenceTickCount = Math.max(0, newSilenceTickCount - 1);
     lingerTickCount =
         silentTickCount >= SILENCE_TICK_COUNT
             ? LINGER_TICK_COUNT
@@ -183,6 +202,7 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
           && (silentTickCount >= LONG_SILENCE_TICK_COUNT || router.mayDivertCalls())) {
         router.recordProblem(address + " does not answer");
         silent = true;
+        newSilenceTickCount = NEW_SILENCE_TICK_COUNT;
         transitionTo(State.SUSPECT);
       }
     }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.orgledger.internal.membership.Member;
 import io.orgledger.internal.membership.RecentJoins;
 import io.orgledger.internal.membership.View;
+import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.runtime.ClientProtocol;
 import io.orgledger.internal.runtime.EventLoop;
@@ -72,11 +73,34 @@ final class Router {
       ReplicaLink link = selectLink(call);
       if (link != null) {
         link.sendCall(call, nowNanos);
+        hintSuccessor(call);
       } else if (seeds.stream().allMatch(seed -> getLink(seed).isDenied())) {
         calls.completeCall(call, call.createFailure(OrgledgerClient.UNAUTHENTICATED, lastProblem));
       } else {
         unroutedCalls.add(call);
       }
+    }
+  }
+
+  /** A call that bypasses a silent owner does not reach the successor, which could read ahead. */
+  private void hintSuccessor(Call call) {
+    if (call.hinted || !view.isLarge() || !hasSuspects()) {
+      return;
+    }
+    Member owner = requireNonNull(view.findPreferredOwner(call.keyHash));
+    ReplicaLink ownerLink = linksByAddress.get(owner.address());
+    if (ownerLink == null || !ownerLink.isNewlySilent()) {
+      return;
+    }
+    call.hinted = true;
+    Member successor = getRoutingView().findPreferredOwner(call.keyHash);
+    if (successor != null) {
+      getLink(successor.address())
+          .sendHint(
+              PrefetchHint.newBuilder()
+                  .setKey(call.request.getKey())
+                  .setLogId(owner.logId())
+                  .build());
     }
   }
 
@@ -232,8 +256,7 @@ final class Router {
    * would never recover (journal/scale.md).
    */
   private long selectRoutingHash(Call call, boolean useOwner) {
-    boolean hasSuspects = getRoutingView().getCandidates().size() < view.getCandidates().size();
-    if (view.isLarge() && (!useOwner || hasSuspects)) {
+    if (view.isLarge() && (!useOwner || hasSuspects())) {
       Member owner = requireNonNull(view.findPreferredOwner(call.keyHash));
       ReplicaLink link = linksByAddress.get(owner.address());
       if (!useOwner || (link != null && link.isSilent())) {
@@ -252,6 +275,10 @@ final class Router {
                   .toList());
     }
     return routingView;
+  }
+
+  private boolean hasSuspects() {
+    return getRoutingView().getCandidates().size() < view.getCandidates().size();
   }
 
   private boolean isSuspect(String address) {

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Limits;
 import io.orgledger.internal.proto.ClientFrame;
+import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.ReplicaFrame;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
@@ -79,6 +80,26 @@ class ClientServerTest {
                 true, createFrame(Collections.nCopies(ClientProtocol.MAX_BATCH_COUNT + 1, VALID))))
         .isEqualTo(CloseCause.LOST);
     assertThat(replica.loop.isStopped()).isFalse();
+  }
+
+  @Test
+  void closesTheConnectionOnTooManyHints() throws Exception {
+    var hints =
+        Collections.nCopies(ClientProtocol.MAX_BATCH_COUNT + 1, PrefetchHint.getDefaultInstance());
+    assertThat(sendFrame(true, createFrame(List.of(VALID)).addAllPrefetchHints(hints)))
+        .isEqualTo(CloseCause.LOST);
+  }
+
+  @Test
+  void discardsAHintWithAnInvalidKey() throws Exception {
+    PrefetchHint valid = PrefetchHint.newBuilder().setKey("org").build();
+    PrefetchHint oversized =
+        PrefetchHint.newBuilder().setKey("k".repeat(Limits.MAX_KEY_BYTES + 1)).build();
+    sendFrame(
+        true,
+        createFrame(List.of(VALID))
+            .addAllPrefetchHints(List.of(PrefetchHint.getDefaultInstance(), oversized, valid)));
+    assertThat(replica.hints).containsExactly(valid);
   }
 
   @Test

@@ -18,6 +18,7 @@ import io.orgledger.api.WriteResult.Status;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.membership.Member;
 import io.orgledger.internal.membership.View;
+import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.runtime.ClientAccess;
@@ -202,6 +203,31 @@ class OrgledgerClientTest {
       assertThat(results.stream().map(result -> result.join().round()).distinct())
           .hasSizeBetween(2, 24)
           .doesNotContain(owner.member.logId());
+    } finally {
+      resumed.release();
+    }
+  }
+
+  @Test
+  void hintsTheSuccessorOfASilentReplicaInALargeFleet() throws Exception {
+    OrgledgerClient client = startCluster(View.LARGE_FLEET_SIZE + 1);
+    ScriptedReplica owner = replicas.get(0);
+    String key = findKey(owner);
+    Member successor =
+        new View(replicas.stream().skip(1).map(replica -> replica.member).toList())
+            .findPreferredOwner(View.hashText(key));
+    ScriptedReplica successorReplica =
+        replicas.stream()
+            .filter(replica -> replica.member.equals(successor))
+            .findFirst()
+            .orElseThrow();
+    Semaphore resumed = new Semaphore(0);
+    owner.loop.execute(resumed::acquireUninterruptibly);
+    try {
+      assertThat(submitWrite(client, key, LONG_TIMEOUT).status()).isEqualTo(Status.SAVED);
+
+      assertThat(successorReplica.hints.take())
+          .isEqualTo(PrefetchHint.newBuilder().setKey(key).setLogId(owner.member.logId()).build());
     } finally {
       resumed.release();
     }

@@ -34,6 +34,7 @@ class ReplicaLinkLingerTest {
   private static final int MASS_RECOVERY_SEALED_COUNT = 8;
   private static final int PING_TICK_COUNT = 4;
   private static final int SILENCE_TICK_COUNT = 11;
+  private static final int NEW_SILENCE_TICK_COUNT = 30;
   private static final int LINGER_TICK_COUNT = 100;
 
   private final ScriptedReplica replica =
@@ -100,6 +101,21 @@ class ReplicaLinkLingerTest {
             });
 
     assertThat(isSuspect).isFalse();
+  }
+
+  @Test
+  void endsHintsWhenSilenceOutlastsSealWait() throws Exception {
+    connectLink(0);
+    List<Boolean> states =
+        callOnLoop(
+            () -> {
+              link.requestView();
+              runTicks(SILENCE_TICK_COUNT);
+              boolean wasNewlySilent = link.isNewlySilent();
+              runTicks(NEW_SILENCE_TICK_COUNT);
+              return List.of(wasNewlySilent, link.isNewlySilent(), link.isSilent());
+            });
+    assertThat(states).containsExactly(true, false, true);
   }
 
   @Test

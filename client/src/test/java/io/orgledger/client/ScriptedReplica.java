@@ -6,6 +6,7 @@ import io.orgledger.internal.engine.Engine;
 import io.orgledger.internal.membership.Member;
 import io.orgledger.internal.membership.View;
 import io.orgledger.internal.proto.HandoffEvent;
+import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.runtime.ClientAccess;
@@ -13,6 +14,8 @@ import io.orgledger.internal.runtime.EventLoop;
 import io.orgledger.internal.runtime.TcpNetwork;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -20,6 +23,7 @@ import java.util.function.Consumer;
 final class ScriptedReplica implements Engine {
   final EventLoop loop = new EventLoop(Throwable::printStackTrace, true);
   final Member member;
+  final BlockingQueue<PrefetchHint> hints = new LinkedBlockingQueue<>();
   volatile View view;
   volatile BiConsumer<Request, Consumer<Response>> handler;
 
@@ -48,6 +52,11 @@ final class ScriptedReplica implements Engine {
   @Override
   public void submit(Request request, long timeoutNanos, Consumer<Response> callback) {
     handler.accept(request, callback);
+  }
+
+  @Override
+  public void receivePrefetchHint(PrefetchHint hint) {
+    hints.add(hint);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.orgledger.internal.engine;
 
 import io.orgledger.internal.membership.View;
 import io.orgledger.internal.proto.HandoffEvent;
+import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import java.util.List;
@@ -17,6 +18,9 @@ public interface Engine {
    * this call, and at the latest shortly after {@code timeoutNanos}.
    */
   void submit(Request request, long timeoutNanos, Consumer<Response> callback);
+
+  /** May read ahead for the takeover of a key whose holder seems to have failed. */
+  void receivePrefetchHint(PrefetchHint hint);
 
   /** Stops being ready and hands off all keys for up to {@code timeoutNanos}, but keeps routing. */
   void handOffKeys(long timeoutNanos, Runnable onDone);

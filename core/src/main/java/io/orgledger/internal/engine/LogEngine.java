@@ -17,6 +17,7 @@ import io.orgledger.internal.ownership.RoundHistory;
 import io.orgledger.internal.ownership.Router;
 import io.orgledger.internal.proto.HandoffEvent;
 import io.orgledger.internal.proto.OwnershipMessage;
+import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.Reachability;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
@@ -119,6 +120,11 @@ public final class LogEngine implements Engine {
   @Override
   public void submit(Request request, long timeoutNanos, Consumer<Response> callback) {
     router.submit(request, timeoutNanos, callback);
+  }
+
+  @Override
+  public void receivePrefetchHint(PrefetchHint hint) {
+    router.receivePrefetchHint(hint);
   }
 
   @Override

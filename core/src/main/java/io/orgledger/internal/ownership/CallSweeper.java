@@ -107,17 +107,13 @@ final class CallSweeper {
         }
       }
     }
-    boolean isLargeFleet = membership.getView().isLarge();
-    if (isLargeFleet) {
+    if (membership.getView().isLarge()) {
       unresponsiveLogIds.forEach(outbox::reportSlowPeer);
     }
     unresponsiveLogIds.removeAll(answeringLogIds);
     answeringLogIds.clear();
     unresponsiveLogIds.forEach(membership::reportUnresponsive);
-    if (!isLargeFleet) {
-      // Hundreds of successors would read the log of every slow member, each for a few keys.
-      hints.sendHints(unresponsiveLogIds);
-    }
+    hints.sendHints(unresponsiveLogIds);
     sweepScheduled = false;
     scheduleSweep();
   }

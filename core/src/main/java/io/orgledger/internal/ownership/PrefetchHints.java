@@ -22,6 +22,9 @@ final class PrefetchHints {
 
   /** Sends one hint for each call that waits at a suspect among {@code unresponsiveLogIds}. */
   void sendHints(Set<Long> unresponsiveLogIds) {
+    if (!TakeoverPrefetches.isAffordable(membership.getView(), unresponsiveLogIds.size())) {
+      return;
+    }
     Set<Long> suspectLogIds = new HashSet<>(unresponsiveLogIds);
     suspectLogIds.removeIf(logId -> !membership.isSuspected(logId));
     if (suspectLogIds.isEmpty()) {

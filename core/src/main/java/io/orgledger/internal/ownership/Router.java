@@ -13,6 +13,7 @@ import io.orgledger.internal.ownership.Call.Location;
 import io.orgledger.internal.proto.Answer;
 import io.orgledger.internal.proto.Forward;
 import io.orgledger.internal.proto.OwnershipMessage;
+import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;
@@ -99,6 +100,12 @@ public final class Router {
       long timeoutMillis = Math.max(0, Math.min(MAX_TIMEOUT_MILLIS, forward.getTimeoutMillis()));
       long deadlineNanos = nowNanos + MILLISECONDS.toNanos(timeoutMillis);
       admitCall(new Call(forward.getRequest(), deadlineNanos, null, senderLogId, forward));
+    }
+  }
+
+  public void receivePrefetchHint(PrefetchHint hint) {
+    if (owner != null) {
+      owner.prefetches.receiveHint(hint);
     }
   }
 

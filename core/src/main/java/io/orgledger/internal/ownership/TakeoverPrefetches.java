@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.log.StoredHead;
+import io.orgledger.internal.membership.View;
 import io.orgledger.internal.proto.Answer;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.PrefetchHint;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class TakeoverPrefetches {
   private static final int MAX_KEY_COUNT = 1024;
   private static final int MAX_RUNNING_COUNT = 64;
+
+  private static final int LARGE_FLEET_MAX_KEY_COUNT = 32;
+  private static final int LARGE_FLEET_MAX_LOG_COUNT = 4;
 
   /** The heads may use this fraction of the size limit of the log. */
   private static final int LOG_BYTES_DIVISOR = 8;
@@ -80,15 +84,27 @@ final class TakeoverPrefetches {
     hitCount = owner.context.metrics().getCounter("takeover_prefetch_hits_total");
   }
 
+  /**
+   * In a large fleet hundreds of successors read each suspect's indexes, for a few keys each. Many
+   * suspects there indicate overload, which those reads would prolong.
+   */
+  static boolean isAffordable(View view, int suspectCount) {
+    return !view.isLarge()
+        || (!view.isInMassRecovery() && suspectCount <= LARGE_FLEET_MAX_LOG_COUNT);
+  }
+
   void receiveHint(PrefetchHint hint) {
     String key = hint.getKey();
+    View view = owner.getView();
+    int maxKeyCount = view.isLarge() ? LARGE_FLEET_MAX_KEY_COUNT : MAX_KEY_COUNT;
     if (owner.isDraining()
-        || !owner.getView().isLive(hint.getLogId())
+        || !isAffordable(view, logsById.size() + (hasIndexes(hint.getLogId()) ? 0 : 1))
+        || !view.isLive(hint.getLogId())
         || hint.getLogId() == owner.getLogId()
         || owner.findHeldKey(key) != null
         || entriesByKey.containsKey(key)
-        || entriesByKey.size() >= MAX_KEY_COUNT
-        || waitingEntries.size() >= MAX_KEY_COUNT) {
+        || entriesByKey.size() >= maxKeyCount
+        || waitingEntries.size() >= maxKeyCount) {
       return;
     }
     loadIndexes(hint.getLogId());

@@ -77,10 +77,13 @@ public final class ClientProtocol {
     // Count before parsing: two bytes on the wire can become a Request of 80 bytes on the heap.
     CodedInputStream input = CodedInputStream.newInstance(bytes);
     int requestCount = 0;
+    int hintCount = 0;
     for (int tag = input.readTag(); tag != 0 && input.skipField(tag); tag = input.readTag()) {
-      if (WireFormat.getTagFieldNumber(tag) == ClientFrame.REQUESTS_FIELD_NUMBER
-          && ++requestCount > MAX_BATCH_COUNT) {
-        throw new IOException("a frame has more than " + MAX_BATCH_COUNT + " requests");
+      int fieldNumber = WireFormat.getTagFieldNumber(tag);
+      requestCount += fieldNumber == ClientFrame.REQUESTS_FIELD_NUMBER ? 1 : 0;
+      hintCount += fieldNumber == ClientFrame.PREFETCH_HINTS_FIELD_NUMBER ? 1 : 0;
+      if (Math.max(requestCount, hintCount) > MAX_BATCH_COUNT) {
+        throw new IOException("a frame has more than " + MAX_BATCH_COUNT + " requests or hints");
       }
     }
     ClientFrame frame = FRAME_PARSER.parseFrom(bytes);

@@ -9,6 +9,7 @@ import io.orgledger.internal.engine.Engine;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.membership.View;
 import io.orgledger.internal.proto.ClientFrame;
+import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.ReplicaFrame;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
@@ -118,6 +119,11 @@ final class ClientServer {
       for (int index = 0; index < frame.getRequestsCount(); index++) {
         submitRequest(
             frame.getAttemptIds(index), frame.getRequests(index), frame.getTimeoutsMillis(index));
+      }
+      for (PrefetchHint hint : frame.getPrefetchHintsList()) {
+        if (isIdentifier(hint.getKey())) {
+          engine.receivePrefetchHint(hint);
+        }
       }
       if (frame.getViewRequested()) {
         getBatch().setView(ClientProtocol.encodeView(engine.getView()));

@@ -91,9 +91,34 @@ class LargeFleetScenarioTest {
   }
 
   private long countLookups(int crashCount) {
-    return replicas.subList(crashCount, REPLICA_COUNT).stream()
-        .mapToLong(replica -> replica.getMetric("record_lookups_total"))
+    return sumMetric(crashCount, "record_lookups_total");
+  }
+
+  private long sumMetric(int firstReplicaIndex, String name) {
+    return replicas.subList(firstReplicaIndex, REPLICA_COUNT).stream()
+        .mapToLong(replica -> replica.getMetric(name))
         .sum();
+  }
+
+  @Test
+  void prefetchesKeysOfOnePausedReplica() {
+    writeKeysOfPausedReplicas(1);
+    assertThat(sumMetric(1, "takeover_prefetch_hits_total")).isGreaterThan(50);
+  }
+
+  @Test
+  void prefetchesNothingWhileManyReplicasAreSilent() {
+    writeKeysOfPausedReplicas(CRASH_COUNT);
+    assertThat(sumMetric(CRASH_COUNT, "takeover_prefetches_total")).isZero();
+  }
+
+  private void writeKeysOfPausedReplicas(int pauseCount) {
+    List<SimulatedReplica> paused = replicas.subList(0, pauseCount);
+    List<String> keys = findKeys(paused, 100);
+    writeKeys(keys);
+    paused.forEach(replica -> replica.getProcess().pause());
+    writeKeys(keys);
+    assertThat(keys).allMatch(key -> scenario.readStoredVersion(key) == 2);
   }
 
   @Test
