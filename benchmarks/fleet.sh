@@ -109,11 +109,12 @@ inject_faults() {
   done <"$2"
 }
 
-# Runs the command $3... with the load flags for a start at Unix time $1 and $2 seconds.
+# Runs the command $3... with the load flags for seed $1 and $2 seconds.
 send_load() {
+  mkfifo "$WORK_DIRECTORY/start-$1"
   "$launcher" "${@:3}" "${store_flags[@]}" "${key_flags[@]}" --api-token "$SECRET" \
     --replica-url "$(print_replica_urls | paste -sd,)" --rate "$rate" --distribution uniform \
-    --interface client --seed "$1" --start-at "$(date -u -d "@$1" +%FT%TZ)" --duration "$2s" \
+    --interface client --seed "$1" --start-file "$WORK_DIRECTORY/start-$1" --duration "$2s" \
     >"$RESULT_DIRECTORY/load-$1.log" 2>&1
 }
 
@@ -134,6 +135,12 @@ case ${1:-}:$role in
     gzip -c "$WORK_DIRECTORY/part-$2.json" >"$RESULT_DIRECTORY/part-$2.json.gz"
     ;;
   load:recorder) send_load "$2" "${4:-$3}" chaos --data-dir "$WORK_DIRECTORY/history-$2" ;;
+  await-load:generator | await-load:recorder)
+    until grep -qs 'Reading the start time' "$RESULT_DIRECTORY/load-$2.log"; do sleep 1; done
+    ;;
+  start-load:generator | start-load:recorder)
+    date -u -d "@$3" +%FT%TZ >"$WORK_DIRECTORY/start-$2"
+    ;;
   faults:replica) inject_faults "$2" "$3" ;;
   kill-replicas:replica | kill-replicas:shared)
     [ ! -f "$WORK_DIRECTORY/replica-0.pid" ] || stop_replicas KILL
@@ -145,10 +152,12 @@ case ${1:-}:$role in
     "$launcher" chaos read-store "${store_flags[@]}" "$WORK_DIRECTORY/history-$2"
     "$launcher" check --partial "$WORK_DIRECTORY/history-$2"
     ;;
-  start-stores:* | preload:* | start-replicas:* | load:* | faults:* | kill-replicas:* | verify:*) ;;
+  start-stores:* | preload:* | start-replicas:* | kill-replicas:*) ;;
+  load:* | await-load:* | start-load:* | faults:* | verify:*) ;;
   *)
-    echo "usage: $0 start-stores | preload | start-replicas | load START SECONDS [RECORDER_SECONDS]" \
-      "| faults START SCHEDULE_FILE | kill-replicas | verify START" >&2
+    echo "usage: $0 start-stores | preload | start-replicas | load SEED SECONDS [RECORDER_SECONDS]" \
+      "| await-load SEED | start-load SEED START | faults START SCHEDULE_FILE" \
+      "| kill-replicas | verify SEED" >&2
     exit 2
     ;;
 esac

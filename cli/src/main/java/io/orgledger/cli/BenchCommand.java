@@ -154,8 +154,8 @@ final class BenchCommand implements Callable<Integer> {
             || (!replicaUrls.isEmpty()
                 && resultFile != null
                 && workload.traffic.requestedSeed != null
-                && workload.traffic.startTime != null),
-        "--partition needs --replica-url, --result-file, --seed and --start-at");
+                && workload.traffic.hasStartTime()),
+        "--partition needs --replica-url, --result-file, --seed, and --start-at or --start-file");
   }
 
   /** Preloads, unless the data directory records that it has these keys. */

@@ -189,7 +189,9 @@ final class ChaosCommand implements Callable<Integer> {
     } else {
       Flags.checkUsage(spec, faultKinds.isEmpty(), "--faults excludes --replica-url");
       Flags.checkUsage(
-          spec, partitionCount == 1 || traffic.startTime != null, "--partition needs --start-at");
+          spec,
+          partitionCount == 1 || traffic.hasStartTime(),
+          "--partition needs --start-at or --start-file");
     }
   }
 
@@ -254,7 +256,7 @@ final class ChaosCommand implements Callable<Integer> {
     new ChaosRun(
             workload,
             generator.createSettings(keys.getKeySpace(), keyIndex -> null),
-            traffic.getStartInstant(),
+            traffic.createStartTimeSource(),
             duration,
             ledgerRate,
             storeReadRate,

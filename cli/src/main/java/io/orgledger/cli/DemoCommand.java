@@ -14,6 +14,7 @@ import io.orgledger.testkit.load.KeyDistribution;
 import io.orgledger.testkit.load.KeySpace;
 import io.orgledger.testkit.load.LoadGenerator;
 import io.orgledger.testkit.load.LoadSettings;
+import io.orgledger.testkit.load.StartTimeSource;
 import io.orgledger.testkit.load.Workload;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -92,7 +93,13 @@ final class DemoCommand implements Callable<Integer> {
             keyIndex -> null);
     var transports = new HttpSettings(deployment::getReplicaUrls, CONNECTION_COUNT, null);
     try (var generator = new LoadGenerator(settings, transports, AttemptListener.NONE)) {
-      return new LoadRun(workload, FAULTS, 0, DURATION_SECONDS, null, /* writesEveryKey= */ true)
+      return new LoadRun(
+              workload,
+              FAULTS,
+              0,
+              DURATION_SECONDS,
+              StartTimeSource.AS_SOON_AS_POSSIBLE,
+              /* writesEveryKey= */ true)
           .execute(deployment, generator, LoadRun.WarmUpTask.NONE, out::println);
     }
   }

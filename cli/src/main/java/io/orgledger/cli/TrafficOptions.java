@@ -1,7 +1,8 @@
 package io.orgledger.cli;
 
 import io.orgledger.testkit.load.KeyDistribution;
-import java.time.Instant;
+import io.orgledger.testkit.load.StartTimeSource;
+import java.nio.file.Path;
 import java.time.OffsetDateTime;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -27,13 +28,27 @@ final class TrafficOptions {
       description = "When --duration starts. Default: as soon as the load is ready.")
   @Nullable OffsetDateTime startTime;
 
+  @Option(
+      names = "--start-file",
+      paramLabel = "FILE",
+      description =
+          "Overrides --start-at with the time in FILE, which is read once the load is ready. Use a named pipe.")
+  @Nullable Path startFile;
+
   private final long randomSeed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
 
   long getSeed() {
     return requestedSeed == null ? randomSeed : requestedSeed;
   }
 
-  @Nullable Instant getStartInstant() {
-    return startTime == null ? null : startTime.toInstant();
+  boolean hasStartTime() {
+    return startTime != null || startFile != null;
+  }
+
+  StartTimeSource createStartTimeSource() {
+    if (startFile != null) {
+      return StartTimeSource.fromFile(startFile);
+    }
+    return progress -> startTime == null ? null : startTime.toInstant();
   }
 }

@@ -145,7 +145,7 @@ final class WorkloadOptions {
         faults,
         warmUp.toSeconds(),
         durationSeconds,
-        traffic.getStartInstant(),
+        traffic.createStartTimeSource(),
         !keepsKeysCold);
   }
 

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.orgledger.emulator.Emulator;
 import io.orgledger.emulator.EmulatorOptions;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -51,6 +52,20 @@ final class BenchCommandTest {
     assertThat(report.at("/faults/0/name").asText()).isEqualTo("partition");
     assertThat(report.at("/counters/round_changes").asInt()).isPositive();
     assertThat(report.at("/membership_per_replica_second/bytes").asDouble()).isPositive();
+  }
+
+  @Test
+  void readsStartFileOnlyWhenStartTimeIsNeeded() throws IOException {
+    var bench = new BenchCommand();
+    Path startFile = directory.resolve("start");
+    new CommandLine(bench)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .parseArgs("--start-file=" + startFile);
+    var source = bench.workload.traffic.createStartTimeSource();
+
+    Files.writeString(startFile, "2027-01-07T13:00:00+01:00\n");
+
+    assertThat(source.getStartTime(message -> {})).isEqualTo("2027-01-07T12:00:00Z");
   }
 
   @Test

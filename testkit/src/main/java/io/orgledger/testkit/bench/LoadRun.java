@@ -3,6 +3,7 @@ package io.orgledger.testkit.bench;
 import io.orgledger.testkit.load.EpochClock;
 import io.orgledger.testkit.load.LoadGenerator;
 import io.orgledger.testkit.load.MeasuredPeriod;
+import io.orgledger.testkit.load.StartTimeSource;
 import io.orgledger.testkit.load.Workload;
 import java.io.IOException;
 import java.time.Instant;
@@ -13,13 +14,11 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The load of one generator process on a running deployment: a write to every key, the warm-up, the
  * measured period with its faults, and a second write to every key.
  *
- * @param startTime the start of the measured period, or null for as soon as possible
  * @param writesEveryKey false leaves the keys cold, and omits both passes over them
  */
 public record LoadRun(
@@ -27,7 +26,7 @@ public record LoadRun(
     FaultPlan faults,
     long warmUpSeconds,
     long durationSeconds,
-    @Nullable Instant startTime,
+    StartTimeSource startTimeSource,
     boolean writesEveryKey) {
   private static final int PROGRESS_INTERVAL_SECONDS = 5;
 
@@ -48,7 +47,9 @@ public record LoadRun(
       progress.accept("Writing to every key, so that each is held");
       writeEveryKey(generator, progress);
     }
-    MeasuredPeriod period = MeasuredPeriod.startAt(startTime, durationSeconds, warmUpSeconds);
+    MeasuredPeriod period =
+        MeasuredPeriod.startAt(
+            startTimeSource.getStartTime(progress), durationSeconds, warmUpSeconds);
     progress.accept(
         "Sending load: %d s of warm-up, then %d s from %s, seed %d"
             .formatted(

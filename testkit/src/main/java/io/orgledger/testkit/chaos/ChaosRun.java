@@ -12,6 +12,7 @@ import io.orgledger.testkit.load.EpochClock;
 import io.orgledger.testkit.load.LoadGenerator;
 import io.orgledger.testkit.load.LoadSettings;
 import io.orgledger.testkit.load.MeasuredPeriod;
+import io.orgledger.testkit.load.StartTimeSource;
 import io.orgledger.testkit.load.Transport;
 import io.orgledger.testkit.load.Workload;
 import java.io.IOException;
@@ -31,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  * key. Then it waits for jobs and webhooks, kills the local replicas, and reads every key from the
  * store.
  *
- * @param startTime when the load starts, or null for as soon as possible
  * @param ledgerRate invoices, transactions and jobs per second in this process
  * @param storeReadRate store reads per second in this process
  * @param isMonthEnd replaces those operations with two overlapping billing runs over all keys
@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 public record ChaosRun(
     Workload workload,
     LoadSettings load,
-    @Nullable Instant startTime,
+    StartTimeSource startTimeSource,
     Duration duration,
     int ledgerRate,
     int storeReadRate,
@@ -72,7 +72,11 @@ public record ChaosRun(
       try (var generator = new LoadGenerator(load, transports, usage)) {
         progress.accept("Writing to every key, so that each is held");
         generator.writeEveryKey().join();
-        MeasuredPeriod period = choosePeriod();
+        MeasuredPeriod period =
+            MeasuredPeriod.startAt(
+                startTimeSource.getStartTime(progress),
+                duration.toSeconds(),
+                /* warmUpSeconds= */ 0);
         history.writeRecord(HistoryRecord.newBuilder().setHeader(createHeader(deployment, period)));
         progress.accept("Recording for " + duration.toSeconds() + " s, seed " + workload.seed());
         int storeReadCount = Math.toIntExact(storeReadRate * duration.toSeconds());
@@ -99,10 +103,6 @@ public record ChaosRun(
           .forEach(offset -> keyIndexes.add(load.keys().getKeyIndex(offset)));
       finalReads.recordStates(keyIndexes, history);
     }
-  }
-
-  private MeasuredPeriod choosePeriod() {
-    return MeasuredPeriod.startAt(startTime, duration.toSeconds(), /* warmUpSeconds= */ 0);
   }
 
   private Header.Builder createHeader(Deployment deployment, MeasuredPeriod period) {
