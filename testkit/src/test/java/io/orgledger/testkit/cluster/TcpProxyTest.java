@@ -1,6 +1,7 @@
 package io.orgledger.testkit.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -9,23 +10,62 @@ import java.io.DataOutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(30)
 class TcpProxyTest {
+  private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+  private static final int SILENCE_MILLIS = 200;
+
+  @Test
+  @Timeout(60)
+  void blockedConnectionDeliversDataAndCloseOnlyAfterItIsUnblocked() throws Exception {
+    var eventLoops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    var accepted = new LinkedBlockingQueue<TcpProxy.Connection>();
+    int port = FreePorts.findPort();
+    try (var server = new ServerSocket(0, 1, LOOPBACK);
+        var proxy =
+            new TcpProxy(
+                eventLoops, port, server.getLocalPort(), /* isToPeer= */ false, accepted::add);
+        var client = new Socket(LOOPBACK, port)) {
+      TcpProxy.Connection connection = accepted.take();
+      assertThat(proxy.getConnections()).containsExactly(connection);
+      connection.setBlocked(false).get();
+      try (Socket target = server.accept()) {
+        target.getOutputStream().write(1);
+        assertThat(client.getInputStream().read()).isEqualTo(1);
+
+        connection.setBlocked(true).get();
+        client.getOutputStream().write(2);
+        client.shutdownOutput();
+        target.setSoTimeout(SILENCE_MILLIS);
+        assertThatThrownBy(target.getInputStream()::read)
+            .isInstanceOf(SocketTimeoutException.class);
+
+        connection.setBlocked(false).get();
+        target.setSoTimeout(0);
+        assertThat(target.getInputStream().readAllBytes()).containsExactly(2);
+      }
+    } finally {
+      eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+    }
+  }
+
   @Test
   void replacesHeldRepliesWithAcknowledgementsAndDeliversThemAfterwards() throws Exception {
     var eventLoops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     var accepted = new CompletableFuture<TcpProxy.Connection>();
-    InetAddress loopback = InetAddress.getLoopbackAddress();
     int port = FreePorts.findPort();
-    try (var server = new ServerSocket(0, 1, loopback);
+    try (var server = new ServerSocket(0, 1, LOOPBACK);
         var unused =
             new TcpProxy(
                 eventLoops, port, server.getLocalPort(), /* isToPeer= */ true, accepted::complete);
-        var source = new Socket(loopback, port)) {
+        var source = new Socket(LOOPBACK, port)) {
       accepted.get().setReplyBlocked(true).get();
       accepted.get().setBlocked(false).get();
       try (Socket target = server.accept()) {
