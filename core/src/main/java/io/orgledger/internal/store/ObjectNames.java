@@ -31,6 +31,9 @@ public final class ObjectNames {
   /** File-backed stores such as MinIO limit each path segment to 255 bytes. */
   private static final int MAX_SEGMENT_LENGTH = 200;
 
+  /** The plus sign is outside base64url, so no name is a directory of another. */
+  private static final String SEGMENT_SEPARATOR = "+/";
+
   private ObjectNames() {}
 
   public static String getHeadName(String key) {
@@ -40,7 +43,7 @@ public final class ObjectNames {
   /** Returns the key that {@link #getHeadName} maps to {@code headName}. */
   public static String parseHeadName(String headName) {
     String encoded = headName.substring(HEAD_PREFIX.length() + HASH_DIGITS + 1);
-    return new String(Base64.getUrlDecoder().decode(encoded.replace("+/", "")), UTF_8);
+    return decodeBase64(joinSegments(encoded));
   }
 
   /** Returns the prefix of all pages of {@code key}, and of no other object. */
@@ -84,14 +87,30 @@ public final class ObjectNames {
     return GENERATION_PREFIX + encodeText(replicaName);
   }
 
+  public static String encodeBase64(String text) {
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(text.getBytes(UTF_8));
+  }
+
+  public static String decodeBase64(String encoded) {
+    return new String(Base64.getUrlDecoder().decode(encoded), UTF_8);
+  }
+
+  /** Splits {@code text}, which has no plus sign, into path segments that every store accepts. */
+  public static String splitIntoSegments(String text) {
+    return text.length() <= MAX_SEGMENT_LENGTH
+        ? text
+        : text.substring(0, MAX_SEGMENT_LENGTH)
+            + SEGMENT_SEPARATOR
+            + splitIntoSegments(text.substring(MAX_SEGMENT_LENGTH));
+  }
+
+  /** The inverse of {@link #splitIntoSegments}. */
+  public static String joinSegments(String path) {
+    return path.replace(SEGMENT_SEPARATOR, "");
+  }
+
   private static String encodeText(String text) {
-    byte[] bytes = text.getBytes(UTF_8);
-    String encoded = Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
-    if (encoded.length() > MAX_SEGMENT_LENGTH) {
-      // The plus sign is outside the alphabet, so no name is a directory of another.
-      encoded =
-          encoded.substring(0, MAX_SEGMENT_LENGTH) + "+/" + encoded.substring(MAX_SEGMENT_LENGTH);
-    }
-    return HEX.toHexDigits((int) Hashing.xxh3_64().hashBytesToLong(bytes)) + "-" + encoded;
+    int hash = (int) Hashing.xxh3_64().hashBytesToLong(text.getBytes(UTF_8));
+    return HEX.toHexDigits(hash) + "-" + splitIntoSegments(encodeBase64(text));
   }
 }
