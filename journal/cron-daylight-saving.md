@@ -18,6 +18,9 @@ tried: the billing rule should not depend on how a library version treats a tran
 - It reads `SUN` as 7, and refuses `SUN-TUE` as a descending range. The expression is rewritten to `0-TUE`.
 - With a step in one day field and a value in the other, such as `0 0 */2 * 1`, it runs when either matches.
   The manual states that rule.
+- A second search of 30,000 expressions added names, mixed lists, open ranges and all steps. It showed that
+  `*/1` counts as `*` in that rule, as in Vixie cron, and the manual was corrected. A day of week `7/2` means
+  `0/2`, and a weekday range with a step of 7 is refused.
 - For an impossible date such as `0 0 31 2 *` it searched for 23 ms, in a cold JVM. The HTTP layer therefore
   validates a schedule before it reaches the protocol thread.
 
