@@ -1,6 +1,7 @@
 package io.orgledger.internal.runtime;
 
 import com.google.protobuf.ByteString;
+import io.netty.util.NetUtil;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.api.StoreLocation.Shard;
 import io.orgledger.internal.base.Metrics;
@@ -25,6 +26,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
+import software.amazon.awssdk.regions.PartitionMetadata;
+import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.utils.Md5Utils;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
@@ -94,11 +97,14 @@ final class S3ObjectStore implements ObjectStore {
   static SdkHttpRequest createBucketRequest(Shard shard, String region, boolean pathStyle) {
     URI endpoint = shard.endpoint();
     if (endpoint == null) {
-      String domain = region.startsWith("cn-") ? ".amazonaws.com.cn" : ".amazonaws.com";
-      endpoint = URI.create("https://s3." + region + domain);
+      String domain = PartitionMetadata.of(Region.of(region)).dnsSuffix();
+      endpoint = URI.create("https://s3." + region + "." + domain);
     }
+    boolean isIpAddress =
+        NetUtil.isValidIpV4Address(endpoint.getHost())
+            || NetUtil.isValidIpV6Address(endpoint.getHost());
     // A wildcard certificate does not match a bucket name that contains a dot.
-    boolean bucketInPath = pathStyle || shard.bucket().contains(".");
+    boolean bucketInPath = pathStyle || isIpAddress || shard.bucket().contains(".");
     return SdkHttpRequest.builder()
         .method(SdkHttpMethod.GET)
         .protocol(endpoint.getScheme())

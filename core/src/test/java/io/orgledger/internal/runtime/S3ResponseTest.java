@@ -204,13 +204,7 @@ class S3ResponseTest {
   @Test
   void usesTlsAndRenewedCredentials(@TempDir Path directory) throws Exception {
     TestCertificate files = TestCertificate.createCertificate(directory, "localhost");
-    PemKeyCertOptions keys =
-        new PemKeyCertOptions()
-            .setCertPath(files.certificate().toString())
-            .setKeyPath(files.privateKey().toString());
-    String endpoint =
-        "https://localhost:"
-            + startServer(new HttpServerOptions().setSsl(true).setKeyCertOptions(keys));
+    String endpoint = "https://localhost:" + startServer(newTlsOptions(files));
     AtomicInteger resolveCount = new AtomicInteger();
     ObjectStore store =
         createStore(
@@ -288,10 +282,71 @@ class S3ResponseTest {
         .isEqualTo("https://ledger.s3.eu-west-1.amazonaws.com/");
     assertThat(getBucketUri("s3://my.ledger", "cn-north-1"))
         .isEqualTo("https://s3.cn-north-1.amazonaws.com.cn/my.ledger");
+    assertThat(getBucketUri("s3://ledger", "eusc-de-east-1"))
+        .isEqualTo("https://ledger.s3.eusc-de-east-1.amazonaws.eu/");
+    assertThat(getBucketUri("s3://ledger", "xx-future-1"))
+        .isEqualTo("https://ledger.s3.xx-future-1.amazonaws.com/");
+  }
+
+  @Test
+  void putsBucketInPathIfEndpointIsIpAddress() {
+    for (String endpoint : List.of("http://127.0.0.1:9000", "http://[::1]:9000")) {
+      StoreLocation.Shard shard = newLocation(endpoint).build().getShards().get(0);
+      assertThat(
+              S3ObjectStore.createBucketRequest(shard, "us-east-1", /* pathStyle= */ false)
+                  .getUri())
+          .hasToString(endpoint + "/ledger");
+    }
+  }
+
+  /** Vert.x configures TLS differently for a client without trust options, as for Amazon S3. */
+  @Test
+  void verifiesHostNameAndSendsSniWithTrustStoreOfJvm(@TempDir Path directory) throws Exception {
+    assertThat(getObjectOverTls(directory, "other.test"))
+        .contains("No subject alternative DNS name matching ledger.s3.test");
+    assertThat(lastRequest).isNull();
+
+    assertThat(getObjectOverTls(directory, "ledger.s3.test")).contains("Absent");
+    assertThat(lastRequest.connection().indicatedServerName()).isEqualTo("ledger.s3.test");
+  }
+
+  /** Returns the output of a child JVM that trusts a certificate for {@code dnsName}. */
+  private String getObjectOverTls(Path parentDirectory, String dnsName) throws Exception {
+    Path directory = Files.createDirectory(parentDirectory.resolve(dnsName));
+    TestCertificate files = TestCertificate.createCertificate(directory, dnsName);
+    setResponse(404, NO_SUCH_KEY);
+    Process process =
+        startChildProcess(
+            directory,
+            SingleGetProcess.class,
+            "https://s3.test:" + startServer(newTlsOptions(files).setSni(true)),
+            Map.of(
+                "AWS_ACCESS_KEY_ID",
+                "id",
+                "AWS_SECRET_ACCESS_KEY",
+                "secret",
+                "JAVA_TOOL_OPTIONS",
+                files.getTrustStoreOptions()));
+    return new String(process.getInputStream().readAllBytes(), UTF_8);
+  }
+
+  private static HttpServerOptions newTlsOptions(TestCertificate files) {
+    return new HttpServerOptions()
+        .setSsl(true)
+        .setKeyCertOptions(
+            new PemKeyCertOptions()
+                .setCertPath(files.certificate().toString())
+                .setKeyPath(files.privateKey().toString()));
   }
 
   private static Process startChildProcess(
       Path directory, int port, Map<String, String> environment) throws Exception {
+    return startChildProcess(directory, ChildProcess.class, "http://s3.test:" + port, environment);
+  }
+
+  private static Process startChildProcess(
+      Path directory, Class<?> mainClass, String endpoint, Map<String, String> environment)
+      throws Exception {
     ProcessBuilder child =
         new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -305,8 +360,8 @@ class S3ResponseTest {
                     StandardOpenOption.APPEND),
             "-cp",
             System.getProperty("java.class.path"),
-            ChildProcess.class.getName(),
-            "http://s3.test:" + port);
+            mainClass.getName(),
+            endpoint);
     child.environment().clear();
     child.environment().put("AWS_EC2_METADATA_DISABLED", "true");
     child.environment().put("AWS_REGION", "eu-west-1");
@@ -324,6 +379,19 @@ class S3ResponseTest {
               .build();
       try (EventLoop loop = new EventLoop(Throwable::printStackTrace, false)) {
         Bucket.openReadOnly(loop, location, new Metrics());
+      }
+    }
+  }
+
+  /** Prints the result of one request, which opening a bucket would retry for 20 s. */
+  static final class SingleGetProcess {
+    public static void main(String[] arguments) throws Exception {
+      var test = new S3ResponseTest();
+      try {
+        System.out.println(
+            getObject(test.createStore(newLocation(arguments[0]).setPathStyle(false))));
+      } finally {
+        test.closeLoop();
       }
     }
   }

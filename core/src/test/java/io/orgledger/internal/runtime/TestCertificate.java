@@ -7,8 +7,8 @@ import java.nio.file.Path;
 import java.security.KeyStore;
 import java.util.Base64;
 
-/** A self-signed certificate and its key, as PEM files. */
-record TestCertificate(Path certificate, Path privateKey) {
+/** A self-signed certificate and its key, as a key store and as PEM files. */
+record TestCertificate(Path keyStore, Path certificate, Path privateKey) {
   private static final String PASSWORD = "test-password";
 
   static TestCertificate createCertificate(Path directory, String dnsName) throws Exception {
@@ -34,6 +34,7 @@ record TestCertificate(Path certificate, Path privateKey) {
     assertThat(process.waitFor()).isZero();
     KeyStore store = KeyStore.getInstance(storePath.toFile(), PASSWORD.toCharArray());
     return new TestCertificate(
+        storePath,
         writePem(
             directory.resolve("certificate.pem"),
             "CERTIFICATE",
@@ -42,6 +43,14 @@ record TestCertificate(Path certificate, Path privateKey) {
             directory.resolve("key.pem"),
             "PRIVATE KEY",
             store.getKey("test", PASSWORD.toCharArray()).getEncoded()));
+  }
+
+  /** Returns the options that make this certificate the default trust store of a JVM. */
+  String getTrustStoreOptions() {
+    return "-Djavax.net.ssl.trustStore="
+        + keyStore
+        + " -Djavax.net.ssl.trustStorePassword="
+        + PASSWORD;
   }
 
   private static Path writePem(Path path, String label, byte[] bytes) throws Exception {
