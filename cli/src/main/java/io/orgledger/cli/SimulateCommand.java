@@ -16,7 +16,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** Runs seeded simulations, and exits with 1 if any breaks a promise. */
@@ -83,15 +82,12 @@ final class SimulateCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
     long seedCount = count != null ? count : seed != null ? 1 : 100;
-    if (seedCount < 1 || threadCount < 1 || maxFailureCount < 1) {
-      throw new ParameterException(
-          spec.commandLine(),
-          "--count, --threads and --max-failures must be positive, got %d, %d and %d"
-              .formatted(seedCount, threadCount, maxFailureCount));
-    }
-    if (trace && seedCount != 1) {
-      throw new ParameterException(spec.commandLine(), "--trace needs one seed, as in --seed 17");
-    }
+    Flags.checkUsage(
+        spec,
+        seedCount > 0 && threadCount > 0 && maxFailureCount > 0,
+        "--count, --threads and --max-failures must be positive, got %d, %d and %d"
+            .formatted(seedCount, threadCount, maxFailureCount));
+    Flags.checkUsage(spec, !trace || seedCount == 1, "--trace needs one seed, as in --seed 17");
     long firstSeed = seed != null ? seed : ThreadLocalRandom.current().nextLong(MAX_RANDOM_SEED);
     if (!trace) {
       // Thousands of replicas would log the faults that they are given on purpose.
@@ -136,10 +132,10 @@ final class SimulateCommand implements Callable<Integer> {
   }
 
   private int runDeploy(long deploySeed, int replicaCount) {
-    if (replicaCount < 1 || trace || count != null) {
-      throw new ParameterException(
-          spec.commandLine(), "--deploy needs a positive number, and excludes --trace and --count");
-    }
+    Flags.checkUsage(
+        spec,
+        replicaCount > 0 && !trace && count == null,
+        "--deploy needs a positive number, and excludes --trace and --count");
     PrintWriter out = getOut();
     out.printf("seed %d: replacing %d replicas%n", deploySeed, replicaCount);
     RollingDeploy.Report report = new RollingDeploy(deploySeed, replicaCount).run();

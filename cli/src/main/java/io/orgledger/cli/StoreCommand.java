@@ -14,7 +14,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** Runs the S3 emulator until a signal ends the process. It needs no shutdown to keep its data. */
@@ -100,12 +99,7 @@ final class StoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    EmulatorOptions options;
-    try {
-      options = buildOptions();
-    } catch (IllegalArgumentException e) {
-      throw new ParameterException(spec.commandLine(), String.valueOf(e.getMessage()), e);
-    }
+    EmulatorOptions options = Flags.parseValue(spec, this::buildOptions);
     try (Emulator emulator = Emulator.start(options)) {
       spec.commandLine()
           .getOut()
