@@ -3,6 +3,7 @@ package io.orgledger.client;
 import com.google.protobuf.ByteString;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
+import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Query;
 import io.orgledger.api.QueryResult;
 import io.orgledger.api.RequestId;
@@ -41,8 +42,11 @@ public final class OrgledgerClient implements AutoCloseable {
   /** Unavailable: every seed refused the client's token. */
   public static final String UNAUTHENTICATED = "unauthenticated";
 
-  /** Unavailable: the client's pending requests have reached their size limit. */
-  public static final String OVERLOADED = "overloaded";
+  /**
+   * Unavailable: the client's pending requests have reached their size limit. A replica's refusal
+   * has the same code, {@link ErrorCodes#OVERLOADED}.
+   */
+  public static final String OVERLOADED = ErrorCodes.OVERLOADED;
 
   private static final Duration MAX_TIMEOUT = Duration.ofDays(1);
 

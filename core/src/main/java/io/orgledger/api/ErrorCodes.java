@@ -23,6 +23,34 @@ public final class ErrorCodes {
   /** Unavailable: the replica is not running, or no holder answered in time. */
   public static final String UNAVAILABLE = "unavailable";
 
+  /**
+   * Unavailable: the replica, the key or the Java client has too many pending requests, checkpoints
+   * lag behind the writes, or the owner has no memory to load the key's state. Retry at a lower
+   * rate.
+   */
+  public static final String OVERLOADED = "overloaded";
+
+  /**
+   * Unavailable: the key has never had a holder, and its owner holds one key per 4 KB of heap.
+   * Retries fail until replicas or heap are added.
+   */
+  public static final String TOO_MANY_KEYS = "too_many_keys";
+
+  /** Unavailable: the request's timeout passed, and no attempt was applied. */
+  public static final String TIMEOUT = "timeout";
+
+  /** Unavailable: the request was forwarded to a replica that does not hold the key. */
+  public static final String NO_OWNER = "no_owner";
+
+  /** Unavailable: the replica cannot reach its peers. Retry on another replica. */
+  public static final String CUT_OFF = "cut_off";
+
+  /** Unavailable: the replica is stopping. Retry on another replica. */
+  public static final String STOPPED = "stopped";
+
+  /** Unavailable: a read without a takeover found an object of the key absent or damaged. */
+  public static final String STORE_READ_FAILED = "store_read_failed";
+
   /** Unknown: the write may or may not be saved. */
   public static final String UNKNOWN = "unknown";
 

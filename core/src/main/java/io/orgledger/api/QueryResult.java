@@ -27,7 +27,10 @@ public record QueryResult<R>(
     OK,
     /** The query threw, or exceeded a limit. */
     REJECTED,
-    /** Overload, or no holder in time. Retry. */
+    /**
+     * {@link ErrorCodes#OVERLOADED Overload}, no holder in time, or {@link ErrorCodes#TOO_MANY_KEYS
+     * too many keys} at the owner of a newly imported key. Retry.
+     */
     UNAVAILABLE
   }
 

@@ -31,7 +31,10 @@ public record WriteResult<R>(
     DUPLICATE,
     /** Not applied by this request, and a retry is expected to be rejected too. */
     REJECTED,
-    /** Not applied by this request: overload, or no holder in time. Retry. */
+    /**
+     * Not applied by this request: {@link ErrorCodes#OVERLOADED overload}, no holder in time, or
+     * {@link ErrorCodes#TOO_MANY_KEYS too many keys} at the owner of a new key. Retry.
+     */
     UNAVAILABLE,
     /** May or may not be saved, now or later. Retry with the same request id. */
     UNKNOWN

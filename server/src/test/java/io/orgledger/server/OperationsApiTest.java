@@ -6,10 +6,14 @@ import static io.orgledger.server.ApiClient.toJson;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.orgledger.api.ErrorCodes;
 import io.orgledger.server.endpoint.Endpoints;
 import io.orgledger.server.http.RequestBudget;
+import java.lang.reflect.Field;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +43,25 @@ class OperationsApiTest {
     var routes = Endpoints.newRouter(FLEET.getCluster().getReplica(0), new RequestBudget(1));
     assertThat(routes.getLatencies().keySet()).isEqualTo(OPEN_API.getOperations());
     assertThat(api.getJson("/openapi.json").get("openapi").asText()).isEqualTo("3.1.0");
+  }
+
+  @Test
+  void documentsEveryErrorCodeOfAnEvent() throws IllegalAccessException {
+    List<String> expectedCodes = new ArrayList<>();
+    for (Field field : ErrorCodes.class.getFields()) {
+      expectedCodes.add((String) field.get(null));
+    }
+    // An event has no result to decode, and is not a read.
+    expectedCodes.removeAll(List.of(ErrorCodes.UNDECODABLE_RESULT, ErrorCodes.STORE_READ_FAILED));
+
+    String description =
+        api.getJson("/openapi.json")
+            .at("/components/schemas/EventResult/properties/error/properties/code/description")
+            .asText();
+
+    assertThat(
+            Pattern.compile("`(\\w+)`").matcher(description).results().map(match -> match.group(1)))
+        .containsExactlyInAnyOrderElementsOf(expectedCodes);
   }
 
   @Test

@@ -8,23 +8,28 @@ import io.orgledger.internal.proto.Response.Status;
 final class Refusals {
 
   static final Response OVERLOADED =
-      createUnavailable("overloaded", "the replica or the key has too many pending requests");
+      createUnavailable(
+          ErrorCodes.OVERLOADED, "the replica or the key has too many pending requests");
   static final Response LOG_FULL =
-      createUnavailable("overloaded", "writes arrive faster than checkpoints complete");
+      createUnavailable(ErrorCodes.OVERLOADED, "writes arrive faster than checkpoints complete");
   static final Response MEMORY_FULL =
-      createUnavailable("overloaded", "keys are loaded faster than idle ones can be unloaded");
+      createUnavailable(
+          ErrorCodes.OVERLOADED, "keys are loaded faster than idle ones can be unloaded");
   static final Response TOO_MANY_KEYS =
       createUnavailable(
-          "too_many_keys",
+          ErrorCodes.TOO_MANY_KEYS,
           "the key's owner holds as many keys as its heap allows; add replicas or raise -Xmx");
-  static final Response TIMEOUT = createUnavailable("timeout", "no answer within the timeout");
-  static final Response NO_OWNER = createUnavailable("no_owner", "no replica holds the key");
+  static final Response TIMEOUT =
+      createUnavailable(ErrorCodes.TIMEOUT, "no answer within the timeout");
+  static final Response NO_OWNER =
+      createUnavailable(ErrorCodes.NO_OWNER, "no replica holds the key");
   static final Response CUT_OFF =
-      createUnavailable("cut_off", "the replica is cut off from its peers; retry on another");
-  static final Response STOPPED = createUnavailable("stopped", "the replica is stopping");
+      createUnavailable(
+          ErrorCodes.CUT_OFF, "the replica is cut off from its peers; retry on another");
+  static final Response STOPPED = createUnavailable(ErrorCodes.STOPPED, "the replica is stopping");
 
   static final Response STORE_READ_FAILED =
-      createUnavailable("store_read_failed", "an object of the key is absent or damaged");
+      createUnavailable(ErrorCodes.STORE_READ_FAILED, "an object of the key is absent or damaged");
 
   private Refusals() {}
 
