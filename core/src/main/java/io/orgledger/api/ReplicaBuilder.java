@@ -150,8 +150,9 @@ public final class ReplicaBuilder {
 
   /**
    * Sets what runs, once and on the callback executor, when a started replica stops by itself:
-   * another process has taken its name, or an internal check has failed. The replica stays
-   * unavailable, so the usual reaction is to exit. The error is logged in any case.
+   * another process has taken its name, full garbage collections have taken over half of 15
+   * seconds, or an internal check has failed. The replica stays unavailable, so the usual reaction
+   * is to exit. The error is logged in any case.
    */
   public ReplicaBuilder setFatalErrorHandler(Consumer<OrgledgerException> fatalErrorHandler) {
     this.fatalErrorHandler = fatalErrorHandler;
@@ -208,7 +209,10 @@ public final class ReplicaBuilder {
     return this;
   }
 
-  /** Sets the heap for cached pages. Default: a third of the maximum heap. */
+  /**
+   * Sets the heap for cached pages. Default: a third of the maximum heap. The cache uses less, down
+   * to a quarter of this, after full garbage collections that free too little.
+   */
   public ReplicaBuilder setPageCacheBytes(long pageCacheBytes) {
     this.pageCacheBytes = Arguments.checkPositive("pageCacheBytes", pageCacheBytes);
     return this;

@@ -2,7 +2,6 @@ package io.orgledger.internal.embedded;
 
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.engine.Engine;
 import io.orgledger.internal.engine.LogEngine;
 import io.orgledger.internal.execution.OperationRunner;
 import io.orgledger.internal.membership.GossipMembership;
@@ -12,7 +11,7 @@ import io.orgledger.internal.membership.MembershipSettings;
 final class EngineFactory {
   private EngineFactory() {}
 
-  static Engine createEngine(
+  static LogEngine createEngine(
       ReplicaSettings settings,
       Environment.Adapters adapters,
       OperationRunner runner,

@@ -13,6 +13,7 @@ import io.orgledger.internal.direct.DirectStoreReader;
 import io.orgledger.internal.direct.StoreWorker;
 import io.orgledger.internal.direct.StoreWorkers;
 import io.orgledger.internal.engine.Engine;
+import io.orgledger.internal.engine.LogEngine;
 import io.orgledger.internal.execution.ApplicationRunner;
 import io.orgledger.internal.runtime.Callbacks;
 import io.orgledger.internal.runtime.EventLoop;
@@ -46,7 +47,7 @@ final class RunningReplica implements Engine.Listener {
 
   final Metrics metrics = new Metrics();
   final Environment.Adapters adapters;
-  final Engine engine;
+  final LogEngine engine;
   final RequestPump pump;
   final StoreReader storeReader;
 
@@ -62,6 +63,9 @@ final class RunningReplica implements Engine.Listener {
   private volatile boolean draining;
 
   // Confined to the protocol thread.
+  private final HeapMonitor heapMonitor =
+      new HeapMonitor(
+          System::nanoTime, FullCollections::getTotalMillis, FullCollections::getLiveFraction);
   private CompletableFuture<?> lastNotification = CompletableFuture.completedFuture(null);
 
   /** Opens the adapters, which blocks. */
@@ -155,6 +159,7 @@ final class RunningReplica implements Engine.Listener {
   public void onReady() {
     ready = true;
     started.complete(null);
+    loop.repeatUrgently(HeapMonitor.POLL_INTERVAL.toNanos(), this::pollHeap);
     loop.schedule(READINESS_POLL_INTERVAL.toNanos(), this::pollReadiness);
   }
 
@@ -177,6 +182,14 @@ final class RunningReplica implements Engine.Listener {
   private void pollReadiness() {
     ready = engine.isReady();
     loop.schedule(READINESS_POLL_INTERVAL.toNanos(), this::pollReadiness);
+  }
+
+  private void pollHeap() {
+    heapMonitor.pollCollections();
+    engine.setMemoryScale(heapMonitor.getMemoryScale());
+    if (heapMonitor.isThrashing()) {
+      fail(HeapMonitor.THRASHING_REASON, null);
+    }
   }
 
   private void notifyListeners(Consumer<OwnershipListener> notification) {

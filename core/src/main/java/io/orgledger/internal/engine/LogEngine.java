@@ -64,12 +64,14 @@ public final class LogEngine implements Engine {
   private final Membership membership;
   private final EngineSettings settings;
   private final Router router;
+  private final PagedStateStore stateStore;
   private final ReplicaContext context;
   private final List<Runnable> stopCallbacks = new ArrayList<>();
   private @Nullable Listener listener;
   private @Nullable OpenLog current;
   private Reachability reachability = Reachability.getDefaultInstance();
   private State state = State.RUNNING;
+  private double memoryScale = 1;
   private boolean serving;
   private boolean hasServed;
   private boolean leaving;
@@ -90,24 +92,28 @@ public final class LogEngine implements Engine {
     StoreScheduler stores = new StoreScheduler(store, scheduler, metrics);
     BooleanSupplier isRunning = () -> state != State.STOPPED;
     router = new Router(scheduler, membership, settings.ownership(), metrics);
+    stateStore =
+        new PagedStateStore(
+            scheduler,
+            new StoreClient(stores.getStore(Priority.PAGE_READ), scheduler, isRunning),
+            new StoreClient(stores.getStore(Priority.BACKGROUND), scheduler, isRunning),
+            metrics,
+            settings.state());
+    metrics.setGauge("memory_limit_percent", () -> Math.round(100 * memoryScale));
     context =
         new ReplicaContext(
             scheduler,
             stores,
             membership,
             router,
-            new PagedStateStore(
-                scheduler,
-                new StoreClient(stores.getStore(Priority.PAGE_READ), scheduler, isRunning),
-                new StoreClient(stores.getStore(Priority.BACKGROUND), scheduler, isRunning),
-                metrics,
-                settings.state()),
+            stateStore,
             runner,
             new RoundHistory(
                 metrics,
                 (key, round) -> requireNonNull(listener).onKeyAcquired(key, round),
                 (key, round) -> requireNonNull(listener).onKeyLost(key, round)),
             settings.ownership(),
+            () -> memoryScale,
             metrics);
   }
 
@@ -219,6 +225,12 @@ public final class LogEngine implements Engine {
       membership.reportFenced();
       router.setOwner(null);
     }
+  }
+
+  /** Limits the page cache and the states to {@code scale} times the sizes in the settings. */
+  public void setMemoryScale(double scale) {
+    memoryScale = scale;
+    stateStore.setCacheScale(scale);
   }
 
   @Override

@@ -39,6 +39,8 @@ final class Checkpointer {
   /** The least excess of the states' memory at which further states are refused. */
   private static final long MIN_MEMORY_EXCESS_BYTES = 16 << 20;
 
+  private static final long RECENTLY_FULL_NANOS = SECONDS.toNanos(5);
+
   private final Owner owner;
   private final OwnershipSettings settings;
   private final Set<HeldKey> queue = new LinkedHashSet<>();
@@ -52,6 +54,7 @@ final class Checkpointer {
 
   private long lastScanNanos;
   private long lastLogScanNanos;
+  private long lastMemoryFullNanos;
 
   private record Candidate(HeldKey key, long rank) implements Comparable<Candidate> {
     @Override
@@ -66,6 +69,7 @@ final class Checkpointer {
     lastScanNanos = owner.getNanos();
     lastLogScanNanos = lastScanNanos;
     evictionNanos = lastScanNanos;
+    lastMemoryFullNanos = lastScanNanos - RECENTLY_FULL_NANOS;
     owner.context.metrics().setGauge("log_bytes", () -> logBytes);
     owner.context.metrics().setGauge("state_memory_bytes", () -> memoryBytes);
   }
@@ -82,16 +86,31 @@ final class Checkpointer {
     return memoryBytes - limit > Math.max(limit / 3, MIN_MEMORY_EXCESS_BYTES);
   }
 
+  /**
+   * Returns whether {@link #isMemoryFull}, which changes with each unload, held in the last 5 s.
+   */
+  boolean wasMemoryRecentlyFull() {
+    return owner.getNanos() - lastMemoryFullNanos < RECENTLY_FULL_NANOS;
+  }
+
   /** A held key needs 0.6 KB besides its state, so the most keys leave the states half. */
   private long getMemoryLimit() {
     double keyFraction = Math.min(1, (double) owner.getHeldKeys().size() / settings.maxHeldKeys());
-    return settings.maxMemoryBytes() - (long) (settings.maxMemoryBytes() * keyFraction / 2);
+    long maxBytes = (long) (settings.maxMemoryBytes() * owner.context.memoryScale().getAsDouble());
+    return maxBytes - (long) (maxBytes * keyFraction / 2);
   }
 
   void onStateLoaded(HeldKey held) {
     long stateBytes = getMemoryBytes(held);
     memoryBytes += stateBytes;
     loadedBytesSinceScan += stateBytes;
+    recordIfMemoryFull();
+  }
+
+  private void recordIfMemoryFull() {
+    if (isMemoryFull()) {
+      lastMemoryFullNanos = owner.getNanos();
+    }
   }
 
   void removeKey(HeldKey held) {
@@ -161,6 +180,7 @@ final class Checkpointer {
         queue.add(held);
       }
     }
+    recordIfMemoryFull();
     queueLargestKeys(nowNanos);
     for (HeldKey held :
         selectExcess(

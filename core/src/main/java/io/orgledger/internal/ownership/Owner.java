@@ -250,6 +250,11 @@ public final class Owner {
             : null;
     if (proposer != null && proposer.isLive()) {
       context.router().forwardCall(call, proposer.logId(), true);
+    } else if (takeoverSlots.hasBacklog()
+        && checkpointer.wasMemoryRecentlyFull()
+        && !takeovers.containsKey(call.getKey())) {
+      // Retries would grow the backlog to seconds, and many would be refused at its end.
+      context.router().refuseCall(call, Refusals.MEMORY_FULL);
     } else {
       getOrCreateTakeover(call.getKey()).addCall(call);
     }

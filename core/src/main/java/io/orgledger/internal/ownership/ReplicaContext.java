@@ -6,6 +6,7 @@ import io.orgledger.internal.execution.OperationRunner;
 import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.state.StateStore;
 import io.orgledger.internal.store.StoreScheduler;
+import java.util.function.DoubleSupplier;
 
 /** The parts of a replica that outlive its logs. */
 public record ReplicaContext(
@@ -17,4 +18,5 @@ public record ReplicaContext(
     OperationRunner runner,
     RoundHistory history,
     OwnershipSettings settings,
+    DoubleSupplier memoryScale,
     Metrics metrics) {}

@@ -37,6 +37,11 @@ final class TakeoverSlots {
     return usedCount > slotCount / 2;
   }
 
+  /** Returns whether enough takeovers wait to refill every slot. */
+  boolean hasBacklog() {
+    return waiting.size() >= MAX_SLOT_COUNT;
+  }
+
   /** Returns for how long the oldest waiting takeover has had no slot; 0 if none waits. */
   long getWaitNanos() {
     Waiter oldest = waiting.peek();

@@ -151,6 +151,12 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
     submitToThread(() -> runEvent(task));
   }
 
+  /** Runs {@code task} periodically, ahead of the queued tasks, until the loop stops. */
+  public void repeatUrgently(long intervalNanos, Runnable task) {
+    protocolExecutor.scheduleWithFixedDelay(
+        () -> runEvent(task), intervalNanos, intervalNanos, NANOSECONDS);
+  }
+
   @Override
   public Cancellable schedule(long delayNanos, Runnable task) {
     Timer timer = new Timer(task);

@@ -17,8 +17,8 @@ final class PageCache {
 
   private final Segment probation = new Segment();
   private final Segment protectedPages = new Segment();
-  private final long limitBytes;
-  private final long protectedLimitBytes;
+  private long limitBytes;
+  private long protectedLimitBytes;
 
   /** Access to a page without a map lookup, for as long as it stays in its segment. */
   static final class Handle {
@@ -61,8 +61,13 @@ final class PageCache {
   }
 
   PageCache(long limitBytes) {
-    this.limitBytes = limitBytes;
-    this.protectedLimitBytes = limitBytes / 8 * 7;
+    setLimitBytes(limitBytes);
+  }
+
+  void setLimitBytes(long newLimitBytes) {
+    limitBytes = newLimitBytes;
+    protectedLimitBytes = newLimitBytes / 8 * 7;
+    evictExcess();
   }
 
   private static long getWeight(Page page) {
@@ -97,6 +102,10 @@ final class PageCache {
       return;
     }
     segment.add(address, page);
+    evictExcess();
+  }
+
+  private void evictExcess() {
     while (protectedPages.sizeBytes > protectedLimitBytes) {
       PageAddress eldest = protectedPages.getEldest();
       Handle handle = requireNonNull(protectedPages.handles.get(eldest));

@@ -34,6 +34,11 @@ public final class PagedStateStore implements StateStore {
     metrics.setGauge("id_merges_running", context::getMergeCount);
   }
 
+  /** Limits the cache to {@code scale} times its size in the settings, and evicts the excess. */
+  public void setCacheScale(double scale) {
+    context.pages.getCache().setLimitBytes((long) (context.settings.cacheBytes() * scale));
+  }
+
   @Override
   public KeyState openState(String key, Snapshot snapshot) throws CorruptObjectException {
     return new PagedKeyState(key, snapshot, context);

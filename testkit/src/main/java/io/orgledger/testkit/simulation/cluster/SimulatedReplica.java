@@ -24,7 +24,7 @@ public final class SimulatedReplica {
   private final SimulatedProcess process;
   private final Metrics metrics = new Metrics();
   private final FalsifiedMembership membership;
-  private final Engine engine;
+  private final LogEngine engine;
   private final Map<String, Long> heldRounds = new HashMap<>();
   private final List<Call> calls = new ArrayList<>();
   private boolean draining;
@@ -68,7 +68,7 @@ public final class SimulatedReplica {
     return process;
   }
 
-  public Engine getEngine() {
+  public LogEngine getEngine() {
     return engine;
   }
 

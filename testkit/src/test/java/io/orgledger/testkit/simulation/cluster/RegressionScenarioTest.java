@@ -152,6 +152,53 @@ class RegressionScenarioTest {
     }
   }
 
+  @Test
+  void refusesColdKeysWithoutQueueingWhileMemoryIsFull() {
+    Scenario scenario =
+        new Scenario(createSettings(ClusterSettings.DEFAULT, 1 << 20, Integer.MAX_VALUE));
+    SimulatedReplica a = scenario.startReplica("a");
+    submitSweep(scenario, a, "first-", 8000, 14_000);
+    scenario.waitUntil(() -> a.getMetric("refused_requests_total{reason=\"overloaded\"}") > 0);
+
+    List<Call> calls = submitSweep(scenario, a, "second-", 2000, 10);
+    scenario.world.runFor(Duration.ofMillis(20));
+
+    assertThat(calls)
+        .filteredOn(call -> call.isDone() && call.getResponse().getErrorCode().equals("overloaded"))
+        .hasSizeGreaterThan(1700);
+  }
+
+  @Test
+  void shrinksStatesAndPageCacheToMemoryScale() {
+    long maxMemoryBytes = 8 << 20;
+    Scenario scenario =
+        new Scenario(createSettings(ClusterSettings.DEFAULT, maxMemoryBytes, Integer.MAX_VALUE));
+    SimulatedReplica a = scenario.startReplica("a");
+    submitSweep(scenario, a, "key-", 500, 30_000).forEach(scenario::waitForResponse);
+    scenario.world.runFor(TIMEOUT);
+    long expectedStateBytes = maxMemoryBytes / 100;
+    long expectedCacheBytes = ClusterSettings.DEFAULT.engine().state().cacheBytes() / 100;
+    assertThat(a.getMetric("state_memory_bytes")).isGreaterThan(expectedStateBytes);
+    assertThat(a.getMetric("page_cache_bytes")).isGreaterThan(expectedCacheBytes);
+
+    a.getProcess().execute(() -> a.getEngine().setMemoryScale(0.01));
+
+    scenario.waitUntil(() -> a.getMetric("state_memory_bytes") <= expectedStateBytes);
+    assertThat(a.getMetric("page_cache_bytes")).isLessThanOrEqualTo(expectedCacheBytes);
+    scenario.saveWrite(a, scenario.createWrite("key-0"));
+  }
+
+  private static List<Call> submitSweep(
+      Scenario scenario, SimulatedReplica replica, String keyPrefix, int keyCount, int valueBytes) {
+    return IntStream.range(0, keyCount)
+        .mapToObj(
+            index ->
+                scenario.cluster.createWrite(
+                    keyPrefix + index, Action.Kind.PUT, 0, valueBytes, /* timestamped= */ true))
+        .map(write -> scenario.cluster.submitWrite(replica, write, Scenario.TIMEOUT))
+        .toList();
+  }
+
   private static ClusterSettings createSettingsWithoutMemory() {
     return createSettings(ClusterSettings.TINY, /* maxMemoryBytes= */ 1, Integer.MAX_VALUE);
   }
