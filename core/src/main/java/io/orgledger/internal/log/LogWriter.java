@@ -57,10 +57,12 @@ public final class LogWriter {
   private Reachability reachability = Reachability.getDefaultInstance();
   private Scheduler.@Nullable Cancellable timer;
   private @Nullable String rootEtag;
+  private StoreClient.@Nullable PendingSwap rootSwap;
   private long sequence;
 
   private boolean committing;
   private boolean confirming;
+  private boolean expedited;
   private boolean closed;
 
   /** Listed for each commit: a reference from the long-lived key would dirty a card per write. */
@@ -155,6 +157,16 @@ public final class LogWriter {
     scheduleCommit();
   }
 
+  /** Starts the next commit without a pause, and hedges it and the running one at once. */
+  public void expediteCommit() {
+    expedited = true;
+    if (rootSwap != null) {
+      rootSwap.sendAttempt();
+    }
+    cancelTimer();
+    scheduleCommit();
+  }
+
   public void setReachability(Reachability reachability) {
     this.reachability = reachability;
   }
@@ -192,7 +204,7 @@ public final class LogWriter {
       long nowNanos = scheduler.getNanos();
       long delayNanos =
           Math.max(
-              pacer.getDelayNanos(pendingWrites.size(), nowNanos),
+              expedited ? 0 : pacer.getDelayNanos(pendingWrites.size(), nowNanos),
               pacer.getSpillDelayNanos(runSet.getSpillingBytes(), nowNanos));
       timer = scheduler.schedule(delayNanos, this::startRequest);
     }
@@ -228,28 +240,34 @@ public final class LogWriter {
         Root.newBuilder().setLogId(logId).setSequence(++sequence).setReachability(reachability);
     List<String> droppedRuns = runSet.fillRoot(root);
     ByteString body = ObjectFormat.ROOT.encode(root.build());
-    store.compareAndSwap(
-        rootName,
-        body,
-        rootEtag,
-        hedging.startPut(),
-        result -> {
-          if (result instanceof StoreClient.Superseded superseded) {
-            handleForeignRoot(superseded.current());
-            return;
-          }
-          rootEtag = ((StoreClient.Swapped) result).etag();
-          long latencyNanos = getCommitStallNanos();
-          hedging.finishPut(latencyNanos);
-          pacer.recordEnd(scheduler.getNanos());
-          commitCount.increment();
-          commitNanos.add(latencyNanos);
-          savedWriteCount.add(writes.size());
-          runSet.deleteRuns(droppedRuns);
-          completeWrites(keys, writes);
-          committing = false;
-          runCallbacks(callbacks);
-        });
+    rootSwap =
+        store.compareAndSwap(
+            rootName,
+            body,
+            rootEtag,
+            hedging.startPut(),
+            result -> {
+              if (result instanceof StoreClient.Superseded superseded) {
+                handleForeignRoot(superseded.current());
+                return;
+              }
+              rootSwap = null;
+              rootEtag = ((StoreClient.Swapped) result).etag();
+              long latencyNanos = getCommitStallNanos();
+              hedging.finishPut(latencyNanos);
+              pacer.recordEnd(scheduler.getNanos());
+              commitCount.increment();
+              commitNanos.add(latencyNanos);
+              savedWriteCount.add(writes.size());
+              runSet.deleteRuns(droppedRuns);
+              completeWrites(keys, writes);
+              committing = false;
+              runCallbacks(callbacks);
+            });
+    if (expedited) {
+      expedited = false;
+      rootSwap.sendAttempt();
+    }
     runSet.startMaintenance();
   }
 

@@ -89,6 +89,11 @@ final class Takeover {
   private @Nullable String unusableEtag;
   private RecordLookups.@Nullable Lookup lookup;
 
+  /** The head put of a planned handoff. */
+  private StoreClient.@Nullable PendingSwap handoffSwap;
+
+  private boolean expedited;
+
   Takeover(Owner owner, String key) {
     this.owner = owner;
     this.key = key;
@@ -117,11 +122,23 @@ final class Takeover {
       holderRefusalCount++;
     }
     calls.add(call);
+    expediteHandoff();
     if (!isRunning()) {
       activityNanos = owner.getNanos();
       transitionTo(State.READING);
       int queuedStepNumber = stepNumber;
       owner.takeoverSlots.acquireSlot(() -> startInSlot(queuedStepNumber));
+    }
+  }
+
+  /** A call that meets a handoff waits for three puts, so the last two are hedged at once. */
+  private void expediteHandoff() {
+    if (handoffSwap != null
+        && !expedited
+        && !calls.isEmpty()
+        && owner.headHedging.tryExpedite(owner.getNanos())) {
+      expedited = true;
+      handoffSwap.sendAttempt();
     }
   }
 
@@ -178,6 +195,7 @@ final class Takeover {
     state = newState;
     stepNumber++;
     lookup = null;
+    handoffSwap = null;
   }
 
   private <T> Consumer<T> inThisStep(Consumer<T> callback) {
@@ -401,21 +419,26 @@ final class Takeover {
     long startNanos = owner.getNanos();
     long hedgeDelayNanos =
         owner.headHedging.startPut() * (cause == Cause.SEALED ? CRASH_HEDGE_FACTOR : 1);
-    getStore()
-        .compareAndSwap(
-            headName,
-            ObjectFormat.HEAD.encode(head),
-            etag,
-            isUrgent() ? hedgeDelayNanos : 0,
-            result -> {
-              owner.headHedging.finishPut(owner.getNanos() - startNanos);
-              if (result instanceof StoreClient.Swapped swapped) {
-                startRound(new StoredHead(head, swapped.etag()), previous.getLogId(), cause);
-              } else {
-                owner.context.metrics().getCounter("takeover_conflicts_total").increment();
-                readHead();
-              }
-            });
+    StoreClient.PendingSwap swap =
+        getStore()
+            .compareAndSwap(
+                headName,
+                ObjectFormat.HEAD.encode(head),
+                etag,
+                isUrgent() ? hedgeDelayNanos : 0,
+                result -> {
+                  owner.headHedging.finishPut(owner.getNanos() - startNanos);
+                  if (result instanceof StoreClient.Swapped swapped) {
+                    startRound(new StoredHead(head, swapped.etag()), previous.getLogId(), cause);
+                  } else {
+                    owner.context.metrics().getCounter("takeover_conflicts_total").increment();
+                    readHead();
+                  }
+                });
+    if (cause == Cause.RELEASED) {
+      handoffSwap = swap;
+      expediteHandoff();
+    }
   }
 
   private void startRound(StoredHead stored, long previousLogId, Cause cause) {
@@ -440,6 +463,9 @@ final class Takeover {
     offers.forEach(held::acknowledgeOffer);
     owner.addHeldKey(held);
     owner.context.history().recordTakeover(event);
+    if (expedited) {
+      owner.log.expediteCommit();
+    }
     finish(router::route);
   }
 

@@ -2,6 +2,8 @@ package io.orgledger.internal.store;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Tracks the latency that a given fraction of one kind of put exceeds. Hedging at that latency adds
  * that fraction of requests, also when the store or the replica is overloaded.
@@ -14,9 +16,13 @@ public final class HedgePolicy {
   /** A burst starts before any of its latencies is known, so only this many puts may be hedged. */
   private static final int MAX_HEDGED_PUTS = 32;
 
+  /** Bounds the puts that are hedged without a delay, since under heavy load all would qualify. */
+  private static final long MIN_EXPEDITE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
   private final double fraction;
   private double delayNanos = MILLISECONDS.toNanos(60);
   private int pendingCount;
+  private @Nullable Long lastExpediteNanos;
 
   /** Creates a policy that hedges {@code fraction} of the puts; 0 turns hedging off. */
   public HedgePolicy(double fraction) {
@@ -26,6 +32,17 @@ public final class HedgePolicy {
   /** Returns the hedge delay of a put that starts now, or 0 for none. */
   public long startPut() {
     return ++pendingCount > MAX_HEDGED_PUTS || fraction == 0 ? 0 : (long) delayNanos;
+  }
+
+  /** Returns whether an operation that a request waits for may be hedged at once. */
+  public boolean tryExpedite(long nowNanos) {
+    if (fraction == 0
+        || (lastExpediteNanos != null
+            && nowNanos - lastExpediteNanos < MIN_EXPEDITE_INTERVAL_NANOS)) {
+      return false;
+    }
+    lastExpediteNanos = nowNanos;
+    return true;
   }
 
   public void finishPut(long latencyNanos) {

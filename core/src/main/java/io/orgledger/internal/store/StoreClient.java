@@ -42,6 +42,12 @@ public final class StoreClient {
    */
   public record Superseded(@Nullable Found current) implements SwapResult {}
 
+  /** A {@link #compareAndSwap} that may still be running. */
+  public interface PendingSwap {
+    /** Sends one more attempt now, unless the outcome is known. */
+    void sendAttempt();
+  }
+
   public StoreClient(ObjectStore store, Scheduler scheduler, BooleanSupplier isActive) {
     this.store = store;
     this.scheduler = scheduler;
@@ -92,13 +98,15 @@ public final class StoreClient {
    *
    * @param hedgeDelayNanos time without an outcome before another attempt, doubling; 0 for none
    */
-  public void compareAndSwap(
+  public PendingSwap compareAndSwap(
       String name,
       ByteString body,
       @Nullable String expectedEtag,
       long hedgeDelayNanos,
       Consumer<SwapResult> callback) {
-    new Swap(name, body, expectedEtag, callback).start(hedgeDelayNanos);
+    Swap swap = new Swap(name, body, expectedEtag, callback);
+    swap.start(hedgeDelayNanos);
+    return swap;
   }
 
   /** Lists every name that starts with {@code prefix}. */
@@ -183,7 +191,7 @@ public final class StoreClient {
   }
 
   /** One compare-and-swap with all its attempts (safety rule 10). */
-  private final class Swap {
+  private final class Swap implements PendingSwap {
     private static final int MAX_HEDGE_COUNT = 3;
 
     private final String name;
@@ -218,7 +226,8 @@ public final class StoreClient {
       return !finished && isActive.getAsBoolean();
     }
 
-    private void sendAttempt() {
+    @Override
+    public void sendAttempt() {
       if (!isPending()) {
         return;
       }
