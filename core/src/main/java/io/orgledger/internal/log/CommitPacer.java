@@ -18,7 +18,7 @@ final class CommitPacer {
   private static final long MAX_BUSY_INTERVAL_NANOS = MILLISECONDS.toNanos(35);
 
   /** Below this many writes per put the interval grows, up to twice its setting. */
-  private static final double ECONOMIC_BATCH_WRITES = 16;
+  private static final double ECONOMIC_BATCH_WRITES = 14;
 
   /** Batches this small come from a few sequential callers, whom a longer interval only slows. */
   private static final double INTERACTIVE_BATCH_WRITES = 4;

@@ -254,6 +254,8 @@ public final class LogWriter {
               rootSwap = null;
               rootEtag = ((StoreClient.Swapped) result).etag();
               long latencyNanos = getCommitStallNanos();
+              expedited |=
+                  hasOverdueWrites(latencyNanos) && hedging.tryExpedite(scheduler.getNanos());
               hedging.finishPut(latencyNanos);
               pacer.recordEnd(scheduler.getNanos());
               commitCount.increment();
@@ -269,6 +271,18 @@ public final class LogWriter {
       rootSwap.sendAttempt();
     }
     runSet.startMaintenance();
+  }
+
+  /**
+   * Returns whether a slow put has delayed the next one, whose writes then form the latency tail. A
+   * full batch is too large to be sent twice for that.
+   */
+  private boolean hasOverdueWrites(long putLatencyNanos) {
+    int writeCount = pendingWrites.size();
+    return hedging.isSlow(putLatencyNanos)
+        && writeCount > 0
+        && !CommitPacer.isBatchFull(writeCount)
+        && pacer.getDelayNanos(writeCount, scheduler.getNanos()) < 0;
   }
 
   /** Answers the writes in order of arrival, and before the callback of their round's release. */

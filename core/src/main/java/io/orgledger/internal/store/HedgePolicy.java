@@ -45,9 +45,13 @@ public final class HedgePolicy {
     return true;
   }
 
+  public boolean isSlow(long latencyNanos) {
+    return latencyNanos > delayNanos;
+  }
+
   public void finishPut(long latencyNanos) {
     pendingCount--;
-    delayNanos *= 1 + QUANTILE_STEP * ((latencyNanos > delayNanos ? 1 : 0) - fraction);
+    delayNanos *= 1 + QUANTILE_STEP * ((isSlow(latencyNanos) ? 1 : 0) - fraction);
     delayNanos = Math.max(MIN_DELAY_NANOS, Math.min(MAX_DELAY_NANOS, delayNanos));
   }
 }
