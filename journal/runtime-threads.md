@@ -44,5 +44,6 @@ reaches them; that gain was not measured separately.
 
 - After a 412 from MinIO, the next request on that connection failed with "Connection was closed",
   in both runs that kept it. The adapter now retires a connection after a 412, and three runs were clean.
+  Doing so for every store was a mistake: each hedged put has a rejected attempt, so a replica opened two connections a second. It now applies only to `Server: MinIO`.
 - A ranged GET past the end (416) was first a failure, which would have retried a truncated page for
   ever. It is now an empty read, which the decoder reports as corruption.
