@@ -64,10 +64,12 @@ final class LogSealer {
 
   private final MembershipContext context;
   private final Consumer<Member> onSealed;
+  private final Metrics.Counter unreadableCount;
 
   LogSealer(MembershipContext context, Consumer<Member> onSealed) {
     this.context = context;
     this.onSealed = onSealed;
+    unreadableCount = context.metrics.getCounter("unreadable_roots_total");
     for (Reason reason : Reason.values()) {
       getSealCounter(reason);
     }
@@ -138,7 +140,7 @@ final class LogSealer {
     try {
       root = ObjectFormat.decodeRoot(logId, object.body());
     } catch (CorruptObjectException e) {
-      context.metrics.getCounter("unreadable_roots_total").increment();
+      unreadableCount.increment();
       LOGGER.error(
           "cannot seal log {}; its keys are unavailable: {}", formatLogId(logId), e.getMessage());
       // Keys in other logs must not be placed on a member that can never be sealed.

@@ -1,5 +1,6 @@
 package io.orgledger.internal.ownership;
 
+import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.log.LogReaderCache;
 import io.orgledger.internal.log.LogWriter;
 import io.orgledger.internal.membership.Member;
@@ -54,6 +55,7 @@ public final class Owner {
   final Recoverer recoverer;
   private final NoTakeoverReads noTakeoverReads;
   private final Member self;
+  private final Metrics.Counter corruptionCount;
   private final Map<String, HeldKey> heldKeys = new LinkedHashMap<>();
   private final HeldKeyIndex heldKeyIndex;
   private final Map<String, Takeover> takeovers = new LinkedHashMap<>();
@@ -66,6 +68,7 @@ public final class Owner {
     this.context = context;
     this.self = self;
     this.log = log;
+    corruptionCount = context.metrics().getCounter("corrupt_objects_total");
     heldKeyIndex = new HeldKeyIndex(self.logId());
     outbox = context.router().getOutbox();
     takeoverStore = createStoreClient(context, Priority.TAKEOVER);
@@ -322,7 +325,7 @@ public final class Owner {
   /** Logs and counts damaged stored state, and returns the answer to the requests that need it. */
   Response reportCorruption(String reason) {
     LOGGER.error("Stored state is unusable and is left unchanged: {}", reason);
-    context.metrics().getCounter("corrupt_objects_total").increment();
+    corruptionCount.increment();
     return Refusals.createCorrupt(reason);
   }
 
