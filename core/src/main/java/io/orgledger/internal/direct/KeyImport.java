@@ -53,7 +53,7 @@ final class KeyImport {
 
   private ImportedState.@Nullable Content createContent() {
     try {
-      KeyState emptyState = operation.session.openEmptyState(key);
+      KeyState emptyState = operation.session.states.openEmptyState(key);
       var transaction = new ImportedState(key, emptyState, operation.scheduler.getWallMillis());
       function.accept(transaction);
       return transaction.finish();

@@ -2,12 +2,9 @@ package io.orgledger.internal.direct;
 
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.log.StoredKeyLoader;
-import io.orgledger.internal.proto.Snapshot;
-import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.PagedStateStore;
 import io.orgledger.internal.state.StateSettings;
 import io.orgledger.internal.state.StateStore;
-import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.StoreClient;
 
 /**
@@ -42,13 +39,5 @@ final class StoreSession {
     loader =
         new StoredKeyLoader(
             client, states, Runtime.getRuntime().maxMemory() / LOG_CACHE_HEAP_DIVISOR);
-  }
-
-  KeyState openEmptyState(String key) {
-    try {
-      return states.openState(key, Snapshot.getDefaultInstance());
-    } catch (CorruptObjectException e) {
-      throw new IllegalStateException("the empty snapshot must be valid", e);
-    }
   }
 }

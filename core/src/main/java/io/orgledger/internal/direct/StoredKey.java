@@ -61,7 +61,7 @@ final class StoredKey {
       reading.onLoaded.accept(new StoredKey(reading, loaded.round(), loaded.state()));
     } else {
       reading.onLoaded.accept(
-          new StoredKey(reading, 0, operation.session.openEmptyState(reading.key)));
+          new StoredKey(reading, 0, operation.session.states.openEmptyState(reading.key)));
     }
   }
 

@@ -13,7 +13,6 @@ import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
-import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.PagePins;
 import io.orgledger.internal.store.CorruptObjectException;
@@ -258,12 +257,7 @@ final class Takeover {
       fail("object " + headName + ": absent, but a log lists its key");
       return;
     }
-    KeyState emptyState;
-    try {
-      emptyState = owner.context.stateStore().openState(key, Snapshot.getDefaultInstance());
-    } catch (CorruptObjectException e) {
-      throw new IllegalStateException("the empty snapshot is invalid", e);
-    }
+    KeyState emptyState = owner.context.stateStore().openEmptyState(key);
     if (calls.stream().anyMatch(call -> call.isWrite() && !call.isAnswered())) {
       writeHead(Head.getDefaultInstance(), null, emptyState, Cause.CREATED);
       return;

@@ -10,6 +10,14 @@ public interface StateStore {
   /** Opens {@code snapshot} without I/O; the default instance is the empty state at version 0. */
   KeyState openState(String key, Snapshot snapshot) throws CorruptObjectException;
 
+  default KeyState openEmptyState(String key) {
+    try {
+      return openState(key, Snapshot.getDefaultInstance());
+    } catch (CorruptObjectException e) {
+      throw new IllegalStateException("the empty snapshot must be valid", e);
+    }
+  }
+
   /** Caches the pages of {@code hint} as far as they exist, then runs {@code onDone}. */
   void warmCache(String key, WarmHint hint, Runnable onDone);
 
