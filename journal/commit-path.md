@@ -55,3 +55,25 @@ With full-size keys the owner read p99 was 158 ms, against 137 ms for writes: 1,
 each read asked for its confirmation only afterwards. Small keys had hidden this. Rule 7 needs a request that began
 after the read arrived, so the confirmation now starts with the first page miss. Three runs gave 137, 138 and 138 ms;
 the old figure is from one run on another machine of the same type.
+
+## Hedging the commit after a slow one
+
+On one-core virtual machines the steady p99 was 159 to 163 ms, against 136 ms on one machine. A commit took only 3 ms longer there (42 ms on average); the rest is the
+client's path and the tails of both. The cost had 20% of margin, so the question was which requests buy the most p99.
+
+A write in the tail waits for two slow puts in a row. A throwaway Monte Carlo model of the commit loop compared the policies:
+
+| Policy | p99 ms | p99.99 ms | Root puts a second |
+| --- | ---: | ---: | ---: |
+| Hedge after 64 ms | 137 | 193 | 20.5 |
+| Hedge after 50 ms | 130 | 181 | 23.0 |
+| Hedge after 64 ms, less twice the time by which the previous put overran the interval | 130 | 174 | 22.3 |
+| An interval of 45 ms | 136 | 193 | 22.0 |
+
+The third is the best buy, but in that form every put of an overloaded replica would be sent twice. The rule that was built is its coarse version: the put after one of the slowest tenth is
+sent twice at once, which bounds the extra puts at 10%. In `orgledger model` it took the p99 from 136 to 130 ms and the p99.99 from 194 to 180 ms, and the cost from $0.340 to $0.368.
+On 100 machines the p99 through six restarts went from 163 ms in two runs to 157 ms in one.
+
+At 1,000 replicas puts rarely overrun their longer interval. Stretching that to 14 writes a put instead of 16 took the modelled p99 from 167 to 162 ms, and the cost from $0.439 to $0.470; this run had both changes.
+
+Two simultaneous conditional puts may both be answered with 409 by S3, which is retried after 5 to 10 ms. How often that happens there was not measured.

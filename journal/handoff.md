@@ -101,3 +101,12 @@ credit, offer and acknowledgement. A successor now grants up to 16 keys of one h
 `LargeFleetScenarioTest` that by itself raises the keys per credit message from 2.7 to over 7. The price is that one slow page read delays 15 other credits; no write waits for those.
 
 With [shared connections](peer-transport.md) too, the bracketed handoff p99 of restarts at 400 replicas was 354 ms at 794bea1 and 385 ms at 4210b54, before any crash, against 737 ms at 96b6101 (one run each, on different machines).
+
+## Hedging for a waiting write
+
+A write that arrives as a release is committed waits for that put, the head put, the successor's running commit and its next one. Only about one key in a hundred has such a write, so
+sending the last three twice at once, and skipping the commit interval, costs almost nothing. Under heavy load every key has one, hence the limit of ten keys a second.
+
+In a throwaway simulation of twelve drains, writes that arrived while no replica held their key took 60 ms at p50 and 114 ms at p90, against 104 and 150 ms (185 and 228 writes).
+On 100 one-core machines, in one run each with six restarts, the p99 of `handoff` went from 224 to 207 ms. **The bracketed p99 did not move**: 255 and 258 ms, of about 450 writes each.
+There the slowest writes come from the first seconds of a joiner on a slow core, judging by their times.

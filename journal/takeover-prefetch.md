@@ -71,3 +71,13 @@ was not measured by itself.
   100 ms, and shorten the tolerated store stall from 1.2 to 1.1 s, so it was left.
 - Requests that entered at the faulty replica get no hint, and read their heads after the seal.
 - A hint arrives 0.6 to 0.8 s after the fault, so `kill -9` gains nothing.
+
+## Large fleets
+
+Hints were first turned off above 64 replicas, in a series whose stalls later proved to have [another cause](slow-replica.md#at-400-replicas). At 400 replicas a pause then took 2.03 s, and a partition 2.15 s.
+
+Turning them on again does not help the Java client. It waits 500 ms before it bypasses a silent owner, and the bypass replica waits another 700 ms before it hints, by which time the seal is due.
+So the client sends the hint itself, over the connection that it already has to the successor. It does so for 1.5 s only, since a replica that is silent towards one client is never sealed. A successor accepts 32 keys
+of 4 logs in 3 s, which bounds the reads that false suspicions can add.
+
+On 100 machines, three pauses had a first-second p99 of 1.47 to 1.61 s before, and nine had 1.35 to 1.57 s afterwards. In the first run with hints, 1,517 of 1,521 prefetches were used.
