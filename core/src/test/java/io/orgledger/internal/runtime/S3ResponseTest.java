@@ -75,6 +75,24 @@ class S3ResponseTest {
   }
 
   @Test
+  void reusesConnectionAfterRejectedPutUnlessServerIsMinio() throws Exception {
+    ObjectStore store =
+        createStore(newLocation("http://127.0.0.1:" + startServer(new HttpServerOptions())));
+    for (String serverName : List.of("AmazonS3", "MinIO")) {
+      handler =
+          request -> request.response().setStatusCode(412).putHeader("Server", serverName).end();
+      assertThat(replaceObject(store)).isEqualTo(new ObjectStore.Rejected());
+      var firstConnection = lastRequest.connection();
+
+      assertThat(replaceObject(store)).isEqualTo(new ObjectStore.Rejected());
+
+      assertThat(lastRequest.connection() == firstConnection)
+          .as("connection to %s is reused", serverName)
+          .isEqualTo(!serverName.equals("MinIO"));
+    }
+  }
+
+  @Test
   void retriesOnlyTransientErrorsAtStartUp() {
     assertThat(List.of("400 RequestTimeout Idle", "409 ConditionalRequestConflict", "503 SlowDown"))
         .noneMatch(reason -> S3Replies.isPermanent(new Failed("status " + reason, false)));
