@@ -26,3 +26,6 @@ Maven repository. Each build has its own directory, because overwriting a jar br
 
 The shards of a store are probed in parallel. In sequence each cost five round trips, about 0.16 s on the `s3-standard` model by
 calculation. [warm-up.md](warm-up.md) has the later experiments with the start.
+
+On twelve otherwise idle one-core virtual machines, 36 starts took 1.7 to 4.3 s, by the machine, and about 85% of that was user CPU. The guess that page faults made them slow was wrong: transparent huge pages, a 12 MB young
+generation and the serial collector changed nothing. In a profile on another machine the compiler took 39%, which is the work that the warm-up exists to do before the first request.
