@@ -85,7 +85,7 @@ final class ReplicaOptions {
   @Option(
       names = "--commit-interval-ms",
       paramLabel = "MS",
-      description = "The least time between commits; longer is cheaper and slower. Default: 50.")
+      description = "The usual time between commits; longer is cheaper and slower. Default: 50.")
   @Nullable Long commitIntervalMillis;
 
   @Option(

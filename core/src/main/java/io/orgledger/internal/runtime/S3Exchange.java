@@ -107,9 +107,8 @@ final class S3Exchange {
     }
     if (response.statusCode() == 412 && "MinIO".equals(response.getHeader(HttpHeaders.SERVER))) {
       // MinIO closes the connection after a rejected put without announcing it, which would fail
-      // the next request. A graceful shutdown removes the connection from the pool now. Other
-      // stores
-      // keep it, since every hedged put has a rejected attempt.
+      // the next request. A graceful shutdown removes the connection from the pool now.
+      // Other stores keep it, since every hedged put has a rejected attempt.
       response.request().connection().shutdown();
     }
     ByteBuf body = Unpooled.buffer((int) Math.min(length, MAX_INITIAL_BUFFER_BYTES));
