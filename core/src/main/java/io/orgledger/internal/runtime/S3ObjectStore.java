@@ -262,10 +262,11 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   private <T> Outcome<T> reportFailure(Failed failure, Function<Failed, T> failureMapper) {
-    if (!loop.isStopped()) {
+    boolean isStoreFailure = !S3Replies.isConflict(failure);
+    if (isStoreFailure && !loop.isStopped()) {
       warningLog.logWarning("request to {} failed: {}", shard, failure.reason());
     }
-    return new Outcome<>(failureMapper.apply(failure), 0, true);
+    return new Outcome<>(failureMapper.apply(failure), 0, isStoreFailure);
   }
 
   private record Outcome<T>(T result, int receivedBytes, boolean failed) {}

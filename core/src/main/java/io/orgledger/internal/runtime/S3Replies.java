@@ -32,6 +32,11 @@ final class S3Replies {
             "(?s)" + STATUS_REASON_PREFIX + "(30[18]|40[013-5]|501)\\b(?! RequestTimeout\\b).*");
   }
 
+  /** Returns whether a put overlapped another, as the attempts of a hedged put often do. */
+  static boolean isConflict(Failed failure) {
+    return failure.reason().startsWith(STATUS_REASON_PREFIX + "409 ConditionalRequestConflict");
+  }
+
   static @Nullable GetResult parseGetReply(GetRequest request, Reply reply) {
     // A server may answer 200 to a range that covers the whole object.
     boolean isWholeObjectExpected =

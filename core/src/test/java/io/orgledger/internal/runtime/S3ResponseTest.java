@@ -50,6 +50,7 @@ class S3ResponseTest {
   private static final String NO_SUCH_KEY = "<Error><Code>NoSuchKey</Code></Error>";
 
   private final EventLoop loop = new EventLoop(Throwable::printStackTrace, false);
+  private final Metrics metrics = new Metrics();
   private volatile Handler<HttpServerRequest> handler;
   private volatile HttpServerRequest lastRequest;
 
@@ -90,6 +91,20 @@ class S3ResponseTest {
           .as("connection to %s is reused", serverName)
           .isEqualTo(!serverName.equals("MinIO"));
     }
+  }
+
+  @Test
+  void failsConflictingPutWithoutCountingStoreFailure() throws Exception {
+    ObjectStore store =
+        createStore(newLocation("http://127.0.0.1:" + startServer(new HttpServerOptions())));
+
+    setResponse(409, "<Error><Code>ConditionalRequestConflict</Code></Error>");
+    assertThat(replaceObject(store)).isInstanceOf(Failed.class);
+    assertThat(metrics.getValues()).containsEntry("store_failures_total", 0L);
+
+    setResponse(409, "<Error><Code>InvalidBucketState</Code></Error>");
+    assertThat(replaceObject(store)).isInstanceOf(Failed.class);
+    assertThat(metrics.getValues()).containsEntry("store_failures_total", 1L);
   }
 
   @Test
@@ -455,7 +470,7 @@ class S3ResponseTest {
   private ObjectStore createStore(StoreLocation.Builder builder) {
     StoreLocation location = builder.build();
     S3Signer signer = new S3Signer(loop.getStoreContext(), location);
-    return new S3ObjectStore(loop, location, location.getShards().get(0), signer, new Metrics());
+    return new S3ObjectStore(loop, location, location.getShards().get(0), signer, metrics);
   }
 
   private static GetResult getObject(ObjectStore store) throws Exception {
