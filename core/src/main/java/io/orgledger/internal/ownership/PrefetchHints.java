@@ -10,6 +10,13 @@ import java.util.Set;
 
 /** Tells successors which keys have calls waiting at a suspect; see {@link TakeoverPrefetches}. */
 final class PrefetchHints {
+  /**
+   * More pending calls indicate overload, where most suspicions are false and their reads halve the
+   * goodput (journal/throughput.md). Below the backlog that the HTTP server of a 512 MB heap
+   * admits.
+   */
+  private static final int MAX_PENDING_CALL_COUNT = 3000;
+
   private final Membership membership;
   private final PendingCalls pending;
   private final PeerOutbox outbox;
@@ -22,7 +29,8 @@ final class PrefetchHints {
 
   /** Sends one hint for each call that waits at a suspect among {@code unresponsiveLogIds}. */
   void sendHints(Set<Long> unresponsiveLogIds) {
-    if (!TakeoverPrefetches.isAffordable(membership.getView(), unresponsiveLogIds.size())) {
+    if (pending.getCount() > MAX_PENDING_CALL_COUNT
+        || !TakeoverPrefetches.isAffordable(membership.getView(), unresponsiveLogIds.size())) {
       return;
     }
     Set<Long> suspectLogIds = new HashSet<>(unresponsiveLogIds);

@@ -10,6 +10,7 @@ import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.StoreRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,6 +107,18 @@ class PrefetchScenarioTest {
 
     assertThat(scenario.getHead().getLogId()).isEqualTo(holderLogId);
     assertThat(successor.getMetric("takeover_prefetches_total")).isLessThan(keys.size());
+  }
+
+  @Test
+  void takesOverWithoutPrefetchWhenEntryPointIsOverloaded() {
+    scenario.isolateReplica(holder);
+    List<Call> calls = submitWrites(entryPoint, Collections.nCopies(3001, KEY));
+
+    calls.forEach(scenario::waitForResponse);
+
+    assertThat(calls).allMatch(Call::isAcknowledged);
+    assertThat(scenario.getHead().getLogId()).isEqualTo(successor.getLogId());
+    assertThat(successor.getMetric("takeover_prefetches_total")).isZero();
   }
 
   @Test
