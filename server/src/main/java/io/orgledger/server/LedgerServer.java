@@ -3,6 +3,7 @@ package io.orgledger.server;
 import io.orgledger.api.Replica;
 import io.orgledger.server.endpoint.Endpoints;
 import io.orgledger.server.http.AccessControl;
+import io.orgledger.server.http.ConnectionLimit;
 import io.orgledger.server.http.EventBudget;
 import io.orgledger.server.http.EventLoops;
 import io.orgledger.server.http.RequestBudget;
@@ -33,10 +34,12 @@ public final class LedgerServer implements AutoCloseable {
 
   private final Vertx vertx;
   private final ServerSettings settings;
+  private final ConnectionLimit connectionLimit;
   private final List<HttpServer> listeners = new CopyOnWriteArrayList<>();
 
-  private LedgerServer(ServerSettings settings) {
+  private LedgerServer(ServerSettings settings, ConnectionLimit connectionLimit) {
     this.settings = settings;
+    this.connectionLimit = connectionLimit;
     vertx = EventLoops.newVertx(settings.threadCount());
   }
 
@@ -46,9 +49,14 @@ public final class LedgerServer implements AutoCloseable {
    * @throws IllegalStateException if the address cannot be bound or the TLS files cannot be used
    */
   public static LedgerServer start(Replica replica, ServerSettings settings) {
+    return start(replica, settings, new ConnectionLimit(Runtime.getRuntime().maxMemory()));
+  }
+
+  static LedgerServer start(
+      Replica replica, ServerSettings settings, ConnectionLimit connectionLimit) {
     RequestBudget budget = new RequestBudget(settings.maxInFlightBytes());
     Router router = Endpoints.newRouter(replica, budget);
-    LedgerServer server = new LedgerServer(settings);
+    LedgerServer server = new LedgerServer(settings, connectionLimit);
     try {
       EventLoops.waitFor(
           server.vertx.deployVerticle(
@@ -91,6 +99,7 @@ public final class LedgerServer implements AutoCloseable {
     int port = settings.address().getPort();
     return vertx
         .createHttpServer(newOptions())
+        .connectionHandler(connectionLimit::admitConnection)
         .requestHandler(dispatcher::dispatchRequest)
         .invalidRequestHandler(dispatcher::refuseMalformedRequest)
         // A negative port makes the event loops share one free port.

@@ -10,7 +10,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.api.InMemoryCluster;
 import io.orgledger.ledger.Ledger;
+import io.orgledger.server.http.ConnectionLimit;
 import io.orgledger.server.webhook.WebhookSender;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -79,6 +81,36 @@ class LedgerServerTest {
       JsonNode next = api.sendWrite("POST", "/v1/orgs/a/invoices", invoice).expectStatus(201);
       assertThat(next.get("number").asInt()).isEqualTo(2);
     }
+  }
+
+  @Test
+  void closesConnectionsOverTheLimitUntilAnotherCloses() throws Exception {
+    ServerSettings settings = new ServerSettings(FREE_PORT, null, null, null, null, 1, 1 << 20);
+    ConnectionLimit oneConnection = new ConnectionLimit(/* heapBytes= */ 8192);
+    try (LedgerServer server = LedgerServer.start(cluster.getReplica(0), settings, oneConnection)) {
+      int port = URI.create(server.getUrl()).getPort();
+      try (Socket first = new Socket(FREE_PORT.getAddress(), port)) {
+        assertThat(isRequestAnswered(first)).isTrue();
+        assertThat(isNewConnectionServed(port)).isFalse();
+        assertThat(isNewConnectionServed(port)).isFalse();
+        assertThat(isRequestAnswered(first)).isTrue();
+      }
+      waitUntil(() -> isNewConnectionServed(port));
+    }
+  }
+
+  private static boolean isNewConnectionServed(int port) {
+    try (Socket socket = new Socket(FREE_PORT.getAddress(), port)) {
+      return isRequestAnswered(socket);
+    } catch (IOException reset) {
+      return false;
+    }
+  }
+
+  private static boolean isRequestAnswered(Socket socket) throws IOException {
+    socket.setSoTimeout(10_000);
+    socket.getOutputStream().write("GET /healthz HTTP/1.1\r\nHost: a\r\n\r\n".getBytes(US_ASCII));
+    return socket.getInputStream().read() != -1;
   }
 
   @Test
