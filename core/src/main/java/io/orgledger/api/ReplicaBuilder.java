@@ -38,7 +38,7 @@ public final class ReplicaBuilder {
   private @Nullable String apiToken;
   private @Nullable String adminToken;
   private @Nullable Executor callbackExecutor;
-  private Consumer<OrgledgerException> fatalErrorHandler = error -> {};
+  private @Nullable Consumer<OrgledgerException> fatalErrorHandler;
   private Duration startTimeout = Duration.ofSeconds(60);
   private Duration requestTimeout = Duration.ofSeconds(10);
   private Duration maxViewDelay = Duration.ZERO;
@@ -153,6 +153,8 @@ public final class ReplicaBuilder {
    * another process has taken its name, full garbage collections have taken over half of 15
    * seconds, or an internal check has failed. The replica stays unavailable, so the usual reaction
    * is to exit. The error is logged in any case.
+   *
+   * <p>Without a handler, full collections do not stop the replica, since nothing would restart it.
    */
   public ReplicaBuilder setFatalErrorHandler(Consumer<OrgledgerException> fatalErrorHandler) {
     this.fatalErrorHandler = fatalErrorHandler;

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class FullHeapTest {
   @Test
-  void lowersMemoryLimitsAndThenStopsWhileFullCollectionsContinue(@TempDir Path directory)
+  void lowersMemoryLimitsAndThenStopsOnlyReplicaWithFatalErrorHandler(@TempDir Path directory)
       throws Exception {
     Path outputFile = directory.resolve("output");
     Process process =
@@ -34,17 +34,20 @@ class FullHeapTest {
     }
 
     assertThat(Files.readString(outputFile))
-        .containsSubsequence("limits are at most 30%", "fatal error", "full garbage collections");
+        .containsSubsequence("limits are at most 30%", "fatal error", "full garbage collections")
+        .contains("ready without handler: true");
   }
 
-  /** Retains 70% of its heap, and requests full collections until its replica stops. */
+  /** Retains 70% of its heap, and requests full collections until a replica has stopped. */
   static final class ThrashingApplication {
     private ThrashingApplication() {}
 
     public static void main(String[] arguments) throws InterruptedException {
       CompletableFuture<OrgledgerException> fatalError = new CompletableFuture<>();
       byte[][] retainedArrays = new byte[700_000][112];
-      try (InMemoryCluster cluster = new InMemoryCluster()) {
+      try (InMemoryCluster cluster = new InMemoryCluster();
+          InMemoryCluster otherCluster = new InMemoryCluster()) {
+        Replica replicaWithoutHandler = otherCluster.addReplica(builder -> {});
         Replica replica =
             cluster.addReplica(builder -> builder.setFatalErrorHandler(fatalError::complete));
         while (replica.getMetrics().join().getOrDefault("memory_limit_percent", 100L) > 30) {
@@ -55,6 +58,12 @@ class FullHeapTest {
           collectGarbage();
         }
         System.out.println("fatal error: " + fatalError.join().getMessage());
+        // The two replicas' windows of 5 s are not aligned.
+        long endNanos = System.nanoTime() + SECONDS.toNanos(6);
+        while (System.nanoTime() - endNanos < 0) {
+          collectGarbage();
+        }
+        System.out.println("ready without handler: " + replicaWithoutHandler.isReady());
       } finally {
         Reference.reachabilityFence(retainedArrays);
       }

@@ -17,7 +17,7 @@ public record ReplicaSettings(
     Application application,
     @Nullable Executor callbackExecutor,
     List<OwnershipListener> ownershipListeners,
-    Consumer<OrgledgerException> fatalErrorHandler,
+    @Nullable Consumer<OrgledgerException> fatalErrorHandler,
     Duration startTimeout,
     Duration requestTimeout,
     Duration maxViewDelay,

@@ -187,7 +187,8 @@ final class RunningReplica implements Engine.Listener {
   private void pollHeap() {
     heapMonitor.pollCollections();
     engine.setMemoryScale(heapMonitor.getMemoryScale());
-    if (heapMonitor.isThrashing()) {
+    // Without a handler nothing restarts the replica, whereas the application's heap may recover.
+    if (heapMonitor.isThrashing() && settings.fatalErrorHandler() != null) {
       fail(HeapMonitor.THRASHING_REASON, null);
     }
   }
@@ -213,7 +214,10 @@ final class RunningReplica implements Engine.Listener {
     loop.close();
     if (wasStarted) {
       LOG.error("replica {} stopped: {}", settings.name(), reason, cause);
-      callbackExecutor.execute(() -> settings.fatalErrorHandler().accept(exception));
+      Consumer<OrgledgerException> handler = settings.fatalErrorHandler();
+      if (handler != null) {
+        callbackExecutor.execute(() -> handler.accept(exception));
+      }
     }
   }
 
