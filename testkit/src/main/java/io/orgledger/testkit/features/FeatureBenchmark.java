@@ -1,8 +1,10 @@
 package io.orgledger.testkit.features;
 
+import io.orgledger.api.Replica;
 import io.orgledger.api.StoreAccessSettings;
 import io.orgledger.api.StoreWriter;
 import io.orgledger.client.OrgledgerClient;
+import io.orgledger.ledger.Ledger;
 import io.orgledger.testkit.bench.Deployment;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -33,13 +35,22 @@ public record FeatureBenchmark(Deployment deployment, int sampleCount, PrintWrit
         "warm_p50_ms",
         "warm_max_ms");
     try (OrgledgerClient client = deployment.createClient();
+        Replica embedded =
+            Replica.newBuilder()
+                .setName("embedded")
+                .setStore(deployment.getStore().location())
+                .addApplication(Ledger.newApplication())
+                .build();
         StoreWriter writer =
             StoreWriter.open(deployment.getStore().location(), StoreAccessSettings.DEFAULT)) {
+      embedded.start();
       var httpCalls = new HttpCalls(deployment.getReplicaUrls().get(0));
       for (Feature feature : features) {
         for (int factor : SIZE_FACTORS) {
           int size = feature.getBaseSize() * factor;
-          measureRow(writer, feature, size, "client", new ClientCalls(client));
+          measureRow(
+              writer, feature, size, "library", new JavaCalls(embedded::submit, embedded::query));
+          measureRow(writer, feature, size, "client", new JavaCalls(client::submit, client::query));
           measureRow(writer, feature, size, "http", httpCalls);
         }
       }

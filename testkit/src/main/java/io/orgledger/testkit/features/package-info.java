@@ -1,2 +1,2 @@
-/** Times single calls of the ledger's features, through the Java client and through HTTP. */
+/** Times single calls of the ledger's features, through the library, the Java client and HTTP. */
 package io.orgledger.testkit.features;

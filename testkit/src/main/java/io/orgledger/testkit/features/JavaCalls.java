@@ -1,9 +1,11 @@
 package io.orgledger.testkit.features;
 
+import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
 import io.orgledger.api.Query;
+import io.orgledger.api.QueryResult;
 import io.orgledger.api.RequestId;
-import io.orgledger.client.OrgledgerClient;
+import io.orgledger.api.WriteResult;
 import io.orgledger.ledger.entry.Entries;
 import io.orgledger.ledger.entry.Transactions;
 import io.orgledger.ledger.invoice.Invoices;
@@ -12,18 +14,28 @@ import io.orgledger.ledger.proto.PageRequest;
 import io.orgledger.ledger.proto.TransactionRequest;
 import io.orgledger.ledger.usage.Usage;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.ToIntFunction;
 
-/** The calls through the Java client. */
-record ClientCalls(OrgledgerClient client) implements LedgerCalls {
+/** The calls through the Java client or an embedded replica, whose methods are alike. */
+record JavaCalls(CommandSender commands, QuerySender queries) implements LedgerCalls {
+  interface CommandSender {
+    <I, R> CompletableFuture<WriteResult<R>> submit(
+        String key, RequestId id, Command<I, R> command, I input);
+  }
+
+  interface QuerySender {
+    <I, R> CompletableFuture<QueryResult<R>> query(String key, Query<I, R> query, I input);
+  }
+
   @Override
   public int readUsage(String org) {
-    return client.query(org, Usage.READ, Empty.INSTANCE).join().requireValue().meters().size();
+    return queries.query(org, Usage.READ, Empty.INSTANCE).join().requireValue().meters().size();
   }
 
   @Override
   public int readEntry(String org, String name) {
-    return client.query(org, Entries.GET, name).join().requireValue().getValueJson().length();
+    return queries.query(org, Entries.GET, name).join().requireValue().getValueJson().length();
   }
 
   @Override
@@ -38,7 +50,7 @@ record ClientCalls(OrgledgerClient client) implements LedgerCalls {
 
   @Override
   public int createInvoice(String org, int lineCount) {
-    return client
+    return commands
         .submit(org, RequestId.random(), Invoices.CREATE, Feature.createInvoiceRequest(lineCount))
         .join()
         .requireValue()
@@ -52,7 +64,7 @@ record ClientCalls(OrgledgerClient client) implements LedgerCalls {
       request.addConditionsBuilder().setName(name).setExists(true);
       request.addOperationsBuilder().setName(name).setPutJson(valueJson);
     }
-    return client
+    return commands
         .submit(org, RequestId.random(), Transactions.APPLY, request.build())
         .join()
         .requireValue()
@@ -63,7 +75,7 @@ record ClientCalls(OrgledgerClient client) implements LedgerCalls {
     var request = PageRequest.newBuilder().setLimit(PAGE_LIMIT);
     int itemCount = 0;
     do {
-      Page page = client.query(org, query, request.build()).join().requireValue();
+      Page page = queries.query(org, query, request.build()).join().requireValue();
       itemCount += counter.applyAsInt(page);
       request.setCursor(page.getNextCursor());
     } while (!request.getCursor().isEmpty());
