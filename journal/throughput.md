@@ -404,6 +404,72 @@ runs had GC pauses of up to 235 to 272 ms, against 146 ms at facfe4f, and 67,000
 47,000 GETs. An untested hypothesis is that the larger young generation lengthens the pauses, which cause false suspicions,
 whose prefetches are cancelled too late. No run was profiled.
 
+## Fifth pass: prefetches after false suspicions
+
+### Cause
+
+Two runs of `overload` with 10 replicas on 10 cores of a shared machine recorded store requests by the second. One had a
+profiler, and the other logged CPU by thread and deoptimizations. **Every deep dip of the goodput coincided with takeover
+prefetches**: 74,000 to 222,000 writes/s during the reads, against 270,000 to 460,000 around them. The longest GC pauses were
+128 and 141 ms, so pauses alone do not explain the suspicions.
+
+The reads are only part of the cost. Hints and queued store requests reach branches that the compiled code of
+`OwnershipMessage`, `Router` and `StoreScheduler` had never taken. The optimizing compiler then used 26 to 34% of a core, against
+13 to 17% between the dips. Cancelling the reads cannot undo a deoptimization.
+
+### Change
+
+A replica with more than 3,000 pending calls sends no hints (3a7e2a9). Alternating runs on dedicated 32-core machines, in
+order. The first `saturation` pair used an earlier build with a limit of 4,096. `overload` offered 1,979,000 writes/s. A star
+marks a run with prefetches.
+
+| Figure | Without the limit | With it |
+| --- | --- | --- |
+| `saturation`, writes/s | 998,000\*; 1,027,000\*; 1,222,000\* | 1,332,000; 1,185,000; 1,372,000 |
+| Its GETs | 48,115; 73,275; 48,688 | 226; 149; 153 |
+| Its suspicions | 13; 7; 42 | 56; 3; 3 |
+| Its steal, s | 143; 117; 4 | 21; 46; 23 |
+| `overload`, goodput | 692,000\*; 1,117,000; 1,043,000 | 1,014,000; 1,091,000; 1,094,000 |
+| Its refusal p99, ms | 594; 84; 89 | 89; 91; 90 |
+| Its suspicions | 6; 0; 0 | 0; 0; 0 |
+| Its steal, s | 17; 1; 2 | 1; 1; 1 |
+
+The first two `saturation` runs without the limit were each the first on their machine and had the most steal, so the third
+pair's 12% is the best estimate. **The `overload` pairs do not prove a gain**: without a suspicion the old code meets the target
+too, and the new code met none. The evidence under load is from the shared 10 replicas, not alternated: 299,000 and 246,000
+before, and 437,000 and 525,000 with a limit of 4,096, the first of each with a profiler. That is only 68 and 82% of their closed
+loop's 639,000, which ran minutes later.
+
+With the limit, `peak` was 956,000, 989,000 and 961,000. Two more runs with 1,913,000 offered saved 943,000 and 1,016,000, with
+a refusal p99 of 120 and 82 ms. So five runs had 95 to 111% of the highest `peak`.
+
+The cost: after a real partition, requests that entered at such a replica get no prefetch, which
+[had saved about 0.6 s](takeover-prefetch.md#results). That was not measured again. At the reference load of 375 writes/s, a
+replica has far fewer pending calls. The false suspicions remain, and sealed nobody.
+
+### What failed
+
+| Option | Result |
+| --- | --- |
+| `PerMethodTrapLimit=0` and `PerBytecodeTrapLimit=0` | `overload` 864,000 and 940,000 against 943,000 and 1,016,000; `peak` 815,000 and 945,000 against 989,000. It gained only with 1,342,000 offered: 1,106,000 against 1,012,000 |
+| The same with huge pages | `overload` 909,000 |
+| The same with a backlog of 400 ms and twice the chunk delay | `overload` 833,000 and 967,000, with a refusal p99 of 614 and 187 ms |
+| A backlog of 500 ms | `saturation` 1,380,000 against 1,332,000. With 1,342,000 offered, 1,068,000 against 1,012,000, but a write p99 of 868 ms against 586. On the shared 10 replicas, 728,000 against 525,000 in a much quieter minute |
+| That backlog, huge pages and `MaxTenuringThreshold=1` | `saturation` 1,467,000 in one run, with less steal. Not pursued |
+| `batch-uniform`, shared machine, which had 490,000 and 423,000: twice the chunk delay | 418,000; 432,000 |
+| The same: `UseAVX=2` | 433,000; 423,000 |
+| The same: `MaxTenuringThreshold=1` and `G1NewSizePercent=50` | 434,000 |
+
+The guess that a refused batch is parsed was wrong. The generator still retries after 5 ms, doubling, much like the Java
+client, and ignores `Retry-After`. The launcher's young generation and inlining options were not varied.
+
+### Three replicas
+
+Nothing changed. One run of `batch` at 73299cd on an idle machine had 637,000 writes/s and 96,400 per CPU-second, against at
+most 382,000 on the busy one. The profile of `batch-uniform` is flat: the largest method, the state prefetch, has 5%. In `single`
+(97,000 writes/s with a profiler, on the shared machine), system calls are 42% of the replicas' samples, and sending answers
+alone is 22%. The protocol thread has 18%.
+
 ## Not tried
 
 - A higher scheduling priority for the protocol thread, which the JVM cannot set without privileges.
