@@ -38,6 +38,7 @@ public record FeatureBenchmark(Deployment deployment, int sampleCount, PrintWrit
         Replica embedded =
             Replica.newBuilder()
                 .setName("embedded")
+                .setSingleHost(true)
                 .setStore(deployment.getStore().location())
                 .addApplication(Ledger.newApplication())
                 .build();
