@@ -78,3 +78,31 @@ Start the recorder from the fault schedule, so that they cannot drift apart.
 The local mode was no substitute. With `--replica-count 74 --writers 148` on 32 cores, the load took over three minutes to start, and
 handshakes and store requests timed out by the thousand. In one sample the test's own process, which runs the proxies, took 25 cores, mostly in the kernel. It was not profiled.
 I stopped the run two minutes into its seventh fault, a restart of all replicas that had not ended. It has no verdict, and was not repeated.
+
+The two local runs at 4210b54, three `chaos` runs on 6 or 12 hot keys (77 faults, 30.0 million attempts) and 10,000 simulator seeds had no violation.
+
+## The check at a7c3233
+
+The runs on 20 and 74 machines both had a verdict, and no violation. Each was made once. What changed in operating them:
+
+- The recorders were the first step of the fault schedule. Every step began on time, and the last restart came 34 s before the load ended.
+- Both fleets ran at once on disjoint machines, each with its own emulator and recorder, and each step targeted both. That took 9 minutes on 106 cores.
+- The scripts first ran against four local replicas, and the steps that reach every machine were timed on idle ones: under 1 s each.
+
+The faults and their stated durations are those of 9236a7d. Their order and times had not been recorded, so I chose them before the run,
+and the results now list them. The reports and logs were copied from the machines, but not the histories (35 and 111 MB).
+
+Read once, before the last fault, the replicas had counted 71 prefetched keys at 20 machines and 100 at 74, so the new prefetching of a large fleet ran.
+They had counted no withdrawal and no `overloaded` refusal, and only 2 record lookups at 74, so those paths rest on the scenario tests.
+No log had a stack trace. Vert.x logged 1,541 `ERROR` lines for reset connections when the emulators crashed; that is not changed.
+
+**Control.** Changing the version of one saved event in the local rehearsal's history gave 11,299 violations of five checks.
+
+**Fuzzing** with `-Dfuzz.scale=100 -Dstate.fuzzCount=400000` and a 256 MB heap found nothing in 6 minutes.
+
+**As a new user**, with a fresh clone and an empty Maven repository, the demo, `mvn verify`, the installed distribution and a separate project
+with the docs' Java examples worked. An earlier pass at c34248b had two findings:
+
+1. `corrupt_objects_total` and `unreadable_roots_total` were absent until their first increment, which an alert on their increase would miss.
+   They now start at 0. `releases_total` is still absent until the first release.
+2. The library guide's excerpts do not compile in page order, and omit `BALANCE`. The guide now links their source.
