@@ -110,3 +110,22 @@ sending the last three twice at once, and skipping the commit interval, costs al
 In a throwaway simulation of twelve drains, writes that arrived while no replica held their key took 60 ms at p50 and 114 ms at p90, against 104 and 150 ms (185 and 228 writes).
 On 100 one-core machines, in one run each with six restarts, the p99 of `handoff` went from 224 to 207 ms. **The bracketed p99 did not move**: 255 and 258 ms, of about 450 writes each.
 There the slowest writes come from the first seconds of a joiner on a slow core, judging by their times.
+
+## Drains at 400 replicas
+
+At a7c3233 the bracketed p99 of the same schedule was 737 ms, against 391 ms at 4210b54 on other machines. On 100 machines it was 274 ms before the schedule's crash, and 428 ms with it.
+A regression is not excluded, since the two commits did not run on the same 400 machines. The new hedges add about two puts a second to a draining replica.
+
+The counters of the eight draining machines, for the first three seconds after SIGTERM:
+
+| TCP connections opened or accepted | Core busy | Slowest write in the fleet | SIGTERM to exit |
+| --- | --- | --- | --- |
+| 4; 4; 83 | 69 to 98% | Under 0.9 s | 5.2; 4.3; 4.7 s |
+| 229; 299; 322 | 87 to 99% | Under 0.9 s | 5.3; 4.9; 5.5 s |
+| 550; 550 | 88 to 100% | 1.5 s | 6.2; 6.5 s |
+
+There are only 399 peers, so the last two also accepted connections. The probable cause is that Java clients follow the new view at once: successors that have no proposal yet then connect and forward, at the rate of the
+writes and not at the drain's even pace.
+
+Sending requests to the draining replica first, as after a join, would remove those connections. It was not built: by these counters it saves about 4,500 segments, and forwarding the writes of keys
+that have already moved adds about 8,000. Even without new connections the core is nearly full, so on these machines a p99 of 300 ms probably needs a drain of more than 5 s, or less CPU for each key.

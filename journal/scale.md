@@ -97,12 +97,23 @@ The second fleet then grew to 999 replicas, and the measurement failed. Every re
 It is a closed loop with a small window, which collects at the slowest shard, and two emulators had been slow in the earlier cold sweep. That this was the cause is a guess: the logs were not
 collected, and the machine budget ended before a second attempt. The same mistake, a fixed start after a sweep of unknown length, had already cost two rehearsals. Run the sweep by itself first.
 
+## Fifth series
+
+At a7c3233, 400 and then 1,000 replicas ran to the end, with exact totals. [Performance](../docs/performance.md#separate-machines) has the figures.
+
+- **The start time is now read after the sweep**, from a named pipe. Running the sweep by itself first had been the wrong remedy: each run has its own meter, so each sweep reads pages again.
+  The sweep took 97 s at 400 replicas and 45 s at 1,000, so the 576 s remain unexplained.
+- **Part of the steady p99 was the measurement.** In the fourth series 16 generators had measured 189 to 202 ms, and two 243 and 301 ms; the two most loaded had lost 35 and 46% of their time to the host. With 30 smaller generators, and without
+  the slowest tenth of the generator and emulator machines, the p99 was 177 ms instead of 218. About 6 ms of that gain is from [hedging](commit-path.md#hedging-the-commit-after-a-slow-one).
+- **Pauses and partitions** took 1.59 and 1.74 s instead of 2.03 and 2.15 s, with [hints from the clients](takeover-prefetch.md#large-fleets) and on other machines. In 255 s, 2,082 of 3,408 prefetches were used.
+- The 8 s writes after the partition did not recur. **Deploys were [worse](handoff.md#drains-at-400-replicas).**
+
 ## Open
 
-- 1,000 replicas have no complete measurement, and the slow sweep there is unexplained.
+- A drain saturates a core of these machines, and misses the handoff and exit targets at 400 replicas.
+- At 1,000 replicas a peer sealed a recent joiner after the loss of a third, before it had withdrawn by itself.
 - Store requests are half of a survivor's profile.
 - A start on a slow core takes 4 to 6 s, about half of it the warm-up.
-- Large fleets prefetch nothing for a silent replica, and miss the 2 s target by up to 0.15 s.
 - A drain of more than a sixteenth of a large fleet counts as a mass recovery for a moment, so Java clients linger.
 - With 65 to 100 replicas, five to eight stalled successors fill the window of a drain (calculated).
 - Until all replicas are upgraded from 7fee4aa, a new client may linger until the next membership change (from reading the code).
