@@ -88,7 +88,8 @@ public final class Main {
     var providerAddress = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     try (Recorder recorder = settings.openRecorder();
         MockProvider provider = new MockProvider(providerAddress, secret, recorder);
-        LocalCluster cluster = new LocalCluster(settings.launcher(), settings.directory())) {
+        LocalCluster cluster =
+            new LocalCluster(settings.launcher(), settings.directory(), recorder)) {
       Deployment deployment = cluster.startProcesses(replicaCount, provider.getPort(), secret);
       Session session = new Session(deployment, recorder, provider, settings.seed());
       session.startLoad(settings.writerCount());

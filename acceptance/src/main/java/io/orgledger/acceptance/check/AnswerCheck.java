@@ -13,6 +13,7 @@ import io.orgledger.acceptance.history.Outcome;
 import io.orgledger.acceptance.history.Phase;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /** Checks each answer by itself. */
 record AnswerCheck(Findings findings) {
@@ -25,16 +26,57 @@ record AnswerCheck(Findings findings) {
           503, List.of("unavailable"),
           504, List.of("unknown"));
 
+  /** The command line has one exit code for all failures, so only its message shows a timeout. */
+  private static final Pattern TIMEOUT_MESSAGE =
+      Pattern.compile(
+          "cannot read cluster in |the store gave no usable answer|checkpoints deleted a page");
+
+  /** An export continues after a damaged organization, and may still end with a timeout. */
+  private static final Pattern DAMAGED_ORG_MESSAGE = Pattern.compile("(?m)^org ");
+
   void checkCall(Call call) {
+    if (call.getKind().isStoreRead() && call.status() == Call.NO_RESPONSE) {
+      checkCommandFailure(call);
+    }
     switch (call.getKind()) {
       case FAULT, WEBHOOK -> {}
       case FSCK -> checkFsck(call);
-      case READ_READINESS, LIST_ORGS, SCAN_ORGS, EXPORT -> checkAvailability(call);
+      case UNREQUESTED_EXIT ->
+          findings.checkThat(AVAILABILITY, false, "no unrequested exit of a process", call);
+      case READ_READINESS, EXPORT -> checkAvailability(call);
+      case LIST_ORGS, SCAN_ORGS -> {
+        checkListingStatus(call);
+        checkAvailability(call);
+      }
       default -> {
         checkFormat(call);
         checkAvailability(call);
       }
     }
+  }
+
+  private void checkCommandFailure(Call call) {
+    String stderr = call.response().asText();
+    findings.checkThat(
+        STORE_INTEGRITY,
+        TIMEOUT_MESSAGE.matcher(stderr).find() && !DAMAGED_ORG_MESSAGE.matcher(stderr).find(),
+        "get and export to fail only with a timeout",
+        call);
+  }
+
+  private void checkListingStatus(Call call) {
+    if (call.status() > 0) {
+      findings.checkThat(
+          ANSWER_FORMAT,
+          call.status() == 200 || (!call.getOutcome().isDefinitive() && isDocumentedError(call)),
+          "a fleet listing to have status 200, or a documented 429, 503 or 504",
+          call);
+    }
+  }
+
+  private static boolean isDocumentedError(Call call) {
+    return CODES_BY_STATUS.getOrDefault(call.status(), List.of()).contains(call.getErrorCode())
+        && call.response().path("status").asInt() == call.status();
   }
 
   private void checkFsck(Call call) {
@@ -64,9 +106,7 @@ record AnswerCheck(Findings findings) {
     Outcome outcome = call.getOutcome();
     boolean isValid = outcome != Outcome.MALFORMED;
     if (call.status() >= 400) {
-      isValid &=
-          CODES_BY_STATUS.getOrDefault(call.status(), List.of()).contains(call.getErrorCode())
-              && response.path("status").asInt() == call.status();
+      isValid &= isDocumentedError(call);
     } else {
       isValid &= call.status() == (call.getKind() == Kind.CREATE_INVOICE ? 201 : 200);
       isValid &=

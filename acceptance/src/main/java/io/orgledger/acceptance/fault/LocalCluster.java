@@ -1,5 +1,9 @@
 package io.orgledger.acceptance.fault;
 
+import io.orgledger.acceptance.history.Json;
+import io.orgledger.acceptance.history.Kind;
+import io.orgledger.acceptance.history.Recorder;
+import io.orgledger.acceptance.history.Request;
 import io.orgledger.acceptance.workload.Deployment;
 import io.orgledger.acceptance.workload.Launcher;
 import io.orgledger.acceptance.workload.Tasks;
@@ -56,6 +60,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private final String launcher;
   private final Path directory;
+  private final Recorder recorder;
   private final List<Integer> usedPorts = new ArrayList<>();
   private final int storePort = findFreePort();
   private final ManagedProcess store;
@@ -67,9 +72,10 @@ public final class LocalCluster implements AutoCloseable {
           .proxy(HttpClient.Builder.NO_PROXY)
           .build();
 
-  public LocalCluster(String launcher, Path directory) {
+  public LocalCluster(String launcher, Path directory, Recorder recorder) {
     this.launcher = launcher;
     this.directory = directory;
+    this.recorder = recorder;
     store =
         newProcess(
             "store",
@@ -168,7 +174,17 @@ public final class LocalCluster implements AutoCloseable {
     Map<String, String> environment = new HashMap<>(ENVIRONMENT);
     environment.putAll(secrets);
     return new ManagedProcess(
-        Launcher.newProcess(command, environment), directory.resolve(name + ".log"));
+        Launcher.newProcess(command, environment),
+        directory.resolve(name + ".log"),
+        exitCode -> recordExit(name, exitCode));
+  }
+
+  private void recordExit(String name, int exitCode) {
+    recorder.recordCall(
+        Request.ofRead(Kind.UNREQUESTED_EXIT, "", name),
+        recorder.getTimeMicros(),
+        200,
+        Json.newObject("exit_code", exitCode));
   }
 
   private int findFreePort() {

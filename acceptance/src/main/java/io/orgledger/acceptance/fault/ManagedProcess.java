@@ -5,14 +5,25 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A child process that can be signalled, and started again with the same command. */
 final class ManagedProcess {
   private final ProcessBuilder builder;
+  private final IntConsumer onUnrequestedExit;
   private volatile @Nullable Process process;
+  private volatile boolean isStopRequested;
 
-  ManagedProcess(ProcessBuilder builder, Path logFile) {
+  /** Completes after the exit of {@code process} and any call of {@code onUnrequestedExit}. */
+  private volatile CompletableFuture<?> exit = CompletableFuture.completedFuture(null);
+
+  /**
+   * {@code onUnrequestedExit} gets the code of each exit without a SIGTERM or SIGKILL from here.
+   */
+  ManagedProcess(ProcessBuilder builder, Path logFile, IntConsumer onUnrequestedExit) {
+    this.onUnrequestedExit = onUnrequestedExit;
     this.builder =
         builder
             .redirectErrorStream(true)
@@ -20,7 +31,10 @@ final class ManagedProcess {
   }
 
   void startProcess() {
-    process = startChild(builder);
+    Process started = startChild(builder);
+    isStopRequested = false;
+    exit = started.onExit().thenAccept(this::reportIfUnrequested);
+    process = started;
   }
 
   long getPid() {
@@ -31,7 +45,9 @@ final class ManagedProcess {
   void killProcess() {
     Process current = process;
     if (current != null) {
-      current.destroyForcibly().onExit().join();
+      isStopRequested |= current.isAlive();
+      current.destroyForcibly();
+      exit.join();
     }
   }
 
@@ -39,17 +55,25 @@ final class ManagedProcess {
   void terminateProcess() {
     Process current = process;
     if (current != null) {
+      isStopRequested |= current.isAlive();
       current.destroy();
-      current.onExit().join();
+      exit.join();
     }
   }
 
   void sendSignal(String signalName) {
     Process current = process;
     if (current != null && current.isAlive()) {
+      isStopRequested |= signalName.equals("TERM");
       startChild(new ProcessBuilder("sh", "-c", "kill -" + signalName + " " + current.pid()))
           .onExit()
           .join();
+    }
+  }
+
+  private void reportIfUnrequested(Process exited) {
+    if (!isStopRequested) {
+      onUnrequestedExit.accept(exited.exitValue());
     }
   }
 

@@ -35,7 +35,9 @@ public enum Kind {
   /** A request that the provider received. Its request id is the {@code webhook-id}. */
   WEBHOOK,
   /** A fault that the local mode injected. The target describes it. */
-  FAULT;
+  FAULT,
+  /** An exit that the local mode did not cause. The target names the process. */
+  UNREQUESTED_EXIT;
 
   private final String method;
   private final String pathTemplate;

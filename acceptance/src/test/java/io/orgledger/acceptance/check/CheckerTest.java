@@ -24,6 +24,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.acceptance.history.Call;
 import io.orgledger.acceptance.history.History;
+import io.orgledger.acceptance.history.Kind;
 import io.orgledger.acceptance.history.Phase;
 import io.orgledger.acceptance.history.Recorder;
 import java.io.IOException;
@@ -44,6 +45,11 @@ final class CheckerTest {
       return guarantee + ": " + expectedMessage;
     }
   }
+
+  private static final String CORRUPTION_MESSAGE = "cannot read a: object heads/a: bad checksum";
+  private static final String TIMEOUT_MESSAGE =
+      "cannot read b: the store gave no usable answer for 30000 ms";
+  private static final String INTERNAL_ERROR = "{'status':500,'code':'unknown'}";
 
   @TempDir Path directory;
 
@@ -154,6 +160,20 @@ final class CheckerTest {
             ANSWER_FORMAT,
             "documented",
             history -> history.editStep("usage", step -> step.status = 500)),
+        createLoadDefect(ANSWER_FORMAT, "fleet listing", Kind.LIST_ORGS, 500, INTERNAL_ERROR),
+        createLoadDefect(ANSWER_FORMAT, "fleet listing", Kind.SCAN_ORGS, 500, INTERNAL_ERROR),
+        createLoadDefect(
+            AVAILABILITY, "unrequested exit", Kind.UNREQUESTED_EXIT, 200, "{'exit_code':0}"),
+        createLoadDefect(
+            STORE_INTEGRITY, "timeout", Kind.STORE_USAGE, Call.NO_RESPONSE, CORRUPTION_MESSAGE),
+        createLoadDefect(
+            STORE_INTEGRITY, "timeout", Kind.EXPORT, Call.NO_RESPONSE, CORRUPTION_MESSAGE),
+        createLoadDefect(
+            STORE_INTEGRITY,
+            "timeout",
+            Kind.EXPORT,
+            Call.NO_RESPONSE,
+            "org 'a': " + CORRUPTION_MESSAGE + "\n" + TIMEOUT_MESSAGE),
         new Defect(COVERAGE, "final read", history -> history.removeStep("final usage")),
         new Defect(COVERAGE, "STORE_INTEGRITY", history -> history.removeStep("fsck")));
   }
@@ -166,6 +186,17 @@ final class CheckerTest {
   @Test
   void acceptsAttemptThatIsDuplicateOfItself() throws IOException {
     SampleHistory history = new SampleHistory().setMember("first event", "/status", "'duplicate'");
+
+    assertThat(findViolations(history)).isEmpty();
+  }
+
+  @Test
+  void acceptsStoreTimeoutsDuringLoad() throws IOException {
+    SampleHistory history =
+        new SampleHistory()
+            .addLoadCall(Kind.STORE_USAGE, Call.NO_RESPONSE, TIMEOUT_MESSAGE)
+            .addLoadCall(Kind.EXPORT, Call.NO_RESPONSE, TIMEOUT_MESSAGE)
+            .addLoadCall(Kind.LIST_ORGS, 503, "{'status':503,'code':'unavailable'}");
 
     assertThat(findViolations(history)).isEmpty();
   }
@@ -196,6 +227,11 @@ final class CheckerTest {
       Guarantee guarantee, String message, String label, String pointer, String json) {
     return new Defect(
         guarantee, message, history -> history.setRequestMember(label, pointer, json));
+  }
+
+  private static Defect createLoadDefect(
+      Guarantee guarantee, String message, Kind kind, int status, String output) {
+    return new Defect(guarantee, message, history -> history.addLoadCall(kind, status, output));
   }
 
   private static void failStep(SampleHistory history, String label, Phase phase) {

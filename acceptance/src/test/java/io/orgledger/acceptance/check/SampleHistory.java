@@ -183,6 +183,17 @@ final class SampleHistory {
     addRead("job usage", READ_USAGE, "'meters':{'tick':{'total':'3'}}," + formatPosition(2, 10));
   }
 
+  /** Adds a call during the load that has no organization. */
+  SampleHistory addLoadCall(Kind kind, int status, String output) {
+    addStep(kind.name(), Request.ofRead(kind, ""), status, "'version':0");
+    return editStep(
+        kind.name(),
+        step -> {
+          step.phase = Phase.LOAD;
+          step.response = parseJson(output);
+        });
+  }
+
   SampleHistory editStep(String label, Consumer<Step> edit) {
     edit.accept(findStep(label));
     return this;

@@ -134,10 +134,13 @@ public final class Report {
       replicas.put("max_drain_ms", Collections.max(timeline.drainMillis()));
     }
     long sealCount = 0;
-    for (var series : run.usage().getSums(Group.REPLICA, startSecond - 1, endSecond).entrySet()) {
+    Map<String, Long> counts = run.usage().getSums(Group.REPLICA, startSecond - 1, endSecond);
+    for (var series : counts.entrySet()) {
       sealCount += series.getKey().startsWith("orgledger_seals_total") ? series.getValue() : 0;
     }
-    replicas.put("seals", sealCount);
+    if (!counts.isEmpty()) {
+      replicas.put("seals", sealCount);
+    }
     run.usage()
         .getSums(Group.REPLICA, startSecond, endSecond)
         .forEach(root.putObject("replica_counters")::put);

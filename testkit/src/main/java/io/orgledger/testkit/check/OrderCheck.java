@@ -64,7 +64,17 @@ final class OrderCheck {
       return;
     }
     records.addChecked(Property.SINGLE_HISTORY, 1);
+    long acknowledgedMicros =
+        write.attempts.stream()
+            .filter(RecordedWrite::isAcknowledgement)
+            .mapToLong(KeyRecords::getEndMicros)
+            .min()
+            .orElseThrow();
     for (Attempt other : write.attempts) {
+      // The recorder never reuses an id with other content, so id_conflict is a violation too.
+      if (readsState(other) && other.getStartMicros() >= acknowledgedMicros) {
+        records.addViolation(Property.EXACTLY_ONCE, "%s is a rejected retry of %s", other, saved);
+      }
       if (RecordedWrite.isAcknowledgement(other)
           && (other.getVersion() != saved.getVersion() || other.getResult() != saved.getResult())) {
         records.addViolation(Property.EXACTLY_ONCE, "one id has both %s and %s", saved, other);

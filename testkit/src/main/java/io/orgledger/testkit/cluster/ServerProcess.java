@@ -26,6 +26,9 @@ public final class ServerProcess {
   private static final Set<Process> RUNNING_PROCESSES = ConcurrentHashMap.newKeySet();
   private static final AtomicBoolean HAS_SHUTDOWN_HOOK = new AtomicBoolean();
 
+  /** A replica can be ready just before it installs the shutdown hook that exits with 0. */
+  private static final int UNHANDLED_SIGTERM_EXIT_CODE = 143;
+
   private final String name;
   private final int index;
   private final URI url;
@@ -37,6 +40,7 @@ public final class ServerProcess {
 
   private final long startNanos = System.nanoTime();
   private volatile boolean isStopRequested;
+  private volatile boolean isKillRequested;
   private volatile Duration cpuTime = Duration.ZERO;
 
   /**
@@ -141,6 +145,7 @@ public final class ServerProcess {
 
   /** Sends SIGKILL, without waiting for the exit. */
   public void sendKill() {
+    isKillRequested = true;
     isStopRequested |= process.isAlive();
     getCpuTime();
     process.destroyForcibly();
@@ -152,7 +157,11 @@ public final class ServerProcess {
     exit.join();
   }
 
-  /** Sends SIGTERM, and returns the time until the exit. */
+  /**
+   * Sends SIGTERM, and returns the time until the exit.
+   *
+   * @throws IOException if the process does not exit, or exits with a failure code
+   */
   public Duration terminate() throws IOException, InterruptedException {
     long signalNanos = System.nanoTime();
     isStopRequested |= process.isAlive();
@@ -162,6 +171,12 @@ public final class ServerProcess {
       if (System.nanoTime() - signalNanos > EXIT_TIMEOUT.toNanos()) {
         throw createFailure("did not exit within " + EXIT_TIMEOUT.toSeconds() + " s of SIGTERM");
       }
+    }
+    int exitCode = process.exitValue();
+    boolean hasFailed = exitCode != 0 && exitCode != UNHANDLED_SIGTERM_EXIT_CODE;
+    // An exit before the signal is reported through hasCrashed.
+    if (hasFailed && isStopRequested && !isKillRequested) {
+      throw createFailure("exited with code " + exitCode + " after SIGTERM");
     }
     return Duration.ofNanos(System.nanoTime() - signalNanos);
   }

@@ -62,6 +62,18 @@ final class ReportTest {
   }
 
   @Test
+  void reportsSealCountOnlyWithReplicaCounters() throws IOException {
+    RunResult run = RunResult.mergeFiles(List.of(writePartition(0), writePartition(1)));
+    run.usage().addAmount(Group.REPLICA, "orgledger_corrupt_objects_total", START_SECOND, 0);
+
+    JsonNode fullReport = Report.createReport(run, null, null);
+    JsonNode periodReport = Report.createReport(run.selectPeriod(2, 4), null, null);
+
+    assertThat(fullReport.at("/replicas/seals").asText()).isEqualTo("0");
+    assertThat(periodReport.path("replicas").has("seals")).isFalse();
+  }
+
+  @Test
   void refusesToMergeWhenPartitionIsMissingOrRepeated() throws IOException {
     Path first = writePartition(0);
     Path second = writePartition(1);

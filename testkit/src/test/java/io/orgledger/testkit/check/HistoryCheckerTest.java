@@ -81,6 +81,31 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsRejectedRetryOfAcknowledgedWrite() throws IOException {
+    history.overlappingInvoice.setId(history.firstInvoice.getId());
+    assertViolations(Property.EXACTLY_ONCE);
+  }
+
+  @Test
+  void acceptsRejectionBeforeAcknowledgementOfSameId() throws IOException {
+    // The balance is 0 at version 3, and 700 at version 6.
+    var rejection =
+        history
+            .addAnswer(Kind.TRANSACTION, Outcome.REJECTED, 2, 3)
+            .setStartMicros(history.overlappingInvoice.getStartMicros())
+            .setAmount(-100)
+            .setErrorCode("condition_failed");
+    history
+        .addAnswer(Kind.TRANSACTION, Outcome.SAVED, 3, 7)
+        .setId(rejection.getId())
+        .setStartMicros(SampleHistory.SETTLED_MICROS)
+        .setAmount(-100)
+        .setResult(600);
+    history.state.setVersion(7).setBalance(600);
+    assertViolations();
+  }
+
+  @Test
   void detectsVersionThatNoClientWrote() throws IOException {
     history.deliveries.removeIf(delivery -> delivery.getKeyIndex() == 0);
     history.state.setVersion(7).getInvoicesBuilder(0).setIsCollected(false);

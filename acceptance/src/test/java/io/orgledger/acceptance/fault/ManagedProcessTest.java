@@ -1,0 +1,53 @@
+package io.orgledger.acceptance.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.acceptance.workload.Tasks;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class ManagedProcessTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+  @TempDir Path directory;
+  private final BlockingQueue<Integer> exitCodes = new LinkedBlockingQueue<>();
+
+  @Test
+  void reportsUnrequestedExitAfterRestart() throws InterruptedException {
+    ManagedProcess process = startSleepProcess();
+    process.killProcess();
+    process.startProcess();
+
+    ProcessHandle.of(process.getPid()).orElseThrow().destroyForcibly();
+
+    assertThat(exitCodes.poll(TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isEqualTo(137);
+  }
+
+  @Test
+  void ignoresRequestedExits() {
+    ManagedProcess process = startSleepProcess();
+    process.killProcess();
+    process.startProcess();
+    process.terminateProcess();
+    process.startProcess();
+    process.sendSignal("TERM");
+    assertThat(Tasks.waitUntil(() -> ProcessHandle.of(process.getPid()).isEmpty(), TIMEOUT))
+        .isTrue();
+    process.killProcess();
+
+    assertThat(exitCodes).isEmpty();
+  }
+
+  private ManagedProcess startSleepProcess() {
+    var process =
+        new ManagedProcess(
+            new ProcessBuilder("sleep", "60"), directory.resolve("sleep.log"), exitCodes::add);
+    process.startProcess();
+    return process;
+  }
+}
