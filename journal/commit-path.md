@@ -74,6 +74,15 @@ The third is the best buy, but in that form every put of an overloaded replica w
 sent twice at once, which bounds the extra puts at 10%. In `orgledger model` it took the p99 from 136 to 130 ms and the p99.99 from 194 to 180 ms, and the cost from $0.340 to $0.368.
 On 100 machines the p99 through six restarts went from 163 ms in two runs to 157 ms in one.
 
+On one idle 32-core machine, `benchmarks/failover.sh steady` ran alternately at the previous release and at a7c3233. The commits also differ in changes outside the commit path.
+
+| Commit | p50 ms | p99 ms | p99.99 ms | Log puts in 30 s | $ per million, without checkpoints | Replica CPU per write, µs |
+| --- | --- | --- | --- | --- | --- | --- |
+| 7cf1018 | 65; 65; 66 | 137; 138; 139 | 189; 195; 203 | 10,455; 10,434; 10,415 | 0.296; 0.293; 0.293 | 546; 528; 629 |
+| a7c3233 | 64; 65; 64 | 132; 132; 131 | 173; 178; 177 | 11,446; 11,423; 11,439 | 0.323; 0.320; 0.321 | 577; 610; 577 |
+
+By the medians that is 6 ms of p99 and 17 ms of p99.99 for 9.6% more cost; the model had predicted 6 ms, 14 ms and 8%. The CPU ranges overlap.
+
 At 1,000 replicas puts rarely overrun their longer interval. Stretching that to 14 writes a put instead of 16 took the modelled p99 from 167 to 162 ms, and the cost from $0.439 to $0.470; this run had both changes.
 
 Two simultaneous conditional puts may both be answered with 409 by S3, which is retried after 5 to 10 ms. How often that happens there was not measured.

@@ -111,6 +111,18 @@ In a throwaway simulation of twelve drains, writes that arrived while no replica
 On 100 one-core machines, in one run each with six restarts, the p99 of `handoff` went from 224 to 207 ms. **The bracketed p99 did not move**: 255 and 258 ms, of about 450 writes each.
 There the slowest writes come from the first seconds of a joiner on a slow core, judging by their times.
 
+On one idle 32-core machine, `DURATION=30s benchmarks/failover.sh rolling-restart` ran alternately at the previous release and at a7c3233:
+
+| Commit | Bracketed p99, ms | `handoff` p99, ms | Fleet p99, ms | Fleet p99.99, ms | Slowest write, ms | Head puts |
+| --- | --- | --- | --- | --- | --- | --- |
+| 7cf1018 | 177; 182; 183 | 168; 165; 169 | 146; 148; 146 | 222; 225; 214 | 257; 301; 257 | 41,579; 41,183; 41,656 |
+| a7c3233 | 187; 154; 161 | 155; 152; 157 | 137; 136; 138 | 242; 205; 214 | 410; 277; 287 | 42,953; 42,598; 43,065 |
+
+The p99 of `handoff` fell by 12 to 13 ms in every pair, and the cost during the deploy rose by 5%. The fleet's p99 fell by 9 ms too, so most of the gain is probably that of
+[the hedge after a slow commit](commit-path.md#hedging-the-commit-after-a-slow-one); the two were not measured separately here.
+The bracketed p99, of 223 to 304 writes, fell in two pairs. **The first run of a7c3233 was the worst of all six**: in one second the fleet's p99 was 187 ms and a write took 410 ms.
+Its longest GC pause was 31 ms, and the cause was not isolated.
+
 ## Drains at 400 replicas
 
 At a7c3233 the bracketed p99 of the same schedule was 737 ms, against 391 ms at 4210b54 on other machines. On 100 machines it was 274 ms before the schedule's crash, and 428 ms with it.
