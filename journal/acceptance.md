@@ -106,3 +106,21 @@ with the docs' Java examples worked. An earlier pass at c34248b had two findings
 1. `corrupt_objects_total` and `unreadable_roots_total` were absent until their first increment, which an alert on their increase would miss.
    They now start at 0. `releases_total` is still absent until the first release.
 2. The library guide's excerpts do not compile in page order, and omit `BALANCE`. The guide now links their source.
+
+## The check at 4b3fda9
+
+Both runs on separate machines were repeated once, with the same scripts, checker, seed, duration, writers and fault schedule.
+In the project's jars, only `FeatureBenchmark.class` differs from a7c3233.
+
+| Replicas | Commit | Attempts of events | `AVAILABILITY` assertions | Listed organizations | Rounds | Violations |
+| ---: | --- | ---: | ---: | ---: | ---: | ---: |
+| 20 | a7c3233 | 500,412 | 13,213 | 80,437 | 3,285 | 0 |
+| 20 | 4b3fda9 | 497,644 | 13,002 | 79,760 | 3,303 | 0 |
+| 74 | a7c3233 | 1,648,232 | 41,657 | 73,352 | 2,149 | 0 |
+| 74 | 4b3fda9 | 1,600,569 | 41,242 | 71,463 | 2,051 | 0 |
+
+Every step began within 0.2 s of its time. No log had a stack trace, and all 1,532 `ERROR` lines were for reset connections.
+
+**The checker changed during the runs.** Commit 5f8b956 added checks, and changed no code of the replicas. The histories were not
+copied from the machines, so the new checker has not run on them. The reports' outcome counts cover part of it: every `get` and `export`
+succeeded, and no fleet listing had a status other than 200, 429, 503 or 504. The error bodies of failed listings were not checked.
