@@ -380,7 +380,15 @@ The full runs of `client-uniform` and `single` were about 30% below the publishe
 
 ## Full cases at 4210b54
 
-[Performance](../docs/performance.md#throughput) has every run of 4210b54. The release facfe4f ran each case below once.
+The three-replica runs of 4210b54, in writes/s, with other work on the remaining 16 cores:
+
+| Case | Zipf | Uniform |
+| --- | --- | --- |
+| `single` | 96,000; 97,000; 92,000 | 92,000; 88,000; 85,000 |
+| `batch` | 358,000; 337,000; 382,000 | 270,000; 352,000; 344,000 |
+| `client` | 472,000; 600,000; 469,000 | 457,000; 470,000; 484,000 |
+
+The release facfe4f ran each case below once.
 The three-replica pairs ran at the same time on 16 cores each. Its `overload` and `peak` followed the three runs of
 4210b54 on an idle machine. All totals were exact, and no replica was sealed.
 
@@ -469,6 +477,22 @@ Nothing changed. One run of `batch` at 73299cd on an idle machine had 637,000 wr
 most 382,000 on the busy one. The profile of `batch-uniform` is flat: the largest method, the state prefetch, has 5%. In `single`
 (97,000 writes/s with a profiler, on the shared machine), system calls are 42% of the replicas' samples, and sending answers
 alone is 22%. The protocol thread has 18%.
+
+## Full cases at a7c3233
+
+[Performance](../docs/performance.md#throughput) has every run. They ran one at a time on an otherwise idle machine.
+
+**The three-replica rates are 21 to 67% above those of 4210b54 in the median, but that is not evidence of a faster commit.** The
+two commits were not alternated, and the peers rose too: Pekko from about 33,000 to between 39,000 and 65,000. Its four
+4 s phases before the measurement now all use 2,048 connections, in place of a sweep from 64, which may also warm it up further.
+
+For twelve minutes the host took 2 to 8% of the machine. That period had the first runs of `batch`, `batch-uniform` and `client`,
+which are the only misses, and the first run of every peer except Pekko under Zipf. Batched PostgreSQL had half of its later rate,
+so those pairs would give ratios of 8.0 and 4.0. Every peer therefore ran again, and the published ratios use the second runs.
+
+`saturation` and `overload` had 149 to 333 GETs, against 47,000 to 79,000 at 4210b54, so the prefetches did not recur.
+The overload result depends on its denominator: the goodputs are 93, 95 and 120% of the highest `peak`, but the first two are
+only 77 and 79% of the third.
 
 ## Not tried
 
