@@ -124,3 +124,25 @@ Every step began within 0.2 s of its time. No log had a stack trace, and all 1,5
 **The checker changed during the runs.** Commit 5f8b956 added checks, and changed no code of the replicas. The histories were not
 copied from the machines, so the new checker has not run on them. The reports' outcome counts cover part of it: every `get` and `export`
 succeeded, and no fleet listing had a status other than 200, 429, 503 or 504. The error bodies of failed listings were not checked.
+
+## Gaps in the checkers, and the check at 5f8b956
+
+A model's review found failures that passed. Each change has a test, which failed when the change was disabled.
+
+| Checker | What passed | Now |
+| --- | --- | --- |
+| `check` | A command's rejection, such as `already_exists`, of a retry that started after the acknowledgement | Violates "Exactly once". The recorder sends no deliberate id conflict |
+| `chaos`, `bench` | Any exit code after SIGTERM | Only 0, 143 or a requested kill passes. A replica installs its shutdown hook just after it is ready, so 143 is possible without a defect |
+| Acceptance | A process that exited by itself, if a later fault restarted it | Violates `AVAILABILITY`, in the local mode |
+| Acceptance | A `get` or `export` that reported corruption during the load | Violates `STORE_INTEGRITY`. All failures have exit code 1, so the checker accepts only the messages of a timeout or an unreachable store |
+| Acceptance | HTTP 500 from `/v1/orgs` during the load | Violates `ANSWER_FORMAT` |
+| `bench report --period` | `seals=0`, without any replica counter | The field is omitted |
+
+One gap remains. The server answers 503 for every `OrgledgerException`, including corruption, so the checker accepts such a fleet listing.
+Lasting damage still fails the final `fsck` and `export`.
+
+The four acceptance runs were made once each, with unchanged seeds, load and faults, and had no violation. No `get` or `export` failed in them,
+so only unit tests cover the accepted messages. On separate machines, the logged exits were the eight after SIGTERM, each with code 0.
+All 232 replica starts became ready, no log had a stack trace, and all 1,232 `ERROR` lines were for reset connections.
+
+`chaos --replicas 4 --duration 90s --faults deploy,deploy-crash --seed 1` had no violation in four deploys, 64,955 attempts and 2,590 resent writes.
