@@ -12,8 +12,8 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -22,18 +22,23 @@ class TcpProxyTest {
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
   private static final int SILENCE_MILLIS = 200;
 
+  private final MultiThreadIoEventLoopGroup eventLoops =
+      new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+  private final CompletableFuture<TcpProxy.Connection> accepted = new CompletableFuture<>();
+  private int port;
+
+  @AfterEach
+  void stopEventLoops() throws InterruptedException {
+    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+  }
+
   @Test
   @Timeout(60)
   void blockedConnectionDeliversDataAndCloseOnlyAfterItIsUnblocked() throws Exception {
-    var eventLoops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-    var accepted = new LinkedBlockingQueue<TcpProxy.Connection>();
-    int port = FreePorts.findPort();
     try (var server = new ServerSocket(0, 1, LOOPBACK);
-        var proxy =
-            new TcpProxy(
-                eventLoops, port, server.getLocalPort(), /* isToPeer= */ false, accepted::add);
+        var proxy = startProxy(server, /* isToPeer= */ false);
         var client = new Socket(LOOPBACK, port)) {
-      TcpProxy.Connection connection = accepted.take();
+      TcpProxy.Connection connection = accepted.get();
       assertThat(proxy.getConnections()).containsExactly(connection);
       connection.setBlocked(false).get();
       try (Socket target = server.accept()) {
@@ -51,20 +56,13 @@ class TcpProxyTest {
         target.setSoTimeout(0);
         assertThat(target.getInputStream().readAllBytes()).containsExactly(2);
       }
-    } finally {
-      eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
     }
   }
 
   @Test
   void replacesHeldRepliesWithAcknowledgementsAndDeliversThemAfterwards() throws Exception {
-    var eventLoops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-    var accepted = new CompletableFuture<TcpProxy.Connection>();
-    int port = FreePorts.findPort();
     try (var server = new ServerSocket(0, 1, LOOPBACK);
-        var unused =
-            new TcpProxy(
-                eventLoops, port, server.getLocalPort(), /* isToPeer= */ true, accepted::complete);
+        var unused = startProxy(server, /* isToPeer= */ true);
         var source = new Socket(LOOPBACK, port)) {
       accepted.get().setReplyBlocked(true).get();
       accepted.get().setBlocked(false).get();
@@ -86,8 +84,11 @@ class TcpProxyTest {
         accepted.get().setReplyBlocked(false).get();
         assertThat(received.readLong()).isEqualTo(3);
       }
-    } finally {
-      eventLoops.shutdownGracefully();
     }
+  }
+
+  private TcpProxy startProxy(ServerSocket server, boolean isToPeer) throws Exception {
+    port = FreePorts.findPort();
+    return new TcpProxy(eventLoops, port, server.getLocalPort(), isToPeer, accepted::complete);
   }
 }

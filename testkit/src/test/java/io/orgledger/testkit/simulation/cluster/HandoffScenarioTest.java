@@ -78,37 +78,6 @@ class HandoffScenarioTest {
     assertThat(headReadCount[0]).isZero();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void hedgesHandoffAtOnceOnlyIfWriteWaits(boolean writeWaits) {
-    SimulatedReplica a = scenario.startReplica("a");
-    SimulatedReplica b = scenario.startReplica("b");
-    scenario.saveWrites(a, 1);
-    List<Long> headPutNanos = new ArrayList<>();
-    List<Long> commitNanos = new ArrayList<>();
-    scenario.store.setFaultSelector(
-        request -> {
-          if (request.isPut(ObjectNames.HEAD_PREFIX)) {
-            headPutNanos.add(scenario.world.getNanos());
-          } else if (!headPutNanos.isEmpty() && Scenario.matchCommits(b).test(request)) {
-            commitNanos.add(scenario.world.getNanos());
-          }
-          return StoreFault.NONE;
-        });
-
-    a.drain(TIMEOUT);
-    scenario.waitUntil(() -> !headPutNanos.isEmpty());
-    scenario.saveWrites(b, writeWaits ? 1 : 0);
-    scenario.world.runFor(Duration.ofSeconds(1));
-
-    for (List<Long> times : List.of(headPutNanos, commitNanos)) {
-      assertThat(times)
-          .filteredOn(nanos -> nanos - times.get(0) < Duration.ofMillis(5).toNanos())
-          .hasSize(writeWaits ? 2 : 1);
-    }
-    assertThat(scenario.readStoredVersion(KEY)).isEqualTo(writeWaits ? 2 : 1);
-  }
-
   @Test
   void drainsAtMinimumRateToSuccessorWhoseTimersLag() {
     SimulatedReplica a = scenario.startReplica("a");

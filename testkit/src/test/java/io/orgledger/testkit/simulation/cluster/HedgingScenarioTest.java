@@ -2,13 +2,16 @@ package io.orgledger.testkit.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.testkit.simulation.StoreFault;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The commits that are sent twice without a delay. */
+/** The puts that are sent twice without a delay. */
 class HedgingScenarioTest {
   private final Scenario scenario = new Scenario(ClusterSettings.DEFAULT);
 
@@ -38,5 +41,36 @@ class HedgingScenarioTest {
             nanos -> nanos >= slowEndNanos && nanos - slowEndNanos < Duration.ofMillis(5).toNanos())
         .hasSize(2);
     assertThat(scenario.readStoredVersion(Scenario.KEY)).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hedgesHandoffAtOnceOnlyIfWriteWaits(boolean writeWaits) {
+    SimulatedReplica a = scenario.startReplica("a");
+    SimulatedReplica b = scenario.startReplica("b");
+    scenario.saveWrites(a, 1);
+    List<Long> headPutNanos = new ArrayList<>();
+    List<Long> commitNanos = new ArrayList<>();
+    scenario.store.setFaultSelector(
+        request -> {
+          if (request.isPut(ObjectNames.HEAD_PREFIX)) {
+            headPutNanos.add(scenario.world.getNanos());
+          } else if (!headPutNanos.isEmpty() && Scenario.matchCommits(b).test(request)) {
+            commitNanos.add(scenario.world.getNanos());
+          }
+          return StoreFault.NONE;
+        });
+
+    a.drain(Scenario.TIMEOUT);
+    scenario.waitUntil(() -> !headPutNanos.isEmpty());
+    scenario.saveWrites(b, writeWaits ? 1 : 0);
+    scenario.world.runFor(Duration.ofSeconds(1));
+
+    for (List<Long> times : List.of(headPutNanos, commitNanos)) {
+      assertThat(times)
+          .filteredOn(nanos -> nanos - times.get(0) < Duration.ofMillis(5).toNanos())
+          .hasSize(writeWaits ? 2 : 1);
+    }
+    assertThat(scenario.readStoredVersion(Scenario.KEY)).isEqualTo(writeWaits ? 2 : 1);
   }
 }
