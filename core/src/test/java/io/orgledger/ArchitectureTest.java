@@ -37,8 +37,9 @@ class ArchitectureTest {
           "store",
           "state",
           "execution",
-          "membership",
+          "placement",
           "log",
+          "membership",
           "fsck",
           "ownership",
           "engine");

@@ -1,9 +1,9 @@
 package io.orgledger.client;
 
 import io.orgledger.api.ErrorCodes;
+import io.orgledger.internal.base.Text;
 import io.orgledger.internal.embedded.ResponseBatcher.Receiver;
 import io.orgledger.internal.execution.Messages;
-import io.orgledger.internal.membership.View;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;
@@ -46,7 +46,7 @@ final class Call {
     this.executor = executor;
     this.receiver = receiver;
     this.index = index;
-    keyHash = View.hashText(request.getKey());
+    keyHash = Text.computeHash(request.getKey());
     requestBytes = request.getSerializedSize();
   }
 

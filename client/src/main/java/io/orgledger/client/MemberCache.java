@@ -2,8 +2,8 @@ package io.orgledger.client;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.orgledger.internal.membership.Member;
-import io.orgledger.internal.membership.View;
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.placement.View;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

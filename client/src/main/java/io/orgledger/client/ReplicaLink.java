@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.execution.Messages;
-import io.orgledger.internal.membership.View;
+import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.ClientFrame;
 import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.ReplicaFrame;

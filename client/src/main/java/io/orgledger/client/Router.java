@@ -3,9 +3,9 @@ package io.orgledger.client;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.orgledger.internal.membership.Member;
-import io.orgledger.internal.membership.RecentJoins;
-import io.orgledger.internal.membership.View;
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.placement.RecentJoins;
+import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.runtime.ClientProtocol;
@@ -87,13 +87,13 @@ final class Router {
     if (call.hinted || !view.isLarge() || !hasSuspects()) {
       return;
     }
-    Member owner = requireNonNull(view.findPreferredOwner(call.keyHash));
+    Member owner = requireNonNull(view.getPlacement().findPreferredOwner(call.keyHash));
     ReplicaLink ownerLink = linksByAddress.get(owner.address());
     if (ownerLink == null || !ownerLink.isNewlySilent()) {
       return;
     }
     call.hinted = true;
-    Member successor = getRoutingView().findPreferredOwner(call.keyHash);
+    Member successor = getRoutingView().getPlacement().findPreferredOwner(call.keyHash);
     if (successor != null) {
       getLink(successor.address())
           .sendHint(
@@ -232,7 +232,8 @@ final class Router {
   private @Nullable ReplicaLink selectLink(Call call) {
     // Every second failure tries a random replica, since the owner may be the one that is cut off.
     boolean useOwner = call.failureCount == 0 || call.failureCount % 2 == 1;
-    Member member = getRoutingView().findPreferredOwner(selectRoutingHash(call, useOwner));
+    Member member =
+        getRoutingView().getPlacement().findPreferredOwner(selectRoutingHash(call, useOwner));
     if (member != null) {
       Member previousOwner =
           call.failureCount == 0 ? recentJoins.findPreviousOwner(call.keyHash, member) : null;
@@ -257,7 +258,7 @@ final class Router {
    */
   private long selectRoutingHash(Call call, boolean useOwner) {
     if (view.isLarge() && (!useOwner || hasSuspects())) {
-      Member owner = requireNonNull(view.findPreferredOwner(call.keyHash));
+      Member owner = requireNonNull(view.getPlacement().findPreferredOwner(call.keyHash));
       ReplicaLink link = linksByAddress.get(owner.address());
       if (!useOwner || (link != null && link.isSilent())) {
         return owner.logId() + Math.floorMod(call.keyHash + call.failureCount, BYPASS_COUNT);

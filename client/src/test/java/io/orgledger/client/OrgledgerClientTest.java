@@ -15,9 +15,10 @@ import io.orgledger.api.RequestId;
 import io.orgledger.api.Write;
 import io.orgledger.api.WriteResult;
 import io.orgledger.api.WriteResult.Status;
+import io.orgledger.internal.base.Text;
 import io.orgledger.internal.execution.Messages;
-import io.orgledger.internal.membership.Member;
-import io.orgledger.internal.membership.View;
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
@@ -215,7 +216,8 @@ class OrgledgerClientTest {
     String key = findKey(owner);
     Member successor =
         new View(replicas.stream().skip(1).map(replica -> replica.member).toList())
-            .findPreferredOwner(View.hashText(key));
+            .getPlacement()
+            .findPreferredOwner(Text.computeHash(key));
     ScriptedReplica successorReplica =
         replicas.stream()
             .filter(replica -> replica.member.equals(successor))
@@ -265,7 +267,8 @@ class OrgledgerClientTest {
             .filter(
                 name ->
                     findOwnerId(name) == 1
-                        && joined.member.equals(newView.findPreferredOwner(View.hashText(name))))
+                        && joined.member.equals(
+                            newView.getPlacement().findPreferredOwner(Text.computeHash(name))))
             .findFirst()
             .orElseThrow();
     String laggingKey = findKey(lagging);
@@ -409,7 +412,7 @@ class OrgledgerClientTest {
   }
 
   private long findOwnerId(String key) {
-    return replicas.get(0).view.findPreferredOwner(View.hashText(key)).logId();
+    return replicas.get(0).view.getPlacement().findPreferredOwner(Text.computeHash(key)).logId();
   }
 
   private String findKey(ScriptedReplica owner) {

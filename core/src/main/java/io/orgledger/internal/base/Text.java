@@ -2,9 +2,11 @@ package io.orgledger.internal.base;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dynatrace.hash4j.hashing.Hashing;
+
 /**
- * Validates users' text. The JDK encodes every unpaired surrogate as a question mark, which would
- * make different identifiers equal.
+ * Validates and hashes users' text. The JDK encodes every unpaired surrogate as a question mark,
+ * which would make different identifiers equal.
  */
 public final class Text {
   private Text() {}
@@ -22,6 +24,11 @@ public final class Text {
   public static byte[] encode(String parameter, String text) {
     countBytes(parameter, text);
     return text.getBytes(UTF_8);
+  }
+
+  /** Returns the XXH3-64 hash of the UTF-8 bytes of a key or replica name. */
+  public static long computeHash(String text) {
+    return Hashing.xxh3_64().hashBytesToLong(text.getBytes(UTF_8));
   }
 
   public static String describeLengthViolation(String parameter, int byteCount, int maxBytes) {

@@ -3,7 +3,7 @@ package io.orgledger.internal.direct;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.orgledger.api.KeyPage;
-import io.orgledger.internal.membership.View;
+import io.orgledger.internal.base.Text;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Listed;
 import java.util.ArrayList;
@@ -103,6 +103,6 @@ final class KeyListing {
   }
 
   private static String computeChecksum(String position) {
-    return HexFormat.of().toHexDigits(View.hashText(position));
+    return HexFormat.of().toHexDigits(Text.computeHash(position));
   }
 }

@@ -1,6 +1,6 @@
 package io.orgledger.internal.engine;
 
-import io.orgledger.internal.membership.View;
+import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.HandoffEvent;
 import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.Request;

@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.orgledger.internal.base.Prefetcher;
+import io.orgledger.internal.base.Text;
 import io.orgledger.internal.base.WireBuffer;
 import io.orgledger.internal.log.Batch.EncodedRecord;
-import io.orgledger.internal.membership.View;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Listing;
 import io.orgledger.internal.proto.LogRecord;
@@ -65,7 +65,7 @@ public final class ListedKey {
     this.state = state;
     this.onAcquired = onAcquired;
     keyBytes = key.getBytes(UTF_8);
-    keyHash = View.hashText(key);
+    keyHash = Text.computeHash(key);
     baseVersion = state.getVersion();
     savedVersion = baseVersion;
     loggedVersion = baseVersion;

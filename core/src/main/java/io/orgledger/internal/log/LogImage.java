@@ -2,7 +2,7 @@ package io.orgledger.internal.log;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.orgledger.internal.membership.View;
+import io.orgledger.internal.base.Text;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Listing;
 import io.orgledger.internal.proto.LogRecord;
@@ -173,7 +173,7 @@ public final class LogImage {
 
   private List<Fragment> getFragments(String key) {
     List<Fragment> fragments = new ArrayList<>(rootFragments.getOrDefault(key, List.of()));
-    long keyHash = View.hashText(key);
+    long keyHash = Text.computeHash(key);
     runs.forEach(run -> run.collectFragments(key, keyHash, fragments));
     return fragments;
   }

@@ -2,6 +2,7 @@ package io.orgledger.internal.membership;
 
 import static io.orgledger.internal.membership.MembershipContext.NEVER;
 
+import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Reachability;
 
 /**

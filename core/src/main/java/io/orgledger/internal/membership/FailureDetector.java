@@ -4,6 +4,7 @@ import static io.orgledger.internal.membership.MembershipContext.NEVER;
 import static io.orgledger.internal.membership.MembershipContext.PING_INTERVAL_TICKS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.orgledger.internal.placement.Member;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;

@@ -4,6 +4,7 @@ import static io.orgledger.internal.membership.MembershipContext.NEVER;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.MemberRecord;
 import io.orgledger.internal.proto.MemberUpdates;
 import io.orgledger.internal.proto.PeerMessage;

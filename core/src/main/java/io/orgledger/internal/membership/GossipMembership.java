@@ -7,6 +7,8 @@ import static java.util.Objects.requireNonNull;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.network.Network;
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.store.ObjectStore;
 import java.util.ArrayList;

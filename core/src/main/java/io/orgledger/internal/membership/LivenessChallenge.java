@@ -4,6 +4,7 @@ import static io.orgledger.internal.membership.MembershipContext.NEVER;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Challenge;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.store.CorruptObjectException;

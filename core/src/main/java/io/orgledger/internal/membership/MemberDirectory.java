@@ -2,6 +2,7 @@ package io.orgledger.internal.membership;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.MemberRecord;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;

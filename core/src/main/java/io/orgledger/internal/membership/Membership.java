@@ -1,5 +1,7 @@
 package io.orgledger.internal.membership;
 
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.Reachability;
 

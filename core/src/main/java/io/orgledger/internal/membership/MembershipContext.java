@@ -2,6 +2,7 @@ package io.orgledger.internal.membership;
 
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.MemberRecord;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.StoreClient;

@@ -3,6 +3,7 @@ package io.orgledger.internal.membership;
 import static java.util.Objects.requireNonNull;
 
 import io.orgledger.internal.network.Network;
+import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Ack;
 import io.orgledger.internal.proto.PeerMessage;
 import java.util.ArrayList;

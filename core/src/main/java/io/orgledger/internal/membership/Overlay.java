@@ -1,6 +1,7 @@
 package io.orgledger.internal.membership;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.orgledger.internal.placement.Member;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

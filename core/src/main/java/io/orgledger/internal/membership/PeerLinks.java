@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.network.Network;
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.Ack;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.PeerMessage;

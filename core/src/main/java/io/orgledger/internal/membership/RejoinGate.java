@@ -2,6 +2,7 @@ package io.orgledger.internal.membership;
 
 import static io.orgledger.internal.membership.MembershipContext.PING_INTERVAL_TICKS;
 
+import io.orgledger.internal.placement.Member;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;

@@ -3,6 +3,8 @@ package io.orgledger.internal.membership;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.placement.View;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.orgledger.internal.ownership;
 
-import io.orgledger.internal.membership.View;
+import io.orgledger.internal.base.Text;
 import io.orgledger.internal.proto.Forward;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
@@ -76,7 +76,7 @@ final class Call {
     senderAttempt = origin.getAttempt();
     hopCount = origin.getHopCount();
     toHolder = origin.getToHolder();
-    keyHash = View.hashText(request.getKey());
+    keyHash = Text.computeHash(request.getKey());
   }
 
   String getKey() {

@@ -2,7 +2,7 @@ package io.orgledger.internal.ownership;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.orgledger.internal.membership.View;
+import io.orgledger.internal.base.Text;
 import io.orgledger.internal.proto.Proposal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -66,7 +66,7 @@ final class HandoffCredits {
         && owner.findHeldKey(key) == null
         && !creditsByKey.containsKey(key)
         && (proposal.getDraining()
-            || owner.getPreferredLogId(View.hashText(key)) == owner.getLogId());
+            || owner.getPreferredLogId(Text.computeHash(key)) == owner.getLogId());
   }
 
   /** Returns the log that has proposed the key and so probably holds it, or 0. */

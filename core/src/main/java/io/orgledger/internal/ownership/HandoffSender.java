@@ -2,8 +2,9 @@ package io.orgledger.internal.ownership;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.orgledger.internal.membership.Member;
-import io.orgledger.internal.membership.View;
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.placement.Placement;
+import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.proto.Proposal;
 import io.orgledger.internal.state.KeyState;
@@ -78,7 +79,7 @@ final class HandoffSender {
 
   void onViewChanged() {
     // Ranking all members for every key takes milliseconds in a large fleet.
-    View contenders = owner.getView().selectContenders(previousView, owner.getLogId());
+    Placement contenders = owner.getView().selectContenders(previousView, owner.getLogId());
     previousView = owner.getView();
     for (HeldKey held : owner.getHeldKeys()) {
       Member winner = contenders.findPreferredOwner(held.getListing().getKeyHash());

@@ -1,11 +1,11 @@
 package io.orgledger.internal.ownership;
 
+import io.orgledger.internal.base.Text;
 import io.orgledger.internal.execution.OperationRunner.Completed;
 import io.orgledger.internal.execution.OperationRunner.Outcome;
 import io.orgledger.internal.log.ListedKey;
 import io.orgledger.internal.log.StoredHead;
-import io.orgledger.internal.membership.Member;
-import io.orgledger.internal.membership.View;
+import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.HandoffEvent;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.KeyDiagnostics;
@@ -360,7 +360,7 @@ final class HeldKey {
   }
 
   static KeyDiagnostics.Builder createDiagnostics(Owner owner, String key) {
-    Member preferred = owner.getView().findPreferredOwner(View.hashText(key));
+    Member preferred = owner.getView().getPlacement().findPreferredOwner(Text.computeHash(key));
     return KeyDiagnostics.newBuilder().setPreferredOwner(preferred == null ? "" : preferred.name());
   }
 

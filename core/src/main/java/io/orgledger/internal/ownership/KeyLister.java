@@ -2,9 +2,9 @@ package io.orgledger.internal.ownership;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.orgledger.internal.base.Text;
 import io.orgledger.internal.log.LogImage;
 import io.orgledger.internal.log.LogImage.KeyListing;
-import io.orgledger.internal.membership.View;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -48,7 +48,7 @@ final class KeyLister {
             ? keys.size()
             : (int) Math.min(keys.size(), start + pauseCount * keysPerPause);
     for (KeyListing listing : image.getListings(keys.subList(start, end))) {
-      listings.add(new HashedListing(View.hashText(listing.key()), listing));
+      listings.add(new HashedListing(Text.computeHash(listing.key()), listing));
     }
     if (end < keys.size()) {
       long pauseStartNanos = owner.getNanos();

@@ -2,10 +2,11 @@ package io.orgledger.internal.ownership;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.orgledger.internal.base.Text;
 import io.orgledger.internal.log.LogImage;
 import io.orgledger.internal.log.LogImage.KeyListing;
 import io.orgledger.internal.log.LogReader;
-import io.orgledger.internal.membership.View;
+import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Offer;
@@ -258,7 +259,7 @@ final class LogRecovery {
   }
 
   private long getSuccessorLogId(KeyListing listing) {
-    return owner.getPreferredLogId(View.hashText(listing.key()));
+    return owner.getPreferredLogId(Text.computeHash(listing.key()));
   }
 
   private boolean isUrgent(KeyListing listing) {

@@ -3,9 +3,9 @@ package io.orgledger.internal.ownership;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.log.LogReaderCache;
 import io.orgledger.internal.log.LogWriter;
-import io.orgledger.internal.membership.Member;
-import io.orgledger.internal.membership.RecentJoins;
-import io.orgledger.internal.membership.View;
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.placement.RecentJoins;
+import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.Acquired;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.Response;
@@ -335,7 +335,7 @@ public final class Owner {
 
   /** Returns the log of the key's preferred owner, or 0 if the view has none. */
   long getPreferredLogId(long keyHash) {
-    Member preferred = getView().findPreferredOwner(keyHash);
+    Member preferred = getView().getPlacement().findPreferredOwner(keyHash);
     return preferred == null ? 0 : preferred.logId();
   }
 

@@ -1,9 +1,9 @@
 package io.orgledger.internal.ownership;
 
-import io.orgledger.internal.membership.Member;
 import io.orgledger.internal.membership.Membership;
-import io.orgledger.internal.membership.View;
 import io.orgledger.internal.ownership.Call.Location;
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.placement.Placement;
 import io.orgledger.internal.proto.PrefetchHint;
 import java.util.HashSet;
 import java.util.Set;
@@ -39,7 +39,11 @@ final class PrefetchHints {
       return;
     }
     // Members that are unresponsive together, as in a split, are probably sealed together.
-    View survivors = excludeMembers(membership.getView(), unresponsiveLogIds);
+    Placement survivors =
+        membership
+            .getView()
+            .getPlacement()
+            .selectMembers(member -> !unresponsiveLogIds.contains(member.logId()));
     for (Call call :
         pending.selectCalls(
             call ->
@@ -55,10 +59,5 @@ final class PrefetchHints {
                 PrefetchHint.newBuilder().setKey(call.getKey()).setLogId(call.targetLogId));
       }
     }
-  }
-
-  private static View excludeMembers(View view, Set<Long> logIds) {
-    return new View(
-        view.getCandidates().stream().filter(member -> !logIds.contains(member.logId())).toList());
   }
 }

@@ -7,7 +7,7 @@ import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.log.LogReader.RecordQuery;
 import io.orgledger.internal.log.RecordReads;
 import io.orgledger.internal.log.StoredHead;
-import io.orgledger.internal.membership.Member;
+import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.proto.RecordLocations;

@@ -2,7 +2,7 @@ package io.orgledger.internal.ownership;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.orgledger.internal.membership.Member;
+import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Acquired;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -76,7 +76,7 @@ final class Recoverer {
     sealedNanosByLogId.forEach(
         (logId, sealedNanos) -> {
           if (!recoveries.containsKey(logId)) {
-            int rank = owner.getView().getRank(logId, owner.getName());
+            int rank = owner.getView().getPlacement().getRank(logId, owner.getName());
             if (rank <= MAX_RANK && owner.getNanos() - sealedNanos >= rank * delayNanos) {
               LogRecovery recovery = new LogRecovery(owner, logId);
               recoveries.put(logId, recovery);

@@ -7,9 +7,9 @@ import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Prefetcher;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.membership.Connectivity;
-import io.orgledger.internal.membership.Member;
 import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.ownership.Call.Location;
+import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Answer;
 import io.orgledger.internal.proto.Forward;
 import io.orgledger.internal.proto.OwnershipMessage;
@@ -217,7 +217,7 @@ public final class Router {
     if (current != null && current.acceptIfHolding(call)) {
       return;
     }
-    Member preferred = membership.getView().findPreferredOwner(call.keyHash);
+    Member preferred = membership.getView().getPlacement().findPreferredOwner(call.keyHash);
     Member previousOwner =
         current != null && preferred != null && call.attempt == 0 && call.hopCount == 0
             ? current.recentJoins.findPreviousOwner(call.keyHash, preferred)

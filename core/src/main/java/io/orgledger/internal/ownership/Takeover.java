@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.orgledger.internal.execution.OperationRunner;
 import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.log.StoredHead;
-import io.orgledger.internal.membership.Member;
+import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.HandoffEvent;
 import io.orgledger.internal.proto.Head;

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.log.StoredHead;
-import io.orgledger.internal.membership.View;
+import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.Answer;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.PrefetchHint;

@@ -1,8 +1,8 @@
 package io.orgledger.internal.ownership;
 
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.membership.Member;
-import io.orgledger.internal.membership.View;
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.placement.View;
 
 /**
  * Tells whether members are still joining in quick succession, as in a cold start, when a key that

@@ -7,7 +7,7 @@ import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Limits;
 import io.orgledger.internal.engine.Engine;
 import io.orgledger.internal.execution.Messages;
-import io.orgledger.internal.membership.View;
+import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.ClientFrame;
 import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.ReplicaFrame;

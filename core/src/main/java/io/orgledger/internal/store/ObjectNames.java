@@ -2,7 +2,7 @@ package io.orgledger.internal.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.dynatrace.hash4j.hashing.Hashing;
+import io.orgledger.internal.base.Text;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.OptionalLong;
@@ -110,7 +110,7 @@ public final class ObjectNames {
   }
 
   private static String encodeText(String text) {
-    int hash = (int) Hashing.xxh3_64().hashBytesToLong(text.getBytes(UTF_8));
+    int hash = (int) Text.computeHash(text);
     return HEX.toHexDigits(hash) + "-" + splitIntoSegments(encodeBase64(text));
   }
 }

@@ -3,6 +3,7 @@ package io.orgledger.internal.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.MemberRecord;
 import io.orgledger.internal.store.CorruptObjectException;
 import org.junit.jupiter.api.Test;

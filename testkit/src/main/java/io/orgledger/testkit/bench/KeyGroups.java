@@ -1,7 +1,8 @@
 package io.orgledger.testkit.bench;
 
-import io.orgledger.internal.membership.Member;
-import io.orgledger.internal.membership.View;
+import io.orgledger.internal.base.Text;
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.placement.View;
 import io.orgledger.testkit.load.KeySpace;
 import io.orgledger.testkit.load.Series;
 import io.orgledger.testkit.load.Workload;
@@ -47,6 +48,6 @@ public final class KeyGroups {
   }
 
   private static @Nullable Member findOwner(View view, int keyIndex) {
-    return view.findPreferredOwner(View.hashText(KeySpace.getKey(keyIndex)));
+    return view.getPlacement().findPreferredOwner(Text.computeHash(KeySpace.getKey(keyIndex)));
   }
 }

@@ -3,9 +3,10 @@ package io.orgledger.testkit.capacity;
 import static java.util.Objects.requireNonNull;
 
 import io.orgledger.api.StorePrices;
+import io.orgledger.internal.base.Text;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.execution.Messages;
-import io.orgledger.internal.membership.View;
+import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.ledger.usage.Usage;
@@ -119,7 +120,7 @@ public final class CapacityModel {
     double movedKeyCount = (double) victim.metrics().getValues().getOrDefault("held_keys", 0L);
     isMeasuredKey =
         key ->
-            requireNonNull(view.findPreferredOwner(View.hashText(key)))
+            requireNonNull(view.getPlacement().findPreferredOwner(Text.computeHash(key)))
                 .name()
                 .equals(victim.name());
     Histogram firstSecond = new Histogram(3);

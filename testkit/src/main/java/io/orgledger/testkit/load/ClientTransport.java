@@ -8,7 +8,7 @@ import io.orgledger.api.QueryResult;
 import io.orgledger.api.Write;
 import io.orgledger.api.WriteResult;
 import io.orgledger.client.OrgledgerClient;
-import io.orgledger.internal.membership.View;
+import io.orgledger.internal.placement.View;
 import io.orgledger.ledger.usage.Usage;
 import io.orgledger.ledger.usage.UsageEvent;
 import io.orgledger.ledger.usage.UsageReport;

@@ -3,7 +3,7 @@ package io.orgledger.testkit.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.orgledger.internal.membership.View;
+import io.orgledger.internal.placement.View;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -2,7 +2,7 @@ package io.orgledger.testkit.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orgledger.internal.membership.Member;
+import io.orgledger.internal.placement.Member;
 import io.orgledger.testkit.membership.Seeds.SeededTest;
 import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.cluster.Call;

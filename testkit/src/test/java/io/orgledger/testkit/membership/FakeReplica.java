@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.membership.GossipMembership;
-import io.orgledger.internal.membership.Member;
 import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.membership.MembershipSettings;
-import io.orgledger.internal.membership.View;
 import io.orgledger.internal.network.Network;
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.Reachability;
@@ -126,7 +126,7 @@ final class FakeReplica implements Membership.Host {
     }
     for (Member member : view.getMembers()) {
       if (member.state() == Member.State.SEALED
-          && view.getRank(member.logId(), name) == 0
+          && view.getPlacement().getRank(member.logId(), name) == 0
           && !log.fenced
           && recoveredLogIds.add(member.logId())) {
         process.schedule(recoveryNanos, () -> retireLog(member.logId()));

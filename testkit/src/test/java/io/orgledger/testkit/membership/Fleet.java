@@ -3,9 +3,9 @@ package io.orgledger.testkit.membership;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orgledger.internal.membership.Member;
 import io.orgledger.internal.membership.MembershipSettings;
 import io.orgledger.internal.network.Network;
+import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.PeerMessage;
 import io.orgledger.internal.store.ObjectNames;

@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.orgledger.internal.membership.Member;
-import io.orgledger.internal.membership.View;
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.placement.View;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.testkit.membership.Seeds.SeededTest;

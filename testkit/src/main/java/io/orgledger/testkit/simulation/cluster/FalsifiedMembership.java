@@ -1,9 +1,9 @@
 package io.orgledger.testkit.simulation.cluster;
 
 import io.orgledger.internal.membership.Connectivity;
-import io.orgledger.internal.membership.Member;
 import io.orgledger.internal.membership.Membership;
-import io.orgledger.internal.membership.View;
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.Reachability;
 import java.util.ArrayList;

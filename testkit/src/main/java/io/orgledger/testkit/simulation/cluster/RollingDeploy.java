@@ -2,8 +2,9 @@ package io.orgledger.testkit.simulation.cluster;
 
 import static io.orgledger.testkit.simulation.model.Violation.check;
 
-import io.orgledger.internal.membership.Member;
-import io.orgledger.internal.membership.View;
+import io.orgledger.internal.base.Text;
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.placement.View;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.StoreFault;
@@ -137,7 +138,7 @@ public final class RollingDeploy {
                 .map(r -> new Member(r.getLogId(), r.getName(), 1, "", Member.State.JOINED))
                 .toList());
     return keys.stream()
-        .map(key -> String.valueOf(view.findPreferredOwner(View.hashText(key))))
+        .map(key -> String.valueOf(view.getPlacement().findPreferredOwner(Text.computeHash(key))))
         .toList();
   }
 

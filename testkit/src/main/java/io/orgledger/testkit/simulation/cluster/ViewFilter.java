@@ -1,6 +1,6 @@
 package io.orgledger.testkit.simulation.cluster;
 
-import io.orgledger.internal.membership.Member;
+import io.orgledger.internal.placement.Member;
 import org.jspecify.annotations.Nullable;
 
 /** Falsifies one replica's view. Its own logs stay visible, in their true states. */

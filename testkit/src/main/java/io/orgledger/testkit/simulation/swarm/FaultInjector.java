@@ -1,6 +1,6 @@
 package io.orgledger.testkit.simulation.swarm;
 
-import io.orgledger.internal.membership.Member;
+import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.testkit.simulation.HeldRequest;
 import io.orgledger.testkit.simulation.Sampler;

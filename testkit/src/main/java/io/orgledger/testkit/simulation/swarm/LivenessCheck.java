@@ -2,8 +2,8 @@ package io.orgledger.testkit.simulation.swarm;
 
 import static io.orgledger.testkit.simulation.model.Violation.check;
 
-import io.orgledger.internal.membership.Member;
-import io.orgledger.internal.membership.View;
+import io.orgledger.internal.base.Text;
+import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.testkit.simulation.Sampler;
 import io.orgledger.testkit.simulation.SimulatedWorld;
@@ -202,7 +202,8 @@ final class LivenessCheck {
     for (String key : keys) {
       long holderLogId = audit.getHead(key).getLogId();
       for (SimulatedReplica replica : cluster.getLiveReplicas()) {
-        Member preferred = replica.getEngine().getView().findPreferredOwner(View.hashText(key));
+        Member preferred =
+            replica.getEngine().getView().getPlacement().findPreferredOwner(Text.computeHash(key));
         boolean isHolder = replica.getLogId() == holderLogId;
         if (preferred == null
             || preferred.logId() != holderLogId

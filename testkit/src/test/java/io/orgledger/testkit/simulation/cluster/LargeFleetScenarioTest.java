@@ -3,8 +3,9 @@ package io.orgledger.testkit.simulation.cluster;
 import static io.orgledger.testkit.simulation.cluster.Scenario.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orgledger.internal.membership.Member;
-import io.orgledger.internal.membership.View;
+import io.orgledger.internal.base.Text;
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.store.ObjectNames;
@@ -243,7 +244,10 @@ class LargeFleetScenarioTest {
         owners.stream().map(SimulatedReplica::getAddress).collect(Collectors.toSet());
     return IntStream.iterate(0, index -> index + 1)
         .mapToObj(index -> "key-" + index)
-        .filter(key -> names.contains(view.findPreferredOwner(View.hashText(key)).name()))
+        .filter(
+            key ->
+                names.contains(
+                    view.getPlacement().findPreferredOwner(Text.computeHash(key)).name()))
         .limit(count)
         .toList();
   }

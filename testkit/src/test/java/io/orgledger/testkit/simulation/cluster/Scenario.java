@@ -2,8 +2,9 @@ package io.orgledger.testkit.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orgledger.internal.membership.Member;
-import io.orgledger.internal.membership.View;
+import io.orgledger.internal.base.Text;
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.store.ObjectNames;
@@ -56,7 +57,10 @@ final class Scenario {
         .filter(
             key ->
                 IntStream.range(0, names.length)
-                    .allMatch(rank -> view.getRank(View.hashText(key), names[rank]) == rank));
+                    .allMatch(
+                        rank ->
+                            view.getPlacement().getRank(Text.computeHash(key), names[rank])
+                                == rank));
   }
 
   /** Starts a replica whose address is its name, and lets the others learn of it. */

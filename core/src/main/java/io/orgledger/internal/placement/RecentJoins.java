@@ -1,4 +1,4 @@
-package io.orgledger.internal.membership;
+package io.orgledger.internal.placement;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -24,7 +24,7 @@ public final class RecentJoins {
   private final Scheduler scheduler;
   private final Map<Long, Long> expiryNanosByLogId = new LinkedHashMap<>();
   private View view = View.EMPTY;
-  private View olderMembers = View.EMPTY;
+  private Placement olderMembers = view.getPlacement();
 
   public RecentJoins(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -57,11 +57,8 @@ public final class RecentJoins {
     }
     olderMembers =
         expiryNanosByLogId.isEmpty()
-            ? view
-            : new View(
-                view.getCandidates().stream()
-                    .filter(member -> !expiryNanosByLogId.containsKey(member.logId()))
-                    .toList());
+            ? view.getPlacement()
+            : view.getPlacement().selectMembers(member -> !isRecent(member.logId()));
   }
 
   public boolean isRecent(long logId) {

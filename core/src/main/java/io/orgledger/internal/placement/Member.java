@@ -1,4 +1,4 @@
-package io.orgledger.internal.membership;
+package io.orgledger.internal.placement;
 
 /** One log, and the incarnation of a replica that writes it. */
 public record Member(long logId, String name, long generation, String address, State state) {

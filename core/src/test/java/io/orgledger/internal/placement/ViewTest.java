@@ -1,7 +1,8 @@
-package io.orgledger.internal.membership;
+package io.orgledger.internal.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.internal.base.Text;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -24,7 +25,7 @@ class ViewTest {
     "Zürich/組織, cfbd2b6c4b4444bc, 2, 7, 166",
   })
   void matchesPinnedVectors(String key, String hash, int ownerOf3, int ownerOf16, int ownerOf400) {
-    assertThat(View.hashText(key)).isEqualTo(Long.parseUnsignedLong(hash, 16));
+    assertThat(Text.computeHash(key)).isEqualTo(Long.parseUnsignedLong(hash, 16));
     assertThat(findOwnerName(new View(createMembers(3)), key)).isEqualTo("replica-" + ownerOf3);
     assertThat(findOwnerName(new View(createMembers(16)), key)).isEqualTo("replica-" + ownerOf16);
     assertThat(findOwnerName(new View(createMembers(400)), key)).isEqualTo("replica-" + ownerOf400);
@@ -35,7 +36,9 @@ class ViewTest {
     View view = new View(createMembers(400));
     int[] keyCounts = new int[400];
     for (int index = 0; index < 2_000_000; index++) {
-      keyCounts[(int) view.findPreferredOwner(View.hashText("org-" + index)).logId() - 1]++;
+      keyCounts[
+          (int) view.getPlacement().findPreferredOwner(Text.computeHash("org-" + index)).logId()
+              - 1]++;
     }
 
     assertThat(Arrays.stream(keyCounts).boxed()).allMatch(count -> Math.abs(count - 5000) <= 300);
@@ -54,7 +57,7 @@ class ViewTest {
       String owner = findOwnerName(after, key);
       if (findOwnerName(before, key).equals("replica-0")) {
         successors.add(owner);
-        assertThat(before.getRank(View.hashText(key), owner)).isEqualTo(1);
+        assertThat(before.getPlacement().getRank(Text.computeHash(key), owner)).isEqualTo(1);
       } else {
         assertThat(owner).isEqualTo(findOwnerName(before, key));
       }
@@ -69,7 +72,7 @@ class ViewTest {
     View earlier = new View(members.subList(0, 16));
     members.set(3, members.get(3).withState(Member.State.SEALED));
     View later = new View(members);
-    View contenders = later.selectContenders(earlier, 1);
+    Placement contenders = later.selectContenders(earlier, 1);
     Set<String> owners = new HashSet<>();
 
     for (int index = 0; index < 10_000; index++) {
@@ -80,9 +83,9 @@ class ViewTest {
       }
     }
 
-    assertThat(contenders.getCandidates()).hasSize(5).hasSameSizeAs(owners);
-    assertThat(later.selectContenders(earlier, 4)).isSameAs(later);
-    assertThat(later.selectContenders(earlier, 20)).isSameAs(later);
+    assertThat(contenders.getMembers()).hasSize(5).hasSameSizeAs(owners);
+    assertThat(later.selectContenders(earlier, 4)).isSameAs(later.getPlacement());
+    assertThat(later.selectContenders(earlier, 20)).isSameAs(later.getPlacement());
   }
 
   @Test
@@ -90,12 +93,17 @@ class ViewTest {
     Member older = new Member(1, "a", 1, "host:1", Member.State.JOINED);
     Member newer = new Member(2, "a", 2, "host:2", Member.State.JOINED);
 
-    assertThat(new View(List.of(older, newer)).findPreferredOwner(7)).isEqualTo(newer);
-    assertThat(View.EMPTY.findPreferredOwner(7)).isNull();
+    assertThat(new View(List.of(older, newer)).getPlacement().findPreferredOwner(7))
+        .isEqualTo(newer);
+    assertThat(View.EMPTY.getPlacement().findPreferredOwner(7)).isNull();
   }
 
   private static String findOwnerName(View view, String key) {
-    return view.findPreferredOwner(View.hashText(key)).name();
+    return findOwnerName(view.getPlacement(), key);
+  }
+
+  private static String findOwnerName(Placement placement, String key) {
+    return placement.findPreferredOwner(Text.computeHash(key)).name();
   }
 
   private static List<Member> createMembers(int count) {
