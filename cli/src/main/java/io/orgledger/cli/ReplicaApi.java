@@ -70,9 +70,9 @@ final class ReplicaApi {
    */
   void readPages(String path, String filter, PageHandler handler)
       throws IOException, InterruptedException {
+    String pageSize = path.startsWith("/v1/orgs/") ? "limit=1000" : "scan_limit=20000";
     for (String cursor = ""; cursor != null; ) {
-      // Only the fleet listings use scan_limit, and those of release 0.1.0 fall back to limit.
-      JsonNode page = getJson(path + "?limit=1000&scan_limit=20000&cursor=" + cursor + filter);
+      JsonNode page = getJson(path + "?" + pageSize + "&cursor=" + cursor + filter);
       handler.handlePage(page);
       cursor = page.path("next_cursor").textValue();
     }
