@@ -133,7 +133,7 @@ class EventsApiTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"a/b/../c", "..", "<b>&</b>", "100% +?#", "日本語😀", " ", "a\\n\\u0000\\\\"})
+      strings = {"a/b/../c", "...", "<b>&</b>", "100% +?#", "日本語😀", " ", "a\\n\\u0000\\\\"})
   void acceptsAnyUnicodeIdentifier(String escaped) {
     String identifier = toJson("'" + escaped + "'").asText();
     api.postEvents(formatEvent(escaped, escaped, escaped, 1, now));

@@ -19,9 +19,18 @@ final class TestFleet implements BeforeAllCallback, AfterAllCallback {
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
   private final List<LedgerServer> servers = new ArrayList<>();
+  private final String adminToken;
   private InMemoryCluster cluster;
   private MockProvider provider;
   private WebhookSender sender;
+
+  TestFleet() {
+    this(null);
+  }
+
+  TestFleet(String adminToken) {
+    this.adminToken = adminToken;
+  }
 
   @Override
   public void beforeAll(ExtensionContext context) throws IOException {
@@ -47,7 +56,7 @@ final class TestFleet implements BeforeAllCallback, AfterAllCallback {
         cluster.addReplica(builder -> builder.addApplication(Ledger.newApplication(sender)));
     ServerSettings settings =
         new ServerSettings(
-            FREE_PORT, null, null, null, null, 2, ServerSettings.DEFAULT_MAX_IN_FLIGHT_BYTES);
+            FREE_PORT, null, adminToken, null, null, 2, ServerSettings.DEFAULT_MAX_IN_FLIGHT_BYTES);
     servers.add(LedgerServer.start(replica, settings));
     return getClient(servers.size() - 1);
   }

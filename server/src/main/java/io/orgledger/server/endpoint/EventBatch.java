@@ -9,6 +9,7 @@ import io.orgledger.api.Write;
 import io.orgledger.api.WriteListener;
 import io.orgledger.api.WriteResult;
 import io.orgledger.ledger.usage.Usage;
+import io.orgledger.server.endpoint.DotSegments.Lookup;
 import io.orgledger.server.http.Exchange;
 import io.orgledger.server.http.JsonWriter;
 import io.orgledger.server.json.EventBatchParser;
@@ -16,10 +17,12 @@ import io.orgledger.server.json.EventBatchParser.InvalidEvent;
 import io.orgledger.server.json.EventBatchParser.ParsedEvent;
 import io.orgledger.server.json.EventBatchParser.ValidEvent;
 import io.orgledger.server.json.UsageJson;
-import io.vertx.core.http.HttpHeaders;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** One {@code POST /v1/events}, from its body to its last result. Confined to its event loop. */
 final class EventBatch implements WriteListener<Empty> {
@@ -53,7 +56,26 @@ final class EventBatch implements WriteListener<Empty> {
   static void submitEvents(Exchange exchange, Replica replica) {
     exchange.getEventBudget().checkCapacity();
     List<ParsedEvent> events = EventBatchParser.parseBatch(exchange.takeBody());
-    new EventBatch(exchange, events).submitWrites(events, replica);
+    Map<String, CompletableFuture<Lookup>> dotOrgs = lookUpDotOrgs(exchange, replica, events);
+    if (dotOrgs.isEmpty()) {
+      new EventBatch(exchange, events).submitWrites(events, dotOrgs, replica);
+    } else {
+      exchange.awaitResult(
+          CompletableFuture.allOf(dotOrgs.values().toArray(CompletableFuture<?>[]::new)),
+          unused -> new EventBatch(exchange, events).submitWrites(events, dotOrgs, replica));
+    }
+  }
+
+  private static Map<String, CompletableFuture<Lookup>> lookUpDotOrgs(
+      Exchange exchange, Replica replica, List<ParsedEvent> events) {
+    Map<String, CompletableFuture<Lookup>> lookups = new HashMap<>();
+    for (ParsedEvent event : events) {
+      if (event instanceof ValidEvent valid && DotSegments.isDotSegment(valid.org())) {
+        lookups.computeIfAbsent(
+            valid.org(), org -> new DotSegments(replica).lookUpOrg(org, exchange.getTimeout()));
+      }
+    }
+    return lookups;
   }
 
   private EventBatch(Exchange exchange, List<ParsedEvent> events) {
@@ -68,24 +90,35 @@ final class EventBatch implements WriteListener<Empty> {
     eventIndexByWrite = new int[events.size()];
     budgetIndexByWrite = new int[events.size()];
     pendingCount = events.size();
-    String accept = exchange.getHeader(HttpHeaders.ACCEPT);
-    streaming = accept != null && accept.contains(NDJSON);
+    streaming = exchange.prefersToJson(NDJSON);
     unsentIndexes = new int[streaming ? events.size() : 0];
   }
 
-  private void submitWrites(List<ParsedEvent> events, Replica replica) {
+  private void submitWrites(
+      List<ParsedEvent> events, Map<String, CompletableFuture<Lookup>> dotOrgs, Replica replica) {
     Duration timeout = exchange.getTimeout();
     List<Write<Empty>> writes = new ArrayList<>(events.size());
     for (int index = 0; index < events.size(); index++) {
       ParsedEvent event = events.get(index);
-      if (event instanceof ValidEvent valid) {
+      if (!(event instanceof ValidEvent valid)) {
+        refuseEvent(
+            index,
+            WriteResult.Status.REJECTED,
+            ErrorCodes.INVALID,
+            ((InvalidEvent) event).reason());
+        continue;
+      }
+      CompletableFuture<Lookup> dotOrg = dotOrgs.isEmpty() ? null : dotOrgs.get(valid.org());
+      if (dotOrg == null || dotOrg.join().isStored()) {
         eventIndexByWrite[writes.size()] = index;
         writes.add(Usage.newWrite(valid.org(), valid.id(), valid.event()));
       } else {
-        String reason = ((InvalidEvent) event).reason();
-        completeEvent(
+        Lookup lookup = dotOrg.join();
+        refuseEvent(
             index,
-            new WriteResult<>(WriteResult.Status.REJECTED, 0, 0, null, ErrorCodes.INVALID, reason));
+            lookup.isNew() ? WriteResult.Status.REJECTED : WriteResult.Status.UNAVAILABLE,
+            lookup.errorCode(),
+            lookup.errorMessage());
       }
     }
     if (!writes.isEmpty()) {
@@ -101,6 +134,10 @@ final class EventBatch implements WriteListener<Empty> {
   public void onResult(int index, WriteResult<Empty> result) {
     exchange.getEventBudget().removeEvent(budgetIndexByWrite[index]);
     completeEvent(eventIndexByWrite[index], result);
+  }
+
+  private void refuseEvent(int index, WriteResult.Status status, String code, String message) {
+    completeEvent(index, new WriteResult<>(status, 0, 0, null, code, message));
   }
 
   private void completeEvent(int index, WriteResult<?> result) {

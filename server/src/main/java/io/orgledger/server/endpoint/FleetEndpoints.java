@@ -10,7 +10,6 @@ import io.orgledger.ledger.Organizations;
 import io.orgledger.ledger.proto.Page;
 import io.orgledger.ledger.proto.PageRequest;
 import io.orgledger.server.endpoint.FleetScan.OrgRead;
-import io.orgledger.server.endpoint.Paging.Filter;
 import io.orgledger.server.endpoint.Paging.Listing;
 import io.orgledger.server.http.Exchange;
 import io.orgledger.server.http.JsonWriter;
@@ -42,14 +41,20 @@ final class FleetEndpoints {
   }
 
   void addRoutes(Router router) {
-    router.addRoute("GET", "/v1/orgs", this::listOrgs);
-    router.addRoute("GET", "/v1/jobs", exchange -> listItems(exchange, JobEndpoints.JOB_LISTING));
-    router.addRoute(
-        "GET", "/v1/deliveries", exchange -> listItems(exchange, JobEndpoints.DELIVERY_LISTING));
+    router
+        .addRoute("GET", "/v1/orgs", this::listOrgs)
+        .allowParameters("limit", "scan_limit", "cursor");
+    router
+        .addRoute("GET", "/v1/jobs", exchange -> listItems(exchange, JobEndpoints.JOB_LISTING))
+        .allowParameters("limit", "scan_limit", "cursor", "status");
+    router
+        .addRoute(
+            "GET", "/v1/deliveries", exchange -> listItems(exchange, JobEndpoints.DELIVERY_LISTING))
+        .allowParameters("limit", "scan_limit", "cursor", "status");
   }
 
   private void listOrgs(Exchange exchange) {
-    Filter.NONE.checkParameters(exchange);
+
     scanOrgs(exchange, Organizations.IS_PAUSED, Empty.INSTANCE, FleetEndpoints::putOrgs);
   }
 
@@ -70,7 +75,7 @@ final class FleetEndpoints {
   }
 
   private <T> void listItems(Exchange exchange, Listing<T> listing) {
-    listing.filter().checkParameters(exchange);
+
     PageRequest request =
         PageRequest.newBuilder()
             .setLimit(MAX_ITEMS_PER_ORG)

@@ -4,12 +4,12 @@ import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.Page;
 import io.orgledger.ledger.proto.Settlement;
-import io.orgledger.server.endpoint.Paging.Filter;
 import io.orgledger.server.endpoint.Paging.Listing;
 import io.orgledger.server.http.Exchange;
 import io.orgledger.server.http.Router;
 import io.orgledger.server.json.InvoiceJson;
 import io.orgledger.server.json.JsonFields;
+import java.util.stream.Stream;
 
 /** Creating, reading, closing and collecting invoices. */
 record InvoiceEndpoints(OwnerCalls owner) {
@@ -17,8 +17,8 @@ record InvoiceEndpoints(OwnerCalls owner) {
   private static final String INVOICE = INVOICES + "/{id}";
 
   void addRoutes(Router router) {
-    router.addRoute("POST", INVOICES, this::createInvoice);
-    router.addRoute("GET", INVOICES, this::listInvoices);
+    router.addRoute("POST", INVOICES, this::createInvoice).allowBody();
+    router.addRoute("GET", INVOICES, this::listInvoices).allowParameters("limit", "cursor");
     router.addRoute(
         "GET",
         INVOICE,
@@ -32,18 +32,24 @@ record InvoiceEndpoints(OwnerCalls owner) {
         INVOICE + "/void",
         exchange -> owner.writeById(exchange, Invoices.VOID, InvoiceJson::putInvoice));
     router.addRoute("POST", INVOICE + "/collect", this::collectInvoice);
-    router.addRoute("POST", INVOICE + "/settle", this::settleInvoice);
+    router.addRoute("POST", INVOICE + "/settle", this::settleInvoice).allowBody();
   }
 
   private void createInvoice(Exchange exchange) {
     InvoiceRequest request = InvoiceJson.parseRequest(JsonFields.parseObject(exchange.takeBody()));
-    owner.runCommand(exchange, Invoices.CREATE, request, 201, InvoiceJson::putInvoice);
+    owner
+        .getDotSegments()
+        .checkNames(
+            exchange,
+            "invoice",
+            Invoices.GET,
+            Stream.of(request.getId()),
+            () ->
+                owner.runCommand(exchange, Invoices.CREATE, request, 201, InvoiceJson::putInvoice));
   }
 
   private void listInvoices(Exchange exchange) {
-
-    new Listing<>(
-            "invoices", Filter.NONE, Invoices.LIST, Page::getInvoicesList, InvoiceJson::putInvoice)
+    new Listing<>("invoices", Invoices.LIST, Page::getInvoicesList, InvoiceJson::putInvoice)
         .sendPage(owner, exchange);
   }
 

@@ -6,24 +6,19 @@ import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.proto.JobDefinition;
 import io.orgledger.ledger.proto.Page;
 import io.orgledger.ledger.webhook.Deliveries;
-import io.orgledger.server.endpoint.Paging.Filter;
 import io.orgledger.server.endpoint.Paging.Listing;
 import io.orgledger.server.http.Exchange;
 import io.orgledger.server.http.Router;
 import io.orgledger.server.json.JobJson;
 import io.orgledger.server.json.JsonFields;
+import java.util.stream.Stream;
 
 /** The jobs and webhook deliveries of one organization. */
 record JobEndpoints(OwnerCalls owner) {
   static final Listing<Job> JOB_LISTING =
-      new Listing<>("jobs", Filter.STATUS, Jobs.LIST, Page::getJobsList, JobJson::putJob);
+      new Listing<>("jobs", Jobs.LIST, Page::getJobsList, JobJson::putJob);
   static final Listing<Delivery> DELIVERY_LISTING =
-      new Listing<>(
-          "deliveries",
-          Filter.STATUS,
-          Deliveries.LIST,
-          Page::getDeliveriesList,
-          JobJson::putDelivery);
+      new Listing<>("deliveries", Deliveries.LIST, Page::getDeliveriesList, JobJson::putDelivery);
 
   private static final String JOBS = "/v1/orgs/{org}/jobs";
   private static final String JOB = JOBS + "/{id}";
@@ -31,14 +26,18 @@ record JobEndpoints(OwnerCalls owner) {
   private static final String DELIVERY = DELIVERIES + "/{id}";
 
   void addRoutes(Router router) {
-    router.addRoute("GET", JOBS, exchange -> JOB_LISTING.sendPage(owner, exchange));
-    router.addRoute("PUT", JOB, this::putJob);
+    router
+        .addRoute("GET", JOBS, exchange -> JOB_LISTING.sendPage(owner, exchange))
+        .allowParameters("limit", "cursor", "status");
+    router.addRoute("PUT", JOB, this::putJob).allowBody();
     router.addRoute("GET", JOB, exchange -> owner.queryById(exchange, Jobs.GET, JobJson::putJob));
     router.addRoute(
         "DELETE", JOB, exchange -> owner.writeById(exchange, Jobs.CANCEL, JobJson::putJob));
     router.addRoute(
         "POST", JOB + "/retry", exchange -> owner.writeById(exchange, Jobs.RETRY, JobJson::putJob));
-    router.addRoute("GET", DELIVERIES, exchange -> DELIVERY_LISTING.sendPage(owner, exchange));
+    router
+        .addRoute("GET", DELIVERIES, exchange -> DELIVERY_LISTING.sendPage(owner, exchange))
+        .allowParameters("limit", "cursor", "status");
     router.addRoute(
         "POST",
         DELIVERY + "/retry",
@@ -53,6 +52,13 @@ record JobEndpoints(OwnerCalls owner) {
     JobDefinition definition =
         JobJson.parseDefinition(
             exchange.getPathParameter("id"), JsonFields.parseObject(exchange.takeBody()));
-    owner.runCommand(exchange, Jobs.PUT, definition, 200, JobJson::putJob);
+    owner
+        .getDotSegments()
+        .checkNames(
+            exchange,
+            "job",
+            Jobs.GET,
+            Stream.of(definition.getId()),
+            () -> owner.runCommand(exchange, Jobs.PUT, definition, 200, JobJson::putJob));
   }
 }

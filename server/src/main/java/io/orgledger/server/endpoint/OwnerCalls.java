@@ -31,6 +31,10 @@ final class OwnerCalls {
     this.replica = replica;
   }
 
+  DotSegments getDotSegments() {
+    return new DotSegments(replica);
+  }
+
   /** Refuses a request without a key, for a write that a retry would otherwise apply again. */
   static void requireIdempotencyKey(Exchange exchange) {
     if (exchange.getHeader(KEY_HEADER) == null) {
@@ -82,6 +86,12 @@ final class OwnerCalls {
       BiConsumer<JsonWriter, R> putMembers) {
     Write<R> write =
         Write.of(exchange.getPathParameter("org"), getRequestId(exchange), command, input);
+    getDotSegments()
+        .checkOrg(exchange, () -> submitWrite(exchange, write, successStatus, putMembers));
+  }
+
+  private <R> void submitWrite(
+      Exchange exchange, Write<R> write, int successStatus, BiConsumer<JsonWriter, R> putMembers) {
     exchange.awaitResult(
         replica.submit(write, exchange.getTimeout()),
         result -> {

@@ -27,32 +27,14 @@ final class Paging {
 
   private Paging() {}
 
-  /** The query parameter by which a listing selects items. */
-  enum Filter {
-    NONE,
-    PREFIX,
-    STATUS;
-
-    /** Refuses the parameters of the other filters, whose omission would look like a result. */
-    void checkParameters(Exchange exchange) {
-      if (this != PREFIX) {
-        exchange.refuseQueryParameter("prefix");
-      }
-      if (this != STATUS) {
-        exchange.refuseQueryParameter("status");
-      }
-    }
-  }
-
   /** One kind of item that an organization lists, under the JSON member {@code name}. */
   record Listing<T>(
       String name,
-      Filter filter,
       Query<PageRequest, Page> query,
       Function<Page, List<T>> getItems,
       BiConsumer<JsonWriter, T> putItem) {
     void sendPage(OwnerCalls owner, Exchange exchange) {
-      filter.checkParameters(exchange);
+
       PageRequest request =
           PageRequest.newBuilder()
               .setLimit(getLimit(exchange))

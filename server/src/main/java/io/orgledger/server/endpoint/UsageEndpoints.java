@@ -11,7 +11,9 @@ final class UsageEndpoints {
   private UsageEndpoints() {}
 
   static void addRoutes(Router router, Replica replica, OwnerCalls owner) {
-    router.addRoute("POST", "/v1/events", exchange -> EventBatch.submitEvents(exchange, replica));
+    router
+        .addRoute("POST", "/v1/events", exchange -> EventBatch.submitEvents(exchange, replica))
+        .allowBody();
     router.addRoute(
         "GET",
         "/v1/orgs/{org}/usage",

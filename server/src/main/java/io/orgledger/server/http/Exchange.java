@@ -1,11 +1,12 @@
 package io.orgledger.server.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.RejectedException;
 import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.server.http.Router.Access;
-import io.orgledger.server.http.Router.Route;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +43,8 @@ public final class Exchange {
   private static final int MIN_COUNTED_ANSWER_BYTES = 256 << 10;
 
   private static final byte[] NO_BYTES = {};
+  private static final Pattern NO_ARGUMENTS =
+      Pattern.compile("\\uFEFF?\\s*+(\\{\\s*+}|null)?\\s*+");
 
   private final ScheduledExecutorService eventLoop;
   private final HttpServerRequest request;
@@ -48,6 +52,8 @@ public final class Exchange {
   private final EventBudget eventBudget;
   private final long startNanos = System.nanoTime();
   private Map<String, String> pathParameters = Map.of();
+  private Map<String, String> queryParameters = Map.of();
+  private Duration timeout = DEFAULT_TIMEOUT;
   private @Nullable Route route;
   private @Nullable Buffer body;
   private long reservedBytes;
@@ -69,26 +75,7 @@ public final class Exchange {
   }
 
   public @Nullable String getQueryParameter(String name) {
-    String query = request.query();
-    String value = null;
-    if (query != null) {
-      for (String pair : query.split("&")) {
-        if (pair.startsWith(name) && pair.startsWith("=", name.length())) {
-          if (value != null) {
-            throw new InvalidInputException("the parameter " + name + " must occur at most once");
-          }
-          value = PercentEncoding.decodeQueryValue(name, pair.substring(name.length() + 1));
-        }
-      }
-    }
-    return value;
-  }
-
-  /** Refuses a query parameter that this route lacks. */
-  public void refuseQueryParameter(String name) {
-    if (getQueryParameter(name) != null) {
-      throw new InvalidInputException("this listing has no parameter " + name);
-    }
+    return queryParameters.get(name);
   }
 
   /** Returns the query parameter {@code name}, an integer from 1 to {@code maxValue}. */
@@ -107,11 +94,18 @@ public final class Exchange {
 
   /** Returns how long the client waits for the owner. */
   public Duration getTimeout() {
-    return request.query() == null
-        ? DEFAULT_TIMEOUT
-        : Duration.ofMillis(
-            getPositiveParameter(
-                "timeout_ms", (int) DEFAULT_TIMEOUT.toMillis(), MAX_TIMEOUT_MILLIS));
+    return timeout;
+  }
+
+  /** Returns whether the client would rather have the media type {@code type} than JSON. */
+  public boolean prefersToJson(String type) {
+    return AcceptHeader.isPreferred(
+        request.headers().getAll(HttpHeaders.ACCEPT), type, "application/json");
+  }
+
+  /** Returns whether the body is other than what clients send for "no arguments". */
+  public boolean hasArguments() {
+    return body != null && !NO_ARGUMENTS.matcher(body.toString(UTF_8)).matches();
   }
 
   public @Nullable String getHeader(CharSequence name) {
@@ -250,9 +244,10 @@ public final class Exchange {
    */
   void readBody(Route matchedRoute) {
     route = matchedRoute;
-    if (matchedRoute.access() == Access.PUBLIC) {
+    parseQuery(matchedRoute);
+    if (matchedRoute.access == Access.PUBLIC) {
       // Outside the budget: overload must not fail a probe, nor an anonymous body use the budget.
-      matchedRoute.handler().accept(this);
+      matchedRoute.handler.accept(this);
       return;
     }
     String encoding = request.getHeader(HttpHeaders.CONTENT_ENCODING);
@@ -269,8 +264,26 @@ public final class Exchange {
     request.endHandler(
         unused -> {
           request.exceptionHandler(null);
-          runGuarded(() -> matchedRoute.handler().accept(this));
+          runGuarded(() -> runHandler(matchedRoute));
         });
+  }
+
+  private void parseQuery(Route matchedRoute) {
+    String query = request.query();
+    if (query != null) {
+      queryParameters = QueryString.parseParameters(query, matchedRoute.getParameterNames());
+      timeout =
+          Duration.ofMillis(
+              getPositiveParameter(
+                  Route.TIMEOUT_PARAMETER, (int) DEFAULT_TIMEOUT.toMillis(), MAX_TIMEOUT_MILLIS));
+    }
+  }
+
+  private void runHandler(Route matchedRoute) {
+    if (!matchedRoute.isBodyAllowed() && hasArguments()) {
+      throw new InvalidInputException("the body of this request must be empty or {}");
+    }
+    matchedRoute.handler.accept(this);
   }
 
   private void appendChunk(Buffer chunk) {
@@ -318,7 +331,7 @@ public final class Exchange {
     body = null;
     budget.releaseBytes(reservedBytes);
     if (route != null) {
-      route.latency().recordNanos(System.nanoTime() - startNanos);
+      route.latency.recordNanos(System.nanoTime() - startNanos);
     }
     return true;
   }

@@ -2,7 +2,6 @@ package io.orgledger.server.http;
 
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
-import io.orgledger.server.http.Router.Route;
 import io.vertx.core.Context;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
@@ -54,7 +53,7 @@ public final class RequestDispatcher {
     Exchange exchange = new Exchange(eventLoop, request, budget, eventBudget);
     try {
       Route route = router.findRoute(exchange, request.method().name(), request.path());
-      accessControl.checkAccess(request, route.access());
+      accessControl.checkAccess(request, route.access);
       exchange.readBody(route);
     } catch (RuntimeException e) {
       exchange.sendError(e);

@@ -25,38 +25,42 @@ public final class Router {
     ADMIN_TOKEN
   }
 
-  /** One operation. Its handler runs on the request's event loop, once the body has arrived. */
-  record Route(Access access, Consumer<Exchange> handler, LatencyHistogram latency) {}
-
   private record Resource(String template, String[] segments, Map<String, Route> routesByMethod) {}
 
   private final Map<String, Resource> literalResources = new HashMap<>();
   private final Map<String, Resource> templatedResources = new TreeMap<>();
 
-  public void addRoute(String method, String template, Consumer<Exchange> handler) {
-    addRoute(method, template, Access.API_TOKEN, handler);
+  public Route addRoute(String method, String template, Consumer<Exchange> handler) {
+    return addRoute(method, template, Access.API_TOKEN, handler);
   }
 
   /** Adds a route. Each {@code {name}} segment of {@code template} matches one identifier. */
-  public void addRoute(String method, String template, Access access, Consumer<Exchange> handler) {
+  public Route addRoute(String method, String template, Access access, Consumer<Exchange> handler) {
+    Route route = new Route(access, handler);
     (template.contains("{") ? templatedResources : literalResources)
         .computeIfAbsent(template, key -> new Resource(key, key.split("/", -1), new TreeMap<>()))
         .routesByMethod()
-        .put(method, new Route(access, handler, new LatencyHistogram()));
+        .put(method, route);
+    return route;
   }
 
-  /** Returns each route's latency, by its method and template, such as {@code GET /healthz}. */
-  public Map<String, LatencyHistogram> getLatencies() {
+  /** Returns each route by its method and template, such as {@code GET /healthz}. */
+  public Map<String, Route> getRoutes() {
     List<Resource> resources = new ArrayList<>(literalResources.values());
     resources.addAll(templatedResources.values());
-    Map<String, LatencyHistogram> latencies = new TreeMap<>();
+    Map<String, Route> routes = new TreeMap<>();
     for (Resource resource : resources) {
       resource
           .routesByMethod()
-          .forEach(
-              (method, route) ->
-                  latencies.put(method + " " + resource.template(), route.latency()));
+          .forEach((method, route) -> routes.put(method + " " + resource.template(), route));
     }
+    return routes;
+  }
+
+  /** Returns each route's latency, by the keys of {@link #getRoutes}. */
+  public Map<String, LatencyHistogram> getLatencies() {
+    Map<String, LatencyHistogram> latencies = new TreeMap<>();
+    getRoutes().forEach((name, route) -> latencies.put(name, route.latency));
     return latencies;
   }
 

@@ -1,0 +1,52 @@
+package io.orgledger.server.http;
+
+import io.orgledger.server.http.Router.Access;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * One operation and the input that it accepts. Other input is refused before the handler runs,
+ * because a client that sends {@code dry_run} or {@code from} relies on its effect.
+ */
+public final class Route {
+  /** Every route accepts it, since clients append it to all of their requests. */
+  static final String TIMEOUT_PARAMETER = "timeout_ms";
+
+  final Access access;
+
+  /** Runs on the request's event loop, once the body has arrived. */
+  final Consumer<Exchange> handler;
+
+  final LatencyHistogram latency = new LatencyHistogram();
+
+  private final Set<String> parameterNames = new TreeSet<>(Set.of(TIMEOUT_PARAMETER));
+  private boolean bodyAllowed;
+
+  Route(Access access, Consumer<Exchange> handler) {
+    this.access = access;
+    this.handler = handler;
+  }
+
+  /** Accepts the query parameters {@code names}. */
+  public Route allowParameters(String... names) {
+    parameterNames.addAll(List.of(names));
+    return this;
+  }
+
+  /** Accepts a request body, which the handler must validate. */
+  public Route allowBody() {
+    bodyAllowed = true;
+    return this;
+  }
+
+  public Set<String> getParameterNames() {
+    return Collections.unmodifiableSet(parameterNames);
+  }
+
+  public boolean isBodyAllowed() {
+    return bodyAllowed;
+  }
+}
