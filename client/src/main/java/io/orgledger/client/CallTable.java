@@ -6,6 +6,7 @@ import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.runtime.Callbacks;
 import io.orgledger.internal.runtime.EventLoop;
+import io.orgledger.internal.runtime.ResultCallbacks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,12 +20,14 @@ final class CallTable {
 
   private final EventLoop loop;
   private final long maxPendingBytes;
+  private final ResultCallbacks callbacks;
   private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
 
   // Guarded by this.
   private List<Call> submittedCalls = new ArrayList<>();
   private long pendingBytes;
   private boolean closed;
+  private boolean flushing;
 
   // Event loop.
   private final List<Call> pendingCalls = new ArrayList<>();
@@ -32,10 +35,11 @@ final class CallTable {
   private long completedBytes;
   private long earliestDeadlineNanos;
 
-  CallTable(EventLoop loop, long maxPendingBytes) {
+  CallTable(EventLoop loop, long maxPendingBytes, ResultCallbacks callbacks) {
     this.loop = loop;
     this.maxPendingBytes = maxPendingBytes;
-    results = new ResponseBatcher(loop);
+    this.callbacks = callbacks;
+    results = new ResponseBatcher(loop, callbacks);
     earliestDeadlineNanos = loop.getNanos();
   }
 
@@ -59,14 +63,17 @@ final class CallTable {
     }
     if (!refusals.isEmpty()) {
       // The calls of one submission share an executor.
-      Callbacks.execute(calls.get(0).executor, () -> refusals.forEach(Callbacks::run));
+      callbacks.execute(calls.get(0).executor, () -> refusals.forEach(Callbacks::run));
     }
   }
 
-  /** Refuses later calls, and returns a future that completes when no call is pending. */
+  /**
+   * Refuses later calls, and returns a future that completes when every result has been passed to
+   * its executor.
+   */
   synchronized CompletableFuture<Boolean> stopAdmission() {
     closed = true;
-    releaseBytes(0);
+    completeIfDrained();
     return drained;
   }
 
@@ -95,7 +102,7 @@ final class CallTable {
     for (int index = pendingCalls.size() - 1; index >= 0; index--) {
       Call call = pendingCalls.get(index);
       if (nowNanos - call.deadlineNanos >= 0) {
-        completeCall(call, call.createFailure(ErrorCodes.UNAVAILABLE, message));
+        completeCall(call, call.createFailure(ErrorCodes.TIMEOUT, message));
       } else {
         trackDeadline(call);
       }
@@ -108,7 +115,7 @@ final class CallTable {
     registerSubmittedCalls();
     for (Call call : List.copyOf(pendingCalls)) {
       completeCall(
-          call, call.createFailure(ErrorCodes.UNAVAILABLE, "the client has stopped on an error"));
+          call, call.createFailure(ErrorCodes.STOPPED, "the client has stopped on an error"));
     }
     flushResults();
   }
@@ -135,21 +142,27 @@ final class CallTable {
 
   /** Releases the bytes first, so that a callback can submit the next request. */
   private void flushResults() {
-    releaseBytes(completedBytes);
+    synchronized (this) {
+      pendingBytes -= completedBytes;
+      flushing = true;
+    }
     completedBytes = 0;
     results.flush();
+    synchronized (this) {
+      flushing = false;
+      completeIfDrained();
+    }
   }
 
-  private synchronized void releaseBytes(long byteCount) {
-    pendingBytes -= byteCount;
-    if (closed && pendingBytes == 0) {
+  private synchronized void completeIfDrained() {
+    if (closed && pendingBytes == 0 && !flushing) {
       drained.complete(true);
     }
   }
 
   private synchronized @Nullable Response findRefusal(Call call) {
     if (closed) {
-      return call.createFailure(ErrorCodes.UNAVAILABLE, "the client is closed");
+      return call.createFailure(ErrorCodes.STOPPED, "the client is closed");
     }
     if (pendingBytes >= maxPendingBytes) {
       return call.createFailure(

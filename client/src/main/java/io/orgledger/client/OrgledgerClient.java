@@ -14,6 +14,7 @@ import io.orgledger.api.WriteResult;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.runtime.Callbacks;
 import io.orgledger.internal.runtime.EventLoop;
+import io.orgledger.internal.runtime.ResultCallbacks;
 import io.orgledger.internal.runtime.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,12 +56,13 @@ public final class OrgledgerClient implements AutoCloseable {
   private final Router router;
   private final Duration requestTimeout;
   private final Executor callbackExecutor;
+  private final ResultCallbacks resultCallbacks = new ResultCallbacks();
 
   private OrgledgerClient(Builder builder) {
     requestTimeout = builder.requestTimeout;
     callbackExecutor = builder.callbackExecutor;
     loop = new EventLoop(this::handleFatalError);
-    calls = new CallTable(loop, builder.maxPendingBytes);
+    calls = new CallTable(loop, builder.maxPendingBytes, resultCallbacks);
     Transport transport =
         new Transport(loop, true, ByteString.copyFromUtf8(builder.token), builder.tls);
     router = new Router(loop, transport, calls, builder.seeds);
@@ -140,8 +142,10 @@ public final class OrgledgerClient implements AutoCloseable {
   }
 
   /**
-   * Waits until every pending request has a result or has timed out, then releases threads and
-   * sockets. Later requests are {@code UNAVAILABLE}.
+   * Waits until every pending request has a result or has timed out, and releases threads and
+   * sockets. It returns after all futures are complete, and their dependent actions and all
+   * listeners have returned. If the executors run none of them for 5 seconds, the calling thread
+   * does. Later requests are {@code UNAVAILABLE} with {@link ErrorCodes#STOPPED}.
    *
    * @throws IllegalStateException if called by a listener on the client's event loop
    */
@@ -152,11 +156,12 @@ public final class OrgledgerClient implements AutoCloseable {
     }
     calls.stopAdmission().join();
     loop.close();
+    resultCallbacks.close();
   }
 
   /** Uses a task for each future, since a dependent action may wait for another of its batch. */
   private <T> void completeFuture(CompletableFuture<T> future, T result) {
-    Callbacks.execute(callbackExecutor, () -> future.complete(result));
+    resultCallbacks.continueOn(callbackExecutor, () -> future.complete(result));
   }
 
   private long computeDeadline(Duration timeout) {

@@ -330,8 +330,9 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
     Response unsent =
         Messages.createError(
             Response.Status.STATUS_UNAVAILABLE,
-            ErrorCodes.UNAVAILABLE,
-            "the connection to " + address + " is full or closed");
+            // The call is retried, so its caller sees this error only at the timeout.
+            connection == null ? ErrorCodes.TIMEOUT : ErrorCodes.OVERLOADED,
+            "the connection to " + address + (connection == null ? " is closed" : " is full"));
     frame.getAttemptIdsList().forEach(attemptId -> finishAttempt(attemptId, unsent));
   }
 }

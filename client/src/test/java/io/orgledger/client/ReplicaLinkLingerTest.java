@@ -11,6 +11,7 @@ import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.runtime.ClientAccess;
 import io.orgledger.internal.runtime.EventLoop;
+import io.orgledger.internal.runtime.ResultCallbacks;
 import io.orgledger.internal.runtime.Transport;
 import java.time.Duration;
 import java.util.List;
@@ -47,7 +48,7 @@ class ReplicaLinkLingerTest {
       new EventLoop(Throwable::printStackTrace, /* separateIoThreads= */ true);
   private final Transport transport = new Transport(loop, true, ByteString.EMPTY, null);
   private final Router router =
-      new Router(loop, transport, new CallTable(loop, 1 << 20), List.of());
+      new Router(loop, transport, new CallTable(loop, 1 << 20, new ResultCallbacks()), List.of());
   private ReplicaLink link;
 
   @AfterEach

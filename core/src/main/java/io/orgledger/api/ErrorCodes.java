@@ -20,7 +20,10 @@ public final class ErrorCodes {
   /** Unavailable: the key's holder has not registered this name and version. */
   public static final String UNSUPPORTED_COMMAND = "unsupported_command";
 
-  /** Unavailable: the replica is not running, or no holder answered in time. */
+  /**
+   * The code of every HTTP answer 429 and 503. A result of the library has one of the specific
+   * codes below.
+   */
   public static final String UNAVAILABLE = "unavailable";
 
   /**
@@ -45,7 +48,10 @@ public final class ErrorCodes {
   /** Unavailable: the replica cannot reach its peers. Retry on another replica. */
   public static final String CUT_OFF = "cut_off";
 
-  /** Unavailable: the replica is stopping. Retry on another replica. */
+  /**
+   * Unavailable: the replica is stopping or not running, or the Java client is closed. Retry on
+   * another replica.
+   */
   public static final String STOPPED = "stopped";
 
   /** Unavailable: a read without a takeover found an object of the key absent or damaged. */

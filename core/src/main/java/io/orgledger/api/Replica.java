@@ -137,7 +137,9 @@ public interface Replica extends AutoCloseable {
 
   /**
    * Drains for up to 5 seconds unless that was done, answers all pending requests, and releases
-   * threads and sockets. Later requests are {@code UNAVAILABLE}.
+   * threads and sockets. It returns after the futures of all writes and queries are complete, and
+   * their dependent actions and listeners have returned. Later requests are {@code UNAVAILABLE}
+   * with {@link ErrorCodes#STOPPED}.
    */
   @Override
   void close();

@@ -45,6 +45,11 @@ public final class StoreWorker {
     futures.stop(cause);
   }
 
+  /** After {@link #stop}, blocks until the futures of all operations are complete. */
+  void waitUntilComplete() {
+    futures.waitUntilComplete();
+  }
+
   <T> CompletableFuture<T> submit(String description, Consumer<StoreOperation<T>> body) {
     CompletableFuture<T> future = futures.createFuture();
     scheduler.execute(

@@ -59,6 +59,7 @@ public final class StoreWorkers {
               stopAll.accept(
                   new OrgledgerException(Reason.STOPPED, "store access is closed", null));
               loops.forEach(EventLoop::close);
+              workers.forEach(StoreWorker::waitUntilComplete);
             });
     Executor callbackExecutor = Callbacks.createPool();
     StoreAccessSettings workerSettings =

@@ -20,6 +20,7 @@ import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.runtime.Callbacks;
+import io.orgledger.internal.runtime.ResultCallbacks;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,6 +46,7 @@ public final class EmbeddedReplica implements Replica {
   private final ReplicaSettings settings;
   private final Environment environment;
   private final Executor callbackExecutor;
+  private final ResultCallbacks resultCallbacks = new ResultCallbacks();
   private volatile @Nullable RunningReplica running;
 
   // Guarded by this.
@@ -68,7 +70,7 @@ public final class EmbeddedReplica implements Replica {
     long startNanos = System.nanoTime();
     RunningReplica replica;
     try {
-      replica = new RunningReplica(settings, environment, callbackExecutor);
+      replica = new RunningReplica(settings, environment, callbackExecutor, resultCallbacks);
     } catch (UncheckedIOException e) {
       throw new OrgledgerException(
           Reason.STOPPED, "replica " + getName() + " cannot start: " + e.getMessage(), e);
@@ -214,11 +216,15 @@ public final class EmbeddedReplica implements Replica {
   }
 
   @Override
-  public synchronized void close() {
-    if (!closed) {
-      drain(CLOSE_DRAIN_TIMEOUT);
-      abort();
+  public void close() {
+    synchronized (this) {
+      if (!closed) {
+        drain(CLOSE_DRAIN_TIMEOUT);
+        abort();
+      }
     }
+    // Outside the lock, since a callback may call this method too.
+    resultCallbacks.close();
   }
 
   /** Closes the replica without handing off its keys. */
@@ -243,7 +249,8 @@ public final class EmbeddedReplica implements Replica {
         timeout,
         callbackExecutor,
         (index, response) ->
-            callbackExecutor.execute(() -> future.complete(decoder.apply(response))));
+            resultCallbacks.continueOn(
+                callbackExecutor, () -> future.complete(decoder.apply(response))));
     return future;
   }
 
@@ -252,7 +259,7 @@ public final class EmbeddedReplica implements Replica {
     var submission = new Submission(requests, limitTimeout(timeout).toNanos(), executor, receiver);
     RunningReplica replica = running;
     if (replica == null) {
-      submission.refuseAsNotRunning();
+      submission.refuseAsNotRunning(resultCallbacks);
     } else {
       replica.pump.submit(submission);
     }

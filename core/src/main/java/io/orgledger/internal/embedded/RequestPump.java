@@ -7,6 +7,7 @@ import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;
+import io.orgledger.internal.runtime.ResultCallbacks;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,15 +27,19 @@ final class RequestPump {
   /** Requests started between two polls for I/O, so that a flood cannot delay pings or commits. */
   private static final int MAX_COUNT_PER_TURN = 2048;
 
-  private static final Response NOT_RUNNING = createUnavailable("the replica is not running");
-  private static final Response OVERLOADED = createUnavailable("the replica's queue is full");
-  private static final Response TIMED_OUT = createUnavailable("timed out in the replica's queue");
+  private static final Response NOT_RUNNING =
+      createUnavailable(ErrorCodes.STOPPED, "the replica is not running");
+  private static final Response OVERLOADED =
+      createUnavailable(ErrorCodes.OVERLOADED, "the replica's queue is full");
+  private static final Response TIMED_OUT =
+      createUnavailable(ErrorCodes.TIMEOUT, "timed out in the replica's queue");
   private static final Response ABANDONED =
       Messages.createError(
           Status.STATUS_UNKNOWN, ErrorCodes.UNKNOWN, "the replica stopped before the answer");
 
   private final Executor loop;
   private final Engine engine;
+  private final ResultCallbacks callbacks;
   private final ResponseBatcher responses;
   private final Runnable startQueued = this::startQueued;
 
@@ -70,12 +75,12 @@ final class RequestPump {
     }
 
     /** Answers a submission that the protocol thread has never seen. */
-    void refuse(Response response) {
+    void refuse(Response response, ResultCallbacks callbacks) {
       var batch = new ResponseBatcher.Batch(executor);
       for (int index = 0; index < requests.length; index++) {
         batch.add(receiver, index, response);
       }
-      batch.dispatch();
+      batch.dispatch(callbacks);
     }
 
     /** Loads a group of requests, which are in the cache of the core that created them. */
@@ -91,15 +96,16 @@ final class RequestPump {
       Prefetcher.consumeValue(sum);
     }
 
-    void refuseAsNotRunning() {
-      refuse(NOT_RUNNING);
+    void refuseAsNotRunning(ResultCallbacks callbacks) {
+      refuse(NOT_RUNNING, callbacks);
     }
   }
 
-  RequestPump(Executor loop, Engine engine) {
+  RequestPump(Executor loop, Engine engine, ResultCallbacks callbacks) {
     this.loop = loop;
     this.engine = engine;
-    responses = new ResponseBatcher(loop);
+    this.callbacks = callbacks;
+    responses = new ResponseBatcher(loop, callbacks);
   }
 
   /** Queues a non-empty submission, from any thread. */
@@ -119,7 +125,7 @@ final class RequestPump {
     if (refusal == null) {
       loop.execute(startQueued);
     } else {
-      submission.refuse(refusal);
+      submission.refuse(refusal, callbacks);
     }
   }
 
@@ -207,7 +213,7 @@ final class RequestPump {
     }
   }
 
-  private static Response createUnavailable(String message) {
-    return Messages.createError(Status.STATUS_UNAVAILABLE, ErrorCodes.UNAVAILABLE, message);
+  private static Response createUnavailable(String code, String message) {
+    return Messages.createError(Status.STATUS_UNAVAILABLE, code, message);
   }
 }

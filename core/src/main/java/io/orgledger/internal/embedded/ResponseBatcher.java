@@ -2,6 +2,7 @@ package io.orgledger.internal.embedded;
 
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.runtime.Callbacks;
+import io.orgledger.internal.runtime.ResultCallbacks;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.concurrent.Executor;
  */
 public final class ResponseBatcher {
   private final Executor loop;
+  private final ResultCallbacks callbacks;
   private final Runnable flush = this::flush;
   private final IdentityHashMap<Executor, Batch> batchesByExecutor = new IdentityHashMap<>();
   private List<Batch> batches = new ArrayList<>();
@@ -42,13 +44,14 @@ public final class ResponseBatcher {
       deliveries.add(new Delivery(receiver, index, response));
     }
 
-    void dispatch() {
-      Callbacks.execute(executor, () -> deliveries.forEach(Callbacks::run));
+    void dispatch(ResultCallbacks callbacks) {
+      callbacks.execute(executor, () -> deliveries.forEach(Callbacks::run));
     }
   }
 
-  public ResponseBatcher(Executor loop) {
+  public ResponseBatcher(Executor loop, ResultCallbacks callbacks) {
     this.loop = loop;
+    this.callbacks = callbacks;
   }
 
   public void add(Executor executor, Receiver receiver, int index, Response response) {
@@ -70,6 +73,6 @@ public final class ResponseBatcher {
     for (Batch batch : ready) {
       batchesByExecutor.remove(batch.executor);
     }
-    ready.forEach(Batch::dispatch);
+    ready.forEach(batch -> batch.dispatch(callbacks));
   }
 }

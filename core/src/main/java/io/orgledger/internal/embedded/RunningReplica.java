@@ -18,6 +18,7 @@ import io.orgledger.internal.execution.ApplicationRunner;
 import io.orgledger.internal.runtime.Callbacks;
 import io.orgledger.internal.runtime.EventLoop;
 import io.orgledger.internal.runtime.PendingFutures;
+import io.orgledger.internal.runtime.ResultCallbacks;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -69,7 +70,11 @@ final class RunningReplica implements Engine.Listener {
   private CompletableFuture<?> lastNotification = CompletableFuture.completedFuture(null);
 
   /** Opens the adapters, which blocks. */
-  RunningReplica(ReplicaSettings settings, Environment environment, Executor callbackExecutor) {
+  RunningReplica(
+      ReplicaSettings settings,
+      Environment environment,
+      Executor callbackExecutor,
+      ResultCallbacks resultCallbacks) {
     this.settings = settings;
     this.callbackExecutor = callbackExecutor;
     inspections = new PendingFutures(callbackExecutor);
@@ -89,7 +94,7 @@ final class RunningReplica implements Engine.Listener {
       loop.close();
       throw e;
     }
-    pump = new RequestPump(loop, engine);
+    pump = new RequestPump(loop, engine, resultCallbacks);
     storeWorker =
         new StoreWorker(adapters.scheduler(), adapters.store(), callbackExecutor, READER_SETTINGS);
     storeReader = new DirectStoreReader(new StoreWorkers(List.of(storeWorker), () -> {}));

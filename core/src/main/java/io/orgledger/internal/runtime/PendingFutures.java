@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class PendingFutures {
   private final Executor callbackExecutor;
   private final IdentityHashMap<CompletableFuture<?>, Boolean> futures = new IdentityHashMap<>();
+  private final ResultCallbacks completions = new ResultCallbacks();
   private volatile @Nullable Throwable stopCause;
 
   public PendingFutures(Executor callbackExecutor) {
@@ -32,10 +33,11 @@ public final class PendingFutures {
 
   /** Runs {@code completion}, which completes {@code future}, on the callback executor. */
   public void finish(CompletableFuture<?> future, Runnable completion) {
+    completions.execute(callbackExecutor, completion);
+    // Afterwards, so that a concurrent stop finds the future or its completion.
     synchronized (this) {
       futures.remove(future);
     }
-    Callbacks.execute(callbackExecutor, completion);
   }
 
   /** Fails all pending and later futures. */
@@ -46,6 +48,11 @@ public final class PendingFutures {
       pending = List.copyOf(futures.keySet());
     }
     pending.forEach(future -> finish(future, () -> future.completeExceptionally(cause)));
+  }
+
+  /** After {@link #stop}, blocks until all futures are complete and their actions have run. */
+  public void waitUntilComplete() {
+    completions.close();
   }
 
   public boolean isStopped() {

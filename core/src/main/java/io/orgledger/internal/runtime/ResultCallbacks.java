@@ -1,0 +1,100 @@
+package io.orgledger.internal.runtime;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+
+/** The callbacks that deliver results to an application, which a close waits for. Thread-safe. */
+public final class ResultCallbacks {
+  /** Polling keeps signals off the path of every result. */
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
+
+  private static final long EXECUTOR_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+  private final Set<Task> queuedTasks = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger unfinishedCount = new AtomicInteger();
+
+  /** The number of tasks on the current thread's stack. */
+  private final ThreadLocal<Integer> nestingDepth = ThreadLocal.withInitial(() -> 0);
+
+  private volatile boolean closed;
+
+  /**
+   * Like {@link Callbacks#execute}. A close does not wait for later calls, since a callback that
+   * resubmits each refused request would block it forever.
+   */
+  public void execute(Executor executor, Runnable callback) {
+    Callbacks.execute(executor, closed ? callback : addTask(callback));
+  }
+
+  /** Continues the current callback in a task of its own, which a close then waits for as well. */
+  public void continueOn(Executor executor, Runnable callback) {
+    Callbacks.execute(executor, nestingDepth.get() == 0 ? callback : addTask(callback));
+  }
+
+  /**
+   * Blocks until all callbacks have returned, except those that are in this method. If the
+   * executors run none for 5 s, this thread runs the rest: an executor may have dropped its queue,
+   * or this may be its only thread.
+   */
+  public void close() {
+    closed = true;
+    int ownCount = nestingDepth.get();
+    unfinishedCount.addAndGet(-ownCount);
+    boolean interrupted = false;
+    long progressNanos = System.nanoTime();
+    int previousCount = 0;
+    for (int count = unfinishedCount.get(); count > 0; count = unfinishedCount.get()) {
+      if (count != previousCount || count != queuedTasks.size()) {
+        previousCount = count;
+        progressNanos = System.nanoTime();
+      } else if (System.nanoTime() - progressNanos > EXECUTOR_TIMEOUT_NANOS) {
+        while (!queuedTasks.isEmpty()) {
+          queuedTasks.forEach(Callbacks::run);
+        }
+      }
+      LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+      interrupted |= Thread.interrupted();
+    }
+    unfinishedCount.addAndGet(ownCount);
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private Task addTask(Runnable callback) {
+    Task task = new Task(callback);
+    unfinishedCount.incrementAndGet();
+    queuedTasks.add(task);
+    return task;
+  }
+
+  /** Runs its callback once, on the first thread that calls it. */
+  private final class Task implements Runnable {
+    private final Runnable callback;
+
+    Task(Runnable callback) {
+      this.callback = callback;
+    }
+
+    @Override
+    public void run() {
+      if (!queuedTasks.remove(this)) {
+        return;
+      }
+      int depth = nestingDepth.get();
+      nestingDepth.set(depth + 1);
+      try {
+        callback.run();
+      } finally {
+        nestingDepth.set(depth);
+        unfinishedCount.decrementAndGet();
+      }
+    }
+  }
+}
