@@ -8,7 +8,11 @@ public final class ErrorCodes {
   /** Rejected: the request id is already saved with another request hash. */
   public static final String ID_CONFLICT = "id_conflict";
 
-  /** Rejected: the request id's timestamp is too old or too far in the future to deduplicate. */
+  /**
+   * Rejected: the request id's timestamp is too old or too far in the future to deduplicate. This
+   * request is not applied, but an earlier one with its id may be saved, so do not refund it or
+   * resend it under a new id.
+   */
   public static final String OUTSIDE_WINDOW = "outside_window";
 
   /** Rejected: one of the {@link Limits} was exceeded, or a counter would overflow. */
@@ -67,4 +71,16 @@ public final class ErrorCodes {
   public static final String CORRUPT_STATE = "corrupt_state";
 
   private ErrorCodes() {}
+
+  /**
+   * Returns whether a holder saves a rejection with {@code code} under the request id, which makes
+   * it final for every attempt. The other codes describe the id, a bug or a failure, and no
+   * decision of the command.
+   */
+  public static boolean isSavedRejection(String code) {
+    return switch (code) {
+      case ID_CONFLICT, OUTSIDE_WINDOW, COMMAND_FAILED, UNAVAILABLE, UNKNOWN -> false;
+      default -> true;
+    };
+  }
 }

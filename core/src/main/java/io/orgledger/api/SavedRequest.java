@@ -7,8 +7,16 @@ package io.orgledger.api;
  * @param requestHash the hash of the request, or {@link #ANY_HASH}
  * @param version the version of its write
  * @param result the encoded result; empty if there is none
+ * @param rejected whether the command rejected the request; {@code result} then has the error, in
+ *     the library's own encoding
  */
-public record SavedRequest(RequestId requestId, long requestHash, long version, byte[] result) {
+public record SavedRequest(
+    RequestId requestId, long requestHash, long version, byte[] result, boolean rejected) {
   /** The hash of an id whose content is unknown: any request with that id is a duplicate. */
   public static final long ANY_HASH = 0;
+
+  /** Describes a request that was applied. */
+  public SavedRequest(RequestId requestId, long requestHash, long version, byte[] result) {
+    this(requestId, requestHash, version, result, false);
+  }
 }

@@ -106,6 +106,7 @@ final class KeyScan {
             timestamp == StoredRequest.NO_TIMESTAMP ? null : timestamp),
         request.requestHash(),
         request.version(),
-        request.result().toByteArray());
+        request.result().toByteArray(),
+        request.rejected());
   }
 }

@@ -96,7 +96,8 @@ public final class ImportedState extends StateTransaction implements ImportTrans
             request.requestHash(),
             id.timestampMillis() == null ? StoredRequest.NO_TIMESTAMP : id.timestampMillis(),
             request.version(),
-            Messages.wrapBytes(request.result())),
+            Messages.wrapBytes(request.result()),
+            request.rejected()),
         (first, second) -> second.version() > first.version() ? second : first);
   }
 

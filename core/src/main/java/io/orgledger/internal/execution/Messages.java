@@ -22,13 +22,25 @@ import org.jspecify.annotations.Nullable;
 public final class Messages {
   private Messages() {}
 
+  /** Encodes a write whose resends are answered as any other duplicate. */
   public static Request encodeWrite(Write<?> write) {
+    return encodeSubmission(write, 0);
+  }
+
+  /**
+   * Encodes one call of an application. The holder that applies it answers all resends of the
+   * returned request as saved.
+   *
+   * @param submissionId a new random number
+   */
+  public static Request encodeSubmission(Write<?> write, long submissionId) {
     RequestId requestId = write.requestId();
     Request.Builder request =
         newRequest(write.key(), write.command(), write.input())
             .setIdHigh(requestId.fingerprintHigh())
             .setIdLow(requestId.fingerprintLow())
-            .setRequestHash(write.requestHash());
+            .setRequestHash(write.requestHash())
+            .setSubmissionId(submissionId);
     if (requestId.timestampMillis() != null) {
       request.setIdTimestampMillis(requestId.timestampMillis());
     }
@@ -77,8 +89,9 @@ public final class Messages {
   }
 
   public static <R> WriteResult<R> decodeWriteResult(Response response, Codec<R> codec) {
+    boolean replayed = response.getStatus() == Response.Status.STATUS_DUPLICATE;
     WriteResult.Status status =
-        switch (response.getStatus()) {
+        switch (getOutcome(response)) {
           case STATUS_SAVED -> WriteResult.Status.SAVED;
           case STATUS_DUPLICATE -> WriteResult.Status.DUPLICATE;
           case STATUS_REJECTED -> WriteResult.Status.REJECTED;
@@ -86,7 +99,17 @@ public final class Messages {
           case STATUS_UNKNOWN, STATUS_READ, UNRECOGNIZED -> WriteResult.Status.UNKNOWN;
         };
     boolean saved = status == WriteResult.Status.SAVED || status == WriteResult.Status.DUPLICATE;
-    return decodeResult(response, status, saved ? codec::decode : null, WriteResult<R>::new);
+    return decodeResult(
+        response,
+        status,
+        saved ? codec::decode : null,
+        (sameStatus, round, version, value, code, message) ->
+            new WriteResult<R>(sameStatus, round, version, value, code, message, replayed));
+  }
+
+  /** Returns the status as a caller sees it, for whom a saved rejection is a rejection. */
+  public static Response.Status getOutcome(Response response) {
+    return response.getRejected() ? Response.Status.STATUS_REJECTED : response.getStatus();
   }
 
   public static <R> QueryResult<R> decodeQueryResult(Response response, Codec<R> codec) {

@@ -50,7 +50,7 @@ final class IdReader {
     if (match != null && (match.late() || !IdWindows.isTooOld(timestampMillis, nowMillis))) {
       StoredRequest stored = match.request();
       return stored.requestHash() == request.getRequestHash()
-          ? new RequestLookup.Duplicate(stored.version(), stored.result())
+          ? new RequestLookup.Duplicate(stored.version(), stored.result(), stored.rejected())
           : new RequestLookup.Conflict(stored.version());
     }
     String refusal = IdWindows.findRefusal(timestampMillis, nowMillis, floorMillis);

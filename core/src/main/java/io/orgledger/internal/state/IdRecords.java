@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An append-only list of request ids with their results, packed as they are stored. A record has 32
  * little-endian bytes: the id (8 and 4), the request hash (8), the timestamp field (6) and the
- * version (6).
+ * version field (6).
  */
 final class IdRecords implements Page {
   static final int RECORD_BYTES = 32;
@@ -28,6 +28,9 @@ final class IdRecords implements Page {
   private static final long TIMESTAMP_BIAS = 1L << 40;
 
   private static final long LATE_FLAG = 1L << 47;
+
+  /** The version field is the version plus this flag. */
+  private static final long REJECTED_FLAG = 1L << 47;
 
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -70,11 +73,12 @@ final class IdRecords implements Page {
     reserve(1);
     int offset = count * RECORD_BYTES;
     long timestamp = encodeTimestamp(request.timestampMillis()) | (late ? LATE_FLAG : 0);
+    long versionField = version | (request.rejected() ? REJECTED_FLAG : 0);
     LONG.set(bytes, offset, request.idHigh());
     INT.set(bytes, offset + ID_LOW_OFFSET, request.idLow());
     LONG.set(bytes, offset + HASH_OFFSET, request.requestHash());
-    LONG.set(bytes, offset + TIMESTAMP_OFFSET, timestamp | version << 48);
-    INT.set(bytes, offset + VERSION_OFFSET + Short.BYTES, (int) (version >>> Short.SIZE));
+    LONG.set(bytes, offset + TIMESTAMP_OFFSET, timestamp | versionField << 48);
+    INT.set(bytes, offset + VERSION_OFFSET + Short.BYTES, (int) (versionField >>> Short.SIZE));
     setResult(count++, request.result());
   }
 
@@ -239,6 +243,14 @@ final class IdRecords implements Page {
   }
 
   long getVersion(int index) {
+    return getVersionField(index) & ~REJECTED_FLAG;
+  }
+
+  boolean isRejected(int index) {
+    return (getVersionField(index) & REJECTED_FLAG) != 0;
+  }
+
+  private long getVersionField(int index) {
     return (long) LONG.get(bytes, (index + 1) * RECORD_BYTES - Long.BYTES) >>> Short.SIZE;
   }
 
@@ -264,7 +276,8 @@ final class IdRecords implements Page {
             (long) LONG.get(bytes, index * RECORD_BYTES + HASH_OFFSET),
             getTimestampMillis(index),
             getVersion(index),
-            getResult(index)),
+            getResult(index),
+            isRejected(index)),
         (getTimestampField(index) & LATE_FLAG) != 0);
   }
 

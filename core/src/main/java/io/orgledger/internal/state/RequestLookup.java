@@ -8,7 +8,7 @@ public sealed interface RequestLookup {
   record New() implements RequestLookup {}
 
   /** The write with {@code version}, which may not be saved yet, has this id and request hash. */
-  record Duplicate(long version, ByteString result) implements RequestLookup {}
+  record Duplicate(long version, ByteString result, boolean rejected) implements RequestLookup {}
 
   /** The write with {@code version} has this id and another request hash. */
   record Conflict(long version) implements RequestLookup {}

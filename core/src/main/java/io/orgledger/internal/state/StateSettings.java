@@ -23,8 +23,8 @@ public record StateSettings(
   public static final int MAX_VALUE_BYTES = 8 << 20;
   public static final int MAX_RESULT_BYTES = 1 << 20;
 
-  /** A request id's record has six bytes for the version. */
-  public static final long MAX_VERSION = (1L << 48) - 1;
+  /** A request id's record has 47 bits for the version. */
+  public static final long MAX_VERSION = (1L << 47) - 1;
 
   /** For a heap of 512 MB; journal/paged-state.md has the measurements. */
   public static final StateSettings DEFAULT =

@@ -7,6 +7,7 @@ import io.orgledger.internal.proto.Request;
  * What the request-id index keeps of a write.
  *
  * @param timestampMillis the id's timestamp, or {@link #NO_TIMESTAMP}
+ * @param rejected whether the command rejected the request, so that {@code result} holds the error
  */
 public record StoredRequest(
     long idHigh,
@@ -14,17 +15,24 @@ public record StoredRequest(
     long requestHash,
     long timestampMillis,
     long version,
-    ByteString result) {
+    ByteString result,
+    boolean rejected) {
   public static final long NO_TIMESTAMP = Long.MIN_VALUE;
 
   /** Returns the argument of {@link KeyState#applyWrite} for {@code request}. */
   public static StoredRequest of(Request request, ByteString result) {
+    return of(request, result, false);
+  }
+
+  /** Like {@link #of(Request, ByteString)}, for a request that may be {@code rejected}. */
+  public static StoredRequest of(Request request, ByteString result, boolean rejected) {
     return new StoredRequest(
         request.getIdHigh(),
         request.getIdLow(),
         request.getRequestHash(),
         request.hasIdTimestampMillis() ? request.getIdTimestampMillis() : NO_TIMESTAMP,
         0,
-        result);
+        result,
+        rejected);
   }
 }

@@ -159,7 +159,8 @@ class KeyStateModelTest {
               request.getRequestHash(),
               random.nextBoolean() ? fixture.wallMillis : StoredRequest.NO_TIMESTAMP,
               loggedVersion + 1,
-              random.nextInt(4) == 0 ? createBytes() : ByteString.EMPTY));
+              random.nextInt(4) == 0 ? createBytes() : ByteString.EMPTY,
+              count % 3 == 2));
     }
     expectedRequests.addAll(requests);
     fixture.advanceClocks(Duration.ofSeconds(1));
@@ -203,7 +204,8 @@ class KeyStateModelTest {
             .setIdLow(stored.idLow())
             .setRequestHash(stored.requestHash());
     assertThat(fixture.findRequest(state, retry.build()))
-        .isEqualTo(new RequestLookup.Duplicate(stored.version(), stored.result()));
+        .isEqualTo(
+            new RequestLookup.Duplicate(stored.version(), stored.result(), stored.rejected()));
     assertThat(fixture.findRequest(state, retry.setRequestHash(~stored.requestHash()).build()))
         .isEqualTo(new RequestLookup.Conflict(stored.version()));
   }

@@ -53,7 +53,9 @@ class PagedStateStoreTest {
                 .iterator(),
             LongStream.rangeClosed(1, idCount)
                 .mapToObj(
-                    id -> new StoredRequest(-id, 0, 0, fixture.wallMillis, id, ByteString.EMPTY))
+                    id ->
+                        new StoredRequest(
+                            -id, 0, 0, fixture.wallMillis, id, ByteString.EMPTY, false))
                 .iterator(),
             0));
   }
@@ -132,7 +134,7 @@ class PagedStateStoreTest {
     assertThat(fixture.getCounter(READS) - readCount).isLessThan(15);
     for (long id = 1; id <= 300_000; id += 97) {
       assertThat(fixture.findRequest(state, Request.newBuilder().setIdHigh(-id).build()))
-          .isEqualTo(new RequestLookup.Duplicate(id, ByteString.EMPTY));
+          .isEqualTo(new RequestLookup.Duplicate(id, ByteString.EMPTY, false));
     }
   }
 

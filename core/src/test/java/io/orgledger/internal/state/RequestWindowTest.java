@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 
 class RequestWindowTest {
   private static final RequestLookup NEW = new RequestLookup.New();
-  private static final RequestLookup FIRST_WRITE = new RequestLookup.Duplicate(1, ByteString.EMPTY);
+  private static final RequestLookup FIRST_WRITE =
+      new RequestLookup.Duplicate(1, ByteString.EMPTY, false);
 
   private final StateFixture fixture = new StateFixture(1, StateSettings.TINY);
   private KeyState state = fixture.open(Snapshot.getDefaultInstance());

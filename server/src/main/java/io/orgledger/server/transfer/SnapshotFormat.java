@@ -90,6 +90,9 @@ final class SnapshotFormat {
     if (request.result().length > 0) {
       json.putText("result", encodeBytes(request.result()));
     }
+    if (request.rejected()) {
+      json.putBoolean("rejected", true);
+    }
   }
 
   static void applyLine(JsonFields line, ImportTransaction transaction, Totals totals) {
@@ -128,7 +131,7 @@ final class SnapshotFormat {
   }
 
   private static SavedRequest parseRequest(JsonFields item) {
-    item.allowOnly("request", "hash", "version", "timestamp_ms", "result");
+    item.allowOnly("request", "hash", "version", "timestamp_ms", "result", "rejected");
     String fingerprint = getHexDigits(item, "request", 24);
     return new SavedRequest(
         new RequestId(
@@ -137,7 +140,8 @@ final class SnapshotFormat {
             item.has("timestamp_ms") ? item.getInteger("timestamp_ms") : null),
         HexFormat.fromHexDigitsToLong(getHexDigits(item, "hash", 16)),
         item.getInteger("version"),
-        item.has("result") ? decodeBytes(item, "result") : new byte[0]);
+        item.has("result") ? decodeBytes(item, "result") : new byte[0],
+        item.has("rejected") && item.getBoolean("rejected"));
   }
 
   private static Timer parseTimer(JsonFields item) {
