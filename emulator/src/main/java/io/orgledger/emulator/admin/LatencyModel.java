@@ -21,7 +21,7 @@ public record LatencyModel(
   /** A lognormal distribution, given by two percentiles. */
   public record Lognormal(double p50Millis, double p99Millis) {
     public static final Lognormal ZERO = new Lognormal(0, 0);
-    private static final double NORMAL_P99 = 2.326348;
+    private static final double NORMAL_P99 = 2.3263478740408408;
 
     public Lognormal {
       boolean isZero = p50Millis == 0 && p99Millis == 0;
@@ -40,10 +40,11 @@ public record LatencyModel(
       return new Lognormal(Double.parseDouble(parts[0]), Double.parseDouble(parts[1]));
     }
 
-    double sampleMillis(RandomGenerator random) {
+    /** Gives the same bits on every platform, which the replay of a simulation needs. */
+    public double sampleMillis(RandomGenerator random) {
       return p50Millis == 0
           ? 0
-          : p50Millis * Math.pow(p99Millis / p50Millis, random.nextGaussian() / NORMAL_P99);
+          : p50Millis * StrictMath.pow(p99Millis / p50Millis, random.nextGaussian() / NORMAL_P99);
     }
   }
 
@@ -83,7 +84,7 @@ public record LatencyModel(
     return (long) (get.sampleMillis(random) * 1e6) + getTransferNanos(sizeBytes);
   }
 
-  private long getTransferNanos(int sizeBytes) {
+  public long getTransferNanos(int sizeBytes) {
     return megabytesPerSecond == 0 ? 0 : (long) (sizeBytes * 1e3 / megabytesPerSecond);
   }
 }

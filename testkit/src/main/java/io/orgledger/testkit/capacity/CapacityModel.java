@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.orgledger.api.StorePrices;
 import io.orgledger.internal.base.Text;
+import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.placement.View;
@@ -12,7 +13,6 @@ import io.orgledger.internal.proto.Response;
 import io.orgledger.ledger.usage.Usage;
 import io.orgledger.ledger.usage.UsageEvent;
 import io.orgledger.testkit.simulation.SimulatedWorld;
-import io.orgledger.testkit.simulation.StoreLatency;
 import io.orgledger.testkit.simulation.StoreRequest.Method;
 import java.time.Duration;
 import java.time.Instant;
@@ -54,7 +54,7 @@ public final class CapacityModel {
     savedCounts = new long[keyCount];
     highestVersions = new long[keyCount];
     world = new SimulatedWorld(seed);
-    world.getStore().setLatency(StoreLatency.S3_STANDARD);
+    world.getStore().setLatency(LatencyModel.S3_STANDARD);
     fleet = new ModelFleet(world, replicaCount, settings);
   }
 

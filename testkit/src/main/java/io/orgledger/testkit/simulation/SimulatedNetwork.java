@@ -1,6 +1,7 @@
 package io.orgledger.testkit.simulation;
 
 import com.google.protobuf.TextFormat;
+import io.orgledger.emulator.admin.LatencyModel.Lognormal;
 import io.orgledger.internal.network.Network;
 import io.orgledger.internal.proto.PeerMessage;
 import java.time.Duration;
@@ -31,11 +32,14 @@ public final class SimulatedNetwork {
 
   private record Link(String sourceAddress, String targetAddress) {}
 
+  /** The one-way trips of the TCP and authentication handshakes, before the first message. */
+  static final int HANDSHAKE_TRIP_COUNT = 4;
+
   private final SimulatedWorld world;
   private final RandomGenerator random;
   private final Map<String, SimulatedProcess> processesByAddress = new LinkedHashMap<>();
   private final Set<Link> cutLinks = new HashSet<>();
-  private LatencyModel latency = new LatencyModel(0.3, 2);
+  private Lognormal latency = new Lognormal(0.3, 2);
   private Faults faults = Faults.NONE;
   private MessageFilter dropFilter = (source, target, message) -> false;
   private long messageCount;
@@ -45,7 +49,7 @@ public final class SimulatedNetwork {
     this.random = random;
   }
 
-  public void setLatency(LatencyModel latency) {
+  public void setLatency(Lognormal latency) {
     this.latency = latency;
   }
 
@@ -101,6 +105,8 @@ public final class SimulatedNetwork {
   void closeConnections(SimulatedProcess crashed) {
     String address = crashed.getAddress();
     for (SimulatedProcess peer : processesByAddress.values()) {
+      peer.getEndpoint().outboundAddresses.remove(address);
+      peer.getEndpoint().ownershipSenders.remove(address);
       if (peer.getEndpoint().lastArrivalNanos.remove(address) != null) {
         peer.getEndpoint().reportFailure(address, /* refused= */ false);
       }
@@ -109,6 +115,31 @@ public final class SimulatedNetwork {
 
   private boolean isCut(String sourceAddress, String targetAddress) {
     return !cutLinks.isEmpty() && cutLinks.contains(new Link(sourceAddress, targetAddress));
+  }
+
+  long sampleLatencyNanos() {
+    return (long) (1e6 * latency.sampleMillis(random));
+  }
+
+  /** Counts by reflection, so that a new kind of item has a cost too. */
+  private static int countItems(PeerMessage message) {
+    int itemCount = 0;
+    if (message.hasOwnership()) {
+      for (Object value : message.getOwnership().getAllFields().values()) {
+        itemCount += value instanceof Collection<?> items ? items.size() : 1;
+      }
+    }
+    return itemCount;
+  }
+
+  private static long computeCost(SimulatedProcess process, PeerMessage message, boolean connects) {
+    if (!process.hasMachine()) {
+      return 0;
+    }
+    CpuCosts costs = process.getCosts();
+    return costs.packetNanos()
+        + costs.itemNanos() * countItems(message)
+        + (connects ? costs.connectionNanos() : 0);
   }
 
   private boolean sampleFault(double probability) {
@@ -121,6 +152,12 @@ public final class SimulatedNetwork {
 
     /** Has an entry for each open connection. */
     private final Map<String, Long> lastArrivalNanos = new HashMap<>();
+
+    /** The connections that this process has opened. */
+    private final Set<String> outboundAddresses = new HashSet<>();
+
+    /** The peers whose connections also carry this process's ownership messages. */
+    private final Set<String> ownershipSenders = new HashSet<>();
 
     private @Nullable Listener listener;
 
@@ -139,6 +176,10 @@ public final class SimulatedNetwork {
         return;
       }
       messageCount++;
+      boolean connects =
+          !(message.hasOwnership() && ownershipSenders.contains(address))
+              && outboundAddresses.add(address);
+      process.chargeCpu(computeCost(process, message, connects));
       boolean lost =
           dropFilter.matches(process.getAddress(), address, message)
               || isCut(process.getAddress(), address)
@@ -151,45 +192,59 @@ public final class SimulatedNetwork {
                   + " "
                   + TextFormat.printer().emittingSingleLine(true).printToString(message));
       if (!lost) {
-        transmitMessage(address, message);
+        transmitMessage(address, message, connects);
         if (sampleFault(faults.duplication())) {
-          transmitMessage(address, message);
+          transmitMessage(address, message, /* connects= */ false);
         }
       }
     }
 
-    private void transmitMessage(String address, PeerMessage message) {
-      long arrivalNanos =
-          lastArrivalNanos.merge(
-              address, world.getNanos() + latency.sampleNanos(random), Math::max);
+    private void transmitMessage(String address, PeerMessage message, boolean connects) {
+      int tripCount = connects && process.hasMachine() ? 1 + HANDSHAKE_TRIP_COUNT : 1;
+      long delayNanos = process.getLeadNanos() + tripCount * sampleLatencyNanos();
+      long arrivalNanos = lastArrivalNanos.merge(address, world.getNanos() + delayNanos, Math::max);
       if (sampleFault(faults.delay())) {
         arrivalNanos += random.nextLong(faults.maxDelay().toNanos());
       }
-      world.schedule(arrivalNanos - world.getNanos(), () -> deliverMessage(address, message));
+      world.schedule(
+          arrivalNanos - world.getNanos(), () -> deliverMessage(address, message, connects));
     }
 
-    private void deliverMessage(String address, PeerMessage message) {
+    private void deliverMessage(String address, PeerMessage message, boolean connects) {
       SimulatedProcess target = processesByAddress.get(address);
       if (target == null || target.getState() == SimulatedProcess.State.CRASHED) {
         lastArrivalNanos.remove(address);
+        outboundAddresses.remove(address);
         reportFailure(address, /* refused= */ true);
       } else {
-        target.getEndpoint().notifyListener(receiver -> receiver.onMessage(message));
+        if (message.hasOwnership()) {
+          target.getEndpoint().ownershipSenders.add(process.getAddress());
+        }
+        target
+            .getEndpoint()
+            .notifyListener(
+                computeCost(target, message, connects),
+                /* urgent= */ message.hasPing() || message.hasAck(),
+                receiver -> receiver.onMessage(message));
       }
     }
 
     private void reportFailure(String address, boolean refused) {
       if (!isCut(address, process.getAddress())) {
         world.schedule(
-            latency.sampleNanos(random),
-            () -> notifyListener(receiver -> receiver.onConnectionFailure(address, refused)));
+            sampleLatencyNanos(),
+            () ->
+                notifyListener(
+                    process.getCosts().packetNanos(),
+                    /* urgent= */ false,
+                    receiver -> receiver.onConnectionFailure(address, refused)));
       }
     }
 
-    private void notifyListener(Consumer<Listener> notification) {
+    private void notifyListener(long costNanos, boolean urgent, Consumer<Listener> notification) {
       Listener receiver = listener;
       if (receiver != null) {
-        process.runTask(() -> notification.accept(receiver));
+        process.receiveInput(costNanos, urgent, () -> notification.accept(receiver));
       }
     }
   }

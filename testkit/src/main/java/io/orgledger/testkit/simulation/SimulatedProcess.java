@@ -1,5 +1,7 @@
 package io.orgledger.testkit.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.network.Network;
 import io.orgledger.internal.store.ObjectStore;
@@ -7,9 +9,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One process and its protocol thread.
+ * One process and its protocol thread. Its work takes no time until it is given a {@link Machine}.
  *
  * <p>RUNNING and PAUSED alternate by {@link #pause} and {@link #resume}. {@link #crash} and {@link
  * #powerOff} end either for good. Requests and messages that it has already sent still arrive.
@@ -31,6 +34,7 @@ public final class SimulatedProcess implements Scheduler {
   private final SimulatedNetwork.Endpoint endpoint;
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
   private State state = State.RUNNING;
+  private @Nullable SimulatedCpu cpu;
   private long wallOffsetMillis;
   private long lastTaskNanos;
 
@@ -66,6 +70,46 @@ public final class SimulatedProcess implements Scheduler {
 
   public boolean isAlive() {
     return state == State.RUNNING || state == State.PAUSED;
+  }
+
+  /** Makes all later work take time on {@code machine}, which may replace an earlier one. */
+  public void setMachine(Machine machine) {
+    world.traceEvent(() -> address + " runs at a slowdown of " + machine.slowdown());
+    if (cpu == null) {
+      cpu = new SimulatedCpu(world, this, machine);
+    }
+    cpu.setMachine(machine);
+  }
+
+  /** Like {@link #setMachine}, with a JVM that has yet to compile the code. */
+  public void setColdMachine(Machine machine) {
+    setMachine(machine);
+    requireNonNull(cpu).resetJvm();
+  }
+
+  public CpuCosts getCosts() {
+    return cpu == null ? CpuCosts.NONE : cpu.getCosts();
+  }
+
+  /** Adds work to the current task, which delays all that the process does after it. */
+  public void chargeCpu(long costNanos) {
+    if (cpu != null) {
+      cpu.chargeWork(costNanos);
+    }
+  }
+
+  /** Returns the CPU time that the process has used. */
+  public long getBusyNanos() {
+    return cpu == null ? 0 : cpu.getBusyNanos();
+  }
+
+  boolean hasMachine() {
+    return cpu != null;
+  }
+
+  /** Returns the time until the work done so far is complete, and its outputs leave. */
+  long getLeadNanos() {
+    return cpu == null ? 0 : cpu.getLeadNanos();
   }
 
   /** Like SIGKILL: its connections close, and new ones are refused. */
@@ -105,12 +149,12 @@ public final class SimulatedProcess implements Scheduler {
 
   @Override
   public long getNanos() {
-    return nanosOrigin + world.getNanos();
+    return nanosOrigin + world.getNanos() + getLeadNanos();
   }
 
   @Override
   public long getWallMillis() {
-    return world.getWallMillis() + wallOffsetMillis;
+    return world.getWallMillisAfter(getLeadNanos()) + wallOffsetMillis;
   }
 
   @Override
@@ -120,18 +164,37 @@ public final class SimulatedProcess implements Scheduler {
 
   @Override
   public void execute(Runnable task) {
+    if (cpu != null) {
+      cpu.addTask(task);
+      return;
+    }
     lastTaskNanos = Math.max(lastTaskNanos, world.getNanos() + world.sampleTaskDelayNanos());
     world.schedule(lastTaskNanos - world.getNanos(), () -> runTask(task));
   }
 
   @Override
   public Cancellable schedule(long delayNanos, Runnable task) {
-    return new Timer(Math.min(delayNanos, Long.MAX_VALUE / 2) + world.sampleTaskDelayNanos(), task);
+    return new Timer(
+        Math.min(delayNanos, Long.MAX_VALUE / 2) + getLeadNanos() + world.sampleTaskDelayNanos(),
+        task);
   }
 
-  /** Runs {@code task} in the current event, defers it during a pause, or drops it if dead. */
-  void runTask(Runnable task) {
-    if (state == State.RUNNING && deferredTasks.isEmpty()) {
+  /** Runs {@code task} once the process has spent {@code costNanos} on reading an input. */
+  void receiveInput(long costNanos, boolean urgent, Runnable task) {
+    if (cpu != null && isAlive()) {
+      cpu.addInput(costNanos, urgent, task);
+    } else {
+      runTask(task);
+    }
+  }
+
+  /**
+   * Runs {@code task} in the current event, defers it while busy or paused, or drops it if dead.
+   */
+  private void runTask(Runnable task) {
+    if (cpu != null && isAlive()) {
+      cpu.addExpiredTimer(task);
+    } else if (state == State.RUNNING && deferredTasks.isEmpty()) {
       task.run();
     } else if (isAlive()) {
       deferredTasks.add(task);
@@ -141,6 +204,9 @@ public final class SimulatedProcess implements Scheduler {
   private void runDeferredTasks() {
     while (state == State.RUNNING && !deferredTasks.isEmpty()) {
       deferredTasks.remove().run();
+    }
+    if (cpu != null) {
+      cpu.scheduleTurn();
     }
   }
 

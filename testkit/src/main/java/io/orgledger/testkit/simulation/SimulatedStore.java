@@ -1,6 +1,7 @@
 package io.orgledger.testkit.simulation;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.internal.store.InMemoryObjectStore;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.ObjectStore.Failed;
@@ -48,7 +49,7 @@ public final class SimulatedStore {
   private final long[] requestCounts = new long[Method.values().length];
   private InMemoryObjectStore bucket = new InMemoryObjectStore(objects, Runnable::run, 1000);
   private Function<StoreRequest, StoreFault> faultSelector = request -> StoreFault.NONE;
-  private StoreLatency latency = StoreLatency.S3_STANDARD;
+  private LatencyModel latency = LatencyModel.S3_STANDARD;
   private int maxConcurrency;
   private long timeoutNanos = Duration.ofSeconds(2).toNanos();
   private long maxDelayNanos = Duration.ofSeconds(5).toNanos();
@@ -63,7 +64,7 @@ public final class SimulatedStore {
     return objects;
   }
 
-  public void setLatency(StoreLatency latency) {
+  public void setLatency(LatencyModel latency) {
     this.latency = latency;
   }
 
@@ -143,6 +144,10 @@ public final class SimulatedStore {
     return maxConcurrency;
   }
 
+  long getTransferNanos(int sizeBytes) {
+    return latency.getTransferNanos(sizeBytes);
+  }
+
   ObjectStore createClient(SimulatedProcess process) {
     return new Client(process);
   }
@@ -166,16 +171,15 @@ public final class SimulatedStore {
     world.traceEvent(() -> request + " sent" + (fault == StoreFault.NONE ? "" : ", " + fault));
     long totalNanos =
         request.method() == Method.GET || request.method() == Method.LIST
-            ? latency.get().sampleNanos(random)
-            : latency.samplePutNanos(random, request.body().size());
+            ? latency.sampleReadNanos(random, 0)
+            : latency.sampleWriteNanos(random, request.body().size());
     scheduleCall(call, fault, totalNanos);
   }
 
   private void scheduleCall(StoreCall<?> call, StoreFault fault, long totalNanos) {
     long applyNanos = (long) (totalNanos * random.nextDouble(0.2, 0.9));
     long returnNanos = totalNanos - applyNanos;
-    long limitNanos =
-        timeoutNanos + 4 * StoreLatency.getTransferNanos(call.getRequest().body().size());
+    long limitNanos = timeoutNanos + 4 * latency.getTransferNanos(call.getRequest().body().size());
     if (totalNanos > limitNanos) {
       call.scheduleFailure(limitNanos, TIMEOUT);
     }
@@ -222,6 +226,7 @@ public final class SimulatedStore {
   private final class Client implements ObjectStore {
     private final SimulatedProcess process;
     private int inFlightCount;
+    private int connectionCount;
 
     Client(SimulatedProcess process) {
       this.process = process;
@@ -300,8 +305,18 @@ public final class SimulatedStore {
               inFlightCount--;
               callback.accept(result);
             };
-        dispatchCall(
-            new StoreCall<>(world, process, request, operation, failureMapper, onResponse));
+        if (inFlightCount > connectionCount) {
+          connectionCount++;
+          process.chargeCpu(process.getCosts().connectionNanos());
+        }
+        process.chargeCpu(process.getCosts().storeRequestNanos() / 2);
+        StoreCall<T> call =
+            new StoreCall<>(world, process, request, operation, failureMapper, onResponse);
+        if (process.getLeadNanos() == 0) {
+          dispatchCall(call);
+        } else {
+          world.schedule(process.getLeadNanos(), () -> dispatchCall(call));
+        }
       }
     }
   }

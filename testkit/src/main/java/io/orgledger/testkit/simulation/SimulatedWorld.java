@@ -80,7 +80,11 @@ public final class SimulatedWorld {
 
   /** Returns the wall clock of a process whose own clock has not jumped. */
   public long getWallMillis() {
-    return START_WALL_MILLIS + nowNanos / 1_000_000 + wallAdvanceMillis;
+    return getWallMillisAfter(0);
+  }
+
+  long getWallMillisAfter(long delayNanos) {
+    return START_WALL_MILLIS + (nowNanos + delayNanos) / 1_000_000 + wallAdvanceMillis;
   }
 
   /** Moves the wall clocks of all processes forward, which skips a wait at no cost in events. */

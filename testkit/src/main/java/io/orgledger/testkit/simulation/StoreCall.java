@@ -44,7 +44,7 @@ final class StoreCall<T> {
   T applyAndRespond(long delayNanos) {
     T result = applyRequest();
     long downloadNanos =
-        result instanceof Found found ? StoreLatency.getTransferNanos(found.body().size()) : 0;
+        result instanceof Found found ? world.getStore().getTransferNanos(found.body().size()) : 0;
     scheduleResponse(delayNanos + downloadNanos, result);
     return result;
   }
@@ -60,7 +60,10 @@ final class StoreCall<T> {
           if (!answered) {
             answered = true;
             world.traceEvent(() -> request + " answered: " + describeResult(result));
-            client.runTask(() -> callback.accept(result));
+            client.receiveInput(
+                client.getCosts().storeRequestNanos() / 2,
+                /* urgent= */ false,
+                () -> callback.accept(result));
           }
         });
   }

@@ -3,6 +3,7 @@ package io.orgledger.testkit.format;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.internal.fsck.BucketChecker;
 import io.orgledger.internal.fsck.DeadlineStore;
 import io.orgledger.internal.fsck.Finding;
@@ -15,7 +16,6 @@ import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.testkit.simulation.SimulatedProcess;
-import io.orgledger.testkit.simulation.StoreLatency;
 import io.orgledger.testkit.simulation.cluster.ClusterSettings;
 import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
 import java.time.Duration;
@@ -203,7 +203,7 @@ class BucketCheckerTest {
   void reportsNoDamageAndDeletesNothingNeededWhileReplicasWriteAndCrash() {
     List<Finding> findings = new ArrayList<>();
     int[] checkCount = {0};
-    bucket.world.getStore().setLatency(StoreLatency.S3_STANDARD);
+    bucket.world.getStore().setLatency(LatencyModel.S3_STANDARD);
     Runnable check =
         new Runnable() {
           @Override

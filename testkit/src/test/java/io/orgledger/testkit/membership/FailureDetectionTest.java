@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.placement.Member;
+import io.orgledger.emulator.admin.LatencyModel;
+import io.orgledger.emulator.admin.LatencyModel.Lognormal;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.testkit.membership.Seeds.SeededTest;
-import io.orgledger.testkit.simulation.LatencyModel;
 import io.orgledger.testkit.simulation.StoreFault;
-import io.orgledger.testkit.simulation.StoreLatency;
 import io.orgledger.testkit.simulation.StoreRequest.Method;
 import java.time.Duration;
 import java.util.List;
@@ -217,8 +217,8 @@ class FailureDetectionTest {
   @SeededTest
   void sealsOnlyDeadReplicaWhileStoreIsSlow(long seed) {
     Fleet fleet = Fleet.start(seed, 8);
-    LatencyModel slow = new LatencyModel(600, 1500);
-    fleet.world.getStore().setLatency(new StoreLatency(slow, slow, 0));
+    Lognormal slow = new Lognormal(600, 1500);
+    fleet.world.getStore().setLatency(new LatencyModel(slow, slow, 0, 80));
     fleet.runForMillis(10_000);
     fleet.get(0).process.powerOff();
 

@@ -1,13 +1,13 @@
 package io.orgledger.testkit.simulation.swarm;
 
+import io.orgledger.emulator.admin.LatencyModel;
+import io.orgledger.emulator.admin.LatencyModel.Lognormal;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.log.LogSettings;
 import io.orgledger.internal.ownership.OwnershipSettings;
 import io.orgledger.internal.state.StateSettings;
-import io.orgledger.testkit.simulation.LatencyModel;
 import io.orgledger.testkit.simulation.Sampler;
 import io.orgledger.testkit.simulation.SimulatedWorld;
-import io.orgledger.testkit.simulation.StoreLatency;
 import io.orgledger.testkit.simulation.cluster.ClusterSettings;
 import io.orgledger.testkit.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
@@ -16,8 +16,8 @@ import java.util.List;
 /** Draws the latencies and limits of a run, most of them small enough to be reached constantly. */
 final class SwarmSettings {
   /** A request that is sent later often completes first. */
-  private static final StoreLatency LONG_TAIL =
-      new StoreLatency(new LatencyModel(10, 150), new LatencyModel(6, 150), 12.5);
+  private static final LatencyModel LONG_TAIL =
+      new LatencyModel(new Lognormal(10, 150), new Lognormal(6, 150), 0, 80);
 
   /** Most records fit 200 bytes, so only 0 makes a successor read nearly all from the store. */
   private static final List<Integer> MAX_OFFER_SIZES =
@@ -26,16 +26,15 @@ final class SwarmSettings {
   private SwarmSettings() {}
 
   static SimulatedCluster createCluster(SimulatedWorld world, Sampler sampler) {
-    StoreLatency latency =
+    LatencyModel latency =
         sampler.sampleElement(
-            List.of(StoreLatency.S3_STANDARD, StoreLatency.S3_EXPRESS, LONG_TAIL));
+            List.of(LatencyModel.S3_STANDARD, LatencyModel.S3_EXPRESS, LONG_TAIL));
     world.getStore().setLatency(latency);
     world.getStore().setListPageSize(sampler.sampleElement(List.of(2, 5, 1000)));
     world.getStore().setRequestTimeout(sampler.sampleMillis(500, 2000));
     world
         .getNetwork()
-        .setLatency(
-            sampler.sampleElement(List.of(new LatencyModel(0.3, 2), new LatencyModel(3, 40))));
+        .setLatency(sampler.sampleElement(List.of(new Lognormal(0.3, 2), new Lognormal(3, 40))));
     world.setMaxTaskDelay(Duration.ofMillis(sampler.sampleElement(List.of(0, 1, 10))));
     EngineSettings engine =
         sampler.sampleBoolean(0.1)

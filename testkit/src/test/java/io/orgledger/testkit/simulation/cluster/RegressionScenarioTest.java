@@ -4,12 +4,12 @@ import static io.orgledger.testkit.simulation.cluster.Scenario.KEY;
 import static io.orgledger.testkit.simulation.cluster.Scenario.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.ownership.OwnershipSettings;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.testkit.simulation.StoreFault;
-import io.orgledger.testkit.simulation.StoreLatency;
 import io.orgledger.testkit.simulation.cluster.SimulatedCluster.ClientWrite;
 import io.orgledger.testkit.simulation.model.Action;
 import io.orgledger.testkit.simulation.model.Action.Kind;
@@ -26,7 +26,7 @@ class RegressionScenarioTest {
     Scenario scenario = new Scenario(ClusterSettings.DEFAULT);
     List<SimulatedReplica> monitors = Stream.of("a", "b", "c").map(scenario::startReplica).toList();
     SimulatedReplica crashed = scenario.startReplica("d");
-    scenario.store.setLatency(StoreLatency.S3_STANDARD);
+    scenario.store.setLatency(LatencyModel.S3_STANDARD);
 
     crashed.getProcess().crash();
     scenario.world.runFor(Scenario.TIMEOUT);

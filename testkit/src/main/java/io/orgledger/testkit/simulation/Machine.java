@@ -1,0 +1,29 @@
+package io.orgledger.testkit.simulation;
+
+import io.orgledger.emulator.admin.LatencyModel.Lognormal;
+import java.util.random.RandomGenerator;
+
+/**
+ * The core on which a process runs.
+ *
+ * @param slowdown multiplies all costs; 1 is the median machine
+ */
+public record Machine(CpuCosts costs, double slowdown) {
+  /** The slowest of 100 reference machines needed 3.4 times as long as the fastest. */
+  private static final Lognormal REFERENCE_SLOWDOWN = new Lognormal(1, 1.8);
+
+  public Machine {
+    if (!(slowdown > 0)) {
+      throw new IllegalArgumentException("slowdown must be positive, got " + slowdown);
+    }
+  }
+
+  /** Draws one of the virtual machines of the reference scale. */
+  public static Machine sampleReference(RandomGenerator random) {
+    return new Machine(CpuCosts.REFERENCE, REFERENCE_SLOWDOWN.sampleMillis(random));
+  }
+
+  public Machine multiplySlowdown(double factor) {
+    return new Machine(costs, slowdown * factor);
+  }
+}
