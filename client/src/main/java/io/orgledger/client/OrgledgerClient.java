@@ -11,7 +11,10 @@ import io.orgledger.api.TlsSettings;
 import io.orgledger.api.Write;
 import io.orgledger.api.WriteListener;
 import io.orgledger.api.WriteResult;
+import io.orgledger.client.internal.Call;
+import io.orgledger.client.internal.ClientEngine;
 import io.orgledger.internal.execution.Messages;
+import io.orgledger.internal.placement.FleetThresholds;
 import io.orgledger.internal.runtime.Callbacks;
 import io.orgledger.internal.runtime.EventLoop;
 import io.orgledger.internal.runtime.ResultCallbacks;
@@ -41,7 +44,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class OrgledgerClient implements AutoCloseable {
   /** Unavailable: every seed refused the client's token. */
-  public static final String UNAUTHENTICATED = "unauthenticated";
+  public static final String UNAUTHENTICATED = ClientEngine.UNAUTHENTICATED;
 
   /**
    * Unavailable: the client's pending requests have reached their size limit. A replica's refusal
@@ -52,8 +55,7 @@ public final class OrgledgerClient implements AutoCloseable {
   private static final Duration MAX_TIMEOUT = Duration.ofDays(1);
 
   private final EventLoop loop;
-  private final CallTable calls;
-  private final Router router;
+  private final ClientEngine engine;
   private final Duration requestTimeout;
   private final Executor callbackExecutor;
   private final ResultCallbacks resultCallbacks = new ResultCallbacks();
@@ -62,11 +64,17 @@ public final class OrgledgerClient implements AutoCloseable {
     requestTimeout = builder.requestTimeout;
     callbackExecutor = builder.callbackExecutor;
     loop = new EventLoop(this::handleFatalError);
-    calls = new CallTable(loop, builder.maxPendingBytes, resultCallbacks);
+
     Transport transport =
         new Transport(loop, true, ByteString.copyFromUtf8(builder.token), builder.tls);
-    router = new Router(loop, transport, calls, builder.seeds);
-    loop.execute(router::runTick);
+    engine =
+        new ClientEngine(
+            loop,
+            transport::connect,
+            builder.seeds,
+            FleetThresholds.DEFAULT,
+            builder.maxPendingBytes,
+            resultCallbacks);
   }
 
   /** Returns a builder with the default settings. */
@@ -112,7 +120,7 @@ public final class OrgledgerClient implements AutoCloseable {
                   listener.onResult(index, Messages.decodeWriteResult(response, codec)),
               newCalls.size()));
     }
-    calls.submitCalls(newCalls, router);
+    engine.submitCalls(newCalls);
   }
 
   /** Runs a linearizable query at the key's holder, with the default request timeout. */
@@ -137,7 +145,7 @@ public final class OrgledgerClient implements AutoCloseable {
                 completeFuture(
                     future, Messages.decodeQueryResult(response, query.getResultCodec())),
             0);
-    calls.submitCalls(List.of(call), router);
+    engine.submitCalls(List.of(call));
     return future;
   }
 
@@ -154,7 +162,7 @@ public final class OrgledgerClient implements AutoCloseable {
     if (loop.isProtocolThread()) {
       throw new IllegalStateException("close would block the client's event loop");
     }
-    calls.stopAdmission().join();
+    engine.stopAdmission().join();
     loop.close();
     resultCallbacks.close();
   }
@@ -178,7 +186,7 @@ public final class OrgledgerClient implements AutoCloseable {
 
   private void handleFatalError(Throwable error) {
     LoggerFactory.getLogger(OrgledgerClient.class).error("the client has stopped", error);
-    calls.abortCalls();
+    engine.abortCalls();
   }
 
   /** Collects the settings. Invalid values throw {@link IllegalArgumentException}. */

@@ -20,15 +20,15 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** The real server side of the client protocol, in front of an engine that a test controls. */
-final class ScriptedReplica implements Engine {
-  final EventLoop loop = new EventLoop(Throwable::printStackTrace, true);
-  final Member member;
+public final class ScriptedReplica implements Engine {
+  public final EventLoop loop = new EventLoop(Throwable::printStackTrace, true);
+  public final Member member;
   final BlockingQueue<PrefetchHint> hints = new LinkedBlockingQueue<>();
-  volatile View view;
-  volatile BiConsumer<Request, Consumer<Response>> handler;
+  public volatile View view;
+  public volatile BiConsumer<Request, Consumer<Response>> handler;
 
   /** By default each write is saved, with {@code logId} as its round and its input as result. */
-  ScriptedReplica(long logId, String host, String peerSecret, ClientAccess access) {
+  public ScriptedReplica(long logId, String host, String peerSecret, ClientAccess access) {
     TcpNetwork network =
         TcpNetwork.bind(
             loop, host + ":0", ByteString.copyFromUtf8(peerSecret), null, new Metrics());

@@ -18,9 +18,6 @@ public final class RecentJoins {
   /** A join takes longer in a large fleet, where the joiner talks to every member. */
   private static final long LARGE_FLEET_RECENT_NANOS = SECONDS.toNanos(60);
 
-  /** In a large fleet, more joins than one per this many members are a cold start. */
-  private static final int MIN_MEMBERS_PER_JOIN = 8;
-
   private final Scheduler scheduler;
   private final Map<Long, Long> expiryNanosByLogId = new LinkedHashMap<>();
   private View view = View.EMPTY;
@@ -51,7 +48,8 @@ public final class RecentJoins {
   private void expireJoins() {
     expiryNanosByLogId.values().removeIf(nanos -> scheduler.getNanos() - nanos >= 0);
     if (view.isLarge()
-        && expiryNanosByLogId.size() * MIN_MEMBERS_PER_JOIN > view.getCandidates().size()) {
+        && expiryNanosByLogId.size() * view.getThresholds().membersPerJoin()
+            > view.getCandidates().size()) {
       // The few older members hold no keys yet, and could not forward the whole load.
       expiryNanosByLogId.clear();
     }

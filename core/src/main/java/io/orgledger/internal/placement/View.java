@@ -18,21 +18,40 @@ public final class View {
   /** Above this many members, one replica cannot answer all others at once. */
   public static final int LARGE_FLEET_SIZE = 64;
 
-  private static final int MEMBERS_PER_SEALED_LOG = 16;
-
   public static final View EMPTY = new View(List.of());
 
   private final List<Member> members;
   private final Map<Long, Member> membersByLogId = new HashMap<>();
   private final Placement placement;
+  private final FleetThresholds thresholds;
   private final long sealedCount;
+  private final long fingerprint;
 
   public View(Collection<Member> members) {
+    this(members, FleetThresholds.DEFAULT);
+  }
+
+  public View(Collection<Member> members, FleetThresholds thresholds) {
+    this.thresholds = thresholds;
     this.members = members.stream().sorted(MEMBER_ORDER).toList();
     members.forEach(member -> membersByLogId.put(member.logId(), member));
     placement =
         new Placement(this.members.stream().filter(m -> m.state() == Member.State.JOINED).toList());
     sealedCount = members.stream().filter(m -> m.state() == Member.State.SEALED).count();
+    fingerprint =
+        getCandidates().stream().mapToLong(Member::logId).sum() + (isInMassRecovery() ? 1 : 0);
+  }
+
+  public FleetThresholds getThresholds() {
+    return thresholds;
+  }
+
+  /**
+   * Returns a value that is equal for two views with the same joined members, unless only one of
+   * them is in a mass recovery.
+   */
+  public long getFingerprint() {
+    return fingerprint;
   }
 
   /** Returns all members, by name and then newest generation first. */
@@ -56,12 +75,12 @@ public final class View {
 
   /** Returns whether the joined members are a large fleet. */
   public boolean isLarge() {
-    return isLargeFleet(getCandidates().size());
+    return thresholds.isLargeFleet(getCandidates().size());
   }
 
   /** Returns whether a large fleet has so many sealed logs that their keys may saturate it. */
   public boolean isInMassRecovery() {
-    return isLarge() && sealedCount * MEMBERS_PER_SEALED_LOG > getCandidates().size();
+    return isLarge() && sealedCount * thresholds.membersPerSealedLog() > getCandidates().size();
   }
 
   public @Nullable Member findMember(long logId) {

@@ -31,18 +31,6 @@ public final class ClientProtocol {
 
   private ClientProtocol() {}
 
-  /**
-   * Returns a value that is equal for two views with the same joined members, unless only one of
-   * them is in a mass recovery.
-   */
-  public static long computeFingerprint(View view) {
-    long fingerprint = view.isInMassRecovery() ? 1 : 0;
-    for (Member member : view.getCandidates()) {
-      fingerprint += member.logId();
-    }
-    return fingerprint;
-  }
-
   /** Omits the members whose state this release does not know. */
   public static List<Member> decodeView(ClientView view) {
     return view.getMembersList().stream()

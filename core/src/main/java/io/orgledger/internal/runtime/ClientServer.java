@@ -1,37 +1,21 @@
 package io.orgledger.internal.runtime;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.google.protobuf.ByteString;
-import io.orgledger.api.ErrorCodes;
-import io.orgledger.api.Limits;
 import io.orgledger.internal.engine.Engine;
-import io.orgledger.internal.execution.Messages;
-import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.ClientFrame;
-import io.orgledger.internal.proto.PrefetchHint;
-import io.orgledger.internal.proto.ReplicaFrame;
-import io.orgledger.internal.proto.Request;
-import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.runtime.ClientAccess.Level;
 import io.orgledger.internal.runtime.Handshake.Grant;
 import io.orgledger.internal.runtime.Handshake.Policy;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** Checks the requests of Java clients, submits them to the engine, and batches the responses. */
+/** Gives each Java client a session with the permissions of its token. */
 final class ClientServer {
-  private static final int MAX_TIMEOUT_MILLIS = 60_000;
 
   private final EventLoop loop;
   private final Transport transport;
   private final Engine engine;
   private final ClientAccess access;
-  private View fingerprintedView = View.EMPTY;
-  private long viewFingerprint;
 
   ClientServer(EventLoop loop, Transport transport, Engine engine, ClientAccess access) {
     this.loop = loop;
@@ -60,150 +44,10 @@ final class ClientServer {
     return new Grant(
         ByteString.copyFromUtf8(token),
         socket ->
-            new Session(level)
-                .connection.attachSocket(socket, ClientProtocol.MAX_CLIENT_FRAME_BYTES));
-  }
-
-  private long getViewFingerprint() {
-    View view = engine.getView();
-    if (view != fingerprintedView) {
-      fingerprintedView = view;
-      viewFingerprint = ClientProtocol.computeFingerprint(view);
-    }
-    return viewFingerprint;
-  }
-
-  private static @Nullable String findProblem(Request request, int timeoutMillis) {
-    if (request.getKind() != Request.Kind.KIND_WRITE
-        && request.getKind() != Request.Kind.KIND_QUERY) {
-      return "kind must be a write or a query, got " + request.getKindValue();
-    }
-    if (!isIdentifier(request.getKey()) || !isIdentifier(request.getOperation())) {
-      return "key and operation must have 1 to " + Limits.MAX_KEY_BYTES + " bytes";
-    }
-    if (request.getKind() == Request.Kind.KIND_WRITE
-        && request.getIdHigh() == 0
-        && request.getIdLow() == 0) {
-      return "a write must have a request id";
-    }
-    return timeoutMillis > 0 ? null : "timeout must be positive, got " + timeoutMillis + " ms";
-  }
-
-  private static boolean isIdentifier(String text) {
-    // One char has at most three bytes in UTF-8, so short text needs no encoding.
-    return !text.isEmpty()
-        && (text.length() <= Limits.MAX_KEY_BYTES / 3
-            || text.getBytes(StandardCharsets.UTF_8).length <= Limits.MAX_KEY_BYTES);
-  }
-
-  /** One client connection. */
-  private final class Session implements Connection.Listener<ClientFrame> {
-    private final Level level;
-    private final Connection<ClientFrame> connection =
-        transport.createInboundConnection(/* isFromClient= */ true, this);
-    private ReplicaFrame.@Nullable Builder batch;
-    private int batchBytes;
-    private boolean closed;
-
-    Session(Level level) {
-      this.level = level;
-    }
-
-    @Override
-    public ClientFrame decodeFrame(byte[] frame) throws IOException {
-      return ClientProtocol.decodeClientFrame(frame);
-    }
-
-    @Override
-    public void onMessage(ClientFrame frame) {
-      for (int index = 0; index < frame.getRequestsCount(); index++) {
-        submitRequest(
-            frame.getAttemptIds(index), frame.getRequests(index), frame.getTimeoutsMillis(index));
-      }
-      for (PrefetchHint hint : frame.getPrefetchHintsList()) {
-        if (isIdentifier(hint.getKey())) {
-          engine.receivePrefetchHint(hint);
-        }
-      }
-      if (frame.getViewRequested()) {
-        getBatch().setView(ClientProtocol.encodeView(engine.getView()));
-      } else if (frame.getPing()) {
-        getBatch();
-      }
-    }
-
-    @Override
-    public void onClosed(Connection.CloseCause cause, String reason) {
-      closed = true;
-    }
-
-    private void submitRequest(long attemptId, Request request, int timeoutMillis) {
-      String problem = findProblem(request, timeoutMillis);
-      Level requiredLevel = access.requiredLevel.apply(request);
-      Response sizeViolation = Messages.findSizeViolation(request);
-      if (problem != null) {
-        rejectRequest(attemptId, ErrorCodes.INVALID, problem);
-      } else if (sizeViolation != null) {
-        addResponse(attemptId, sizeViolation);
-      } else if (requiredLevel == Level.INTERNAL) {
-        // During a rolling deploy another replica may have the command, so the client should retry.
-        addResponse(
-            attemptId,
-            Messages.createError(
-                Response.Status.STATUS_UNAVAILABLE,
-                ErrorCodes.UNSUPPORTED_COMMAND,
-                "this replica does not offer operation " + request.getOperation() + " to clients"));
-      } else if (requiredLevel.compareTo(level) > 0) {
-        rejectRequest(
-            attemptId,
-            ClientProtocol.FORBIDDEN,
-            "the client's token does not permit operation " + request.getOperation());
-      } else {
-        long timeoutNanos = MILLISECONDS.toNanos(Math.min(timeoutMillis, MAX_TIMEOUT_MILLIS));
-        engine.submit(request, timeoutNanos, response -> addResponse(attemptId, response));
-      }
-    }
-
-    private void rejectRequest(long attemptId, String code, String message) {
-      addResponse(attemptId, Messages.createError(Response.Status.STATUS_REJECTED, code, message));
-    }
-
-    private void addResponse(long attemptId, Response response) {
-      ReplicaFrame.Builder currentBatch =
-          getBatch().addAttemptIds(attemptId).addResponses(response);
-      batchBytes += response.getSerializedSize();
-      if (currentBatch.getResponsesCount() >= ClientProtocol.MAX_BATCH_COUNT
-          || batchBytes >= ClientProtocol.MAX_BATCH_BYTES) {
-        sendBatch();
-      }
-    }
-
-    /** Returns the frame that is sent at the end of this loop turn. */
-    private ReplicaFrame.Builder getBatch() {
-      if (batch == null) {
-        batch = ReplicaFrame.newBuilder();
-        loop.execute(this::sendBatch);
-      }
-      return batch;
-    }
-
-    private void sendBatch() {
-      if (batch == null) {
-        return;
-      }
-      ReplicaFrame frame = batch.setViewFingerprint(getViewFingerprint()).build();
-      batch = null;
-      batchBytes = 0;
-      if (closed) {
-        return;
-      }
-      if (connection.send(frame)) {
-        connection.flush();
-      } else {
-        // The close makes the client resend; after a silent drop it would wait for its deadline.
-        closed = true;
-        connection.close("the client does not read its responses");
-      }
-    }
+            transport
+                .<ClientFrame>createInboundConnection(
+                    /* isFromClient= */ true,
+                    channel -> new ClientSession(loop, engine, access, level, channel))
+                .attachSocket(socket, ClientProtocol.MAX_CLIENT_FRAME_BYTES));
   }
 }

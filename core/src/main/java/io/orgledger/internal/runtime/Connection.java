@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param <T> the type of the received messages
  */
-public final class Connection<T> {
+public final class Connection<T> implements FrameChannel {
   static final int MAX_FRAME_BYTES = 64 << 20;
 
   private static final long MAX_QUEUED_BYTES = 32 << 20;
@@ -93,13 +94,16 @@ public final class Connection<T> {
     void onClosed(CloseCause cause, String reason);
   }
 
-  Connection(EventLoop loop, AtomicLong totalQueuedBytes, Listener<T> listener) {
+  Connection(
+      EventLoop loop,
+      AtomicLong totalQueuedBytes,
+      Function<FrameChannel, Listener<T>> listenerFactory) {
     this.loop = loop;
     this.totalQueuedBytes = totalQueuedBytes;
-    this.listener = listener;
+    listener = listenerFactory.apply(this);
   }
 
-  /** Queues {@code message} until the end of this loop turn; false means that it was dropped. */
+  @Override
   public boolean send(MessageLite message) {
     long queued = queuedBytes.get();
     if (message.getSerializedSize() > MAX_FRAME_BYTES
@@ -115,7 +119,7 @@ public final class Connection<T> {
     return true;
   }
 
-  /** Passes the queued messages to the network thread now. */
+  @Override
   public void flush() {
     if (turnMessages.isEmpty()) {
       return;
@@ -130,7 +134,7 @@ public final class Connection<T> {
             });
   }
 
-  /** Closes without sending what is queued. */
+  @Override
   public void close(String reason) {
     loop.getNetworkContext().runOnContext(unused -> reportClosed(CloseCause.UNREACHABLE, reason));
   }

@@ -207,7 +207,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
       this.address = address;
       connection =
           address == null
-              ? transport.createInboundConnection(/* isFromClient= */ false, this)
+              ? transport.createInboundConnection(/* isFromClient= */ false, unused -> this)
               : transport.connect(address, this);
     }
 

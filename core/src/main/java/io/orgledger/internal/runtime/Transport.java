@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the connections of one replica or client, and drives all their timeouts with one timer. */
@@ -77,7 +78,7 @@ public final class Transport {
 
   /** Starts to connect. The connection queues messages until it is authenticated. */
   public <T> Connection<T> connect(String address, Connection.Listener<T> listener) {
-    Connection<T> connection = new Connection<>(loop, queuedBytesToReplicas, listener);
+    Connection<T> connection = new Connection<>(loop, queuedBytesToReplicas, unused -> listener);
     context.runOnContext(
         unused -> {
           addConnection(connection);
@@ -117,10 +118,11 @@ public final class Transport {
   }
 
   /** Returns a connection for an accepted socket. Network thread. */
-  <T> Connection<T> createInboundConnection(boolean isFromClient, Connection.Listener<T> listener) {
+  <T> Connection<T> createInboundConnection(
+      boolean isFromClient, Function<FrameChannel, Connection.Listener<T>> listenerFactory) {
     Connection<T> connection =
         new Connection<>(
-            loop, isFromClient ? queuedBytesToClients : queuedBytesToReplicas, listener);
+            loop, isFromClient ? queuedBytesToClients : queuedBytesToReplicas, listenerFactory);
     addConnection(connection);
     return connection;
   }

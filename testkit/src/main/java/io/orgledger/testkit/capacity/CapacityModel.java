@@ -3,8 +3,8 @@ package io.orgledger.testkit.capacity;
 import static java.util.Objects.requireNonNull;
 
 import io.orgledger.api.StorePrices;
-import io.orgledger.internal.base.Text;
 import io.orgledger.emulator.admin.LatencyModel;
+import io.orgledger.internal.base.Text;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.placement.View;

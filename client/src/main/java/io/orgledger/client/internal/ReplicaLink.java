@@ -1,9 +1,10 @@
-package io.orgledger.client;
+package io.orgledger.client.internal;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.orgledger.api.ErrorCodes;
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.ClientFrame;
@@ -13,8 +14,7 @@ import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.runtime.ClientProtocol;
 import io.orgledger.internal.runtime.Connection;
 import io.orgledger.internal.runtime.Connection.CloseCause;
-import io.orgledger.internal.runtime.EventLoop;
-import io.orgledger.internal.runtime.Transport;
+import io.orgledger.internal.runtime.FrameChannel;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -70,13 +70,13 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
   }
 
   private final String address;
-  private final EventLoop loop;
-  private final Transport transport;
+  private final Scheduler loop;
+  private final Connector connector;
   private final Router router;
   private final List<Call> waitingCalls = new ArrayList<>();
   private Map<Long, Call> callsByAttemptId = new HashMap<>();
   private State state = State.CONNECTING;
-  private @Nullable Connection<ReplicaFrame> connection;
+  private @Nullable FrameChannel connection;
   private ClientFrame.@Nullable Builder batch;
   private int batchBytes;
   private long unansweredBytes;
@@ -90,10 +90,10 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
   private long reportedFingerprint;
   private long fetchedFingerprint;
 
-  ReplicaLink(String address, EventLoop loop, Transport transport, Router router) {
+  ReplicaLink(String address, Scheduler loop, Connector connector, Router router) {
     this.address = address;
     this.loop = loop;
-    this.transport = transport;
+    this.connector = connector;
     this.router = router;
     openConnection();
   }
@@ -282,7 +282,7 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
   }
 
   private void openConnection() {
-    connection = transport.connect(address, this);
+    connection = connector.connect(address, this);
     silentTickCount = 0;
     unansweredBytes = 0;
     sendPing();

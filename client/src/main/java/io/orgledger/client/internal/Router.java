@@ -1,16 +1,15 @@
-package io.orgledger.client;
+package io.orgledger.client.internal;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.placement.FleetThresholds;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.RecentJoins;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.Response;
-import io.orgledger.internal.runtime.ClientProtocol;
-import io.orgledger.internal.runtime.EventLoop;
-import io.orgledger.internal.runtime.Transport;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -38,11 +37,11 @@ final class Router {
   private static final int MIN_DIVERTED_REPLICAS = 2;
   private static final int REPLICAS_PER_DIVERTED = 100;
 
-  private final EventLoop loop;
-  private final Transport transport;
+  private final Scheduler loop;
+  private final Connector connector;
   private final CallTable calls;
   private final List<String> seeds;
-  private final MemberCache memberCache = new MemberCache();
+  private final MemberCache memberCache;
   private final RecentJoins recentJoins;
   private final Map<String, ReplicaLink> linksByAddress = new HashMap<>();
   private Set<String> joinedAddresses = Set.of();
@@ -51,16 +50,22 @@ final class Router {
   private @Nullable View routingView;
   private List<Call> unroutedCalls = new ArrayList<>();
   private List<Call> slowCalls = new ArrayList<>();
-  private long viewFingerprint;
+
   private long lastAttemptId = Call.NO_ATTEMPT;
   private boolean viewRequestedThisTick;
   private String lastProblem = "";
 
-  Router(EventLoop loop, Transport transport, CallTable calls, List<String> seeds) {
+  Router(
+      Scheduler loop,
+      Connector connector,
+      CallTable calls,
+      List<String> seeds,
+      FleetThresholds thresholds) {
     this.loop = loop;
-    this.transport = transport;
+    this.connector = connector;
     this.calls = calls;
     this.seeds = List.copyOf(seeds);
+    memberCache = new MemberCache(thresholds);
     recentJoins = new RecentJoins(loop);
   }
 
@@ -75,7 +80,7 @@ final class Router {
         link.sendCall(call, nowNanos);
         hintSuccessor(call);
       } else if (seeds.stream().allMatch(seed -> getLink(seed).isDenied())) {
-        calls.completeCall(call, call.createFailure(OrgledgerClient.UNAUTHENTICATED, lastProblem));
+        calls.completeCall(call, call.createFailure(ClientEngine.UNAUTHENTICATED, lastProblem));
       } else {
         unroutedCalls.add(call);
       }
@@ -143,7 +148,7 @@ final class Router {
 
   /** Fetches at most one view per tick, however many replicas report the same change. */
   void fetchViewIfChanged(ReplicaLink link) {
-    if (!viewRequestedThisTick && link.hasOtherView(viewFingerprint)) {
+    if (!viewRequestedThisTick && link.hasOtherView(view.getFingerprint())) {
       viewRequestedThisTick = true;
       link.requestView();
     }
@@ -152,7 +157,7 @@ final class Router {
   void mergeView(List<Member> members) {
     view = memberCache.mergeMembers(members, loop.getNanos());
     recentJoins.onViewChanged(view, 0);
-    viewFingerprint = ClientProtocol.computeFingerprint(view);
+
     joinedAddresses = new HashSet<>();
     view.getCandidates().forEach(member -> joinedAddresses.add(member.address()));
     sealedAddresses = new HashSet<>();
@@ -198,7 +203,8 @@ final class Router {
     if (needsSeeds) {
       seeds.forEach(this::getLink);
     }
-    Map.copyOf(linksByAddress)
+    // Map.copyOf has another order in each JVM, so a simulation could not be replayed.
+    new HashMap<>(linksByAddress)
         .forEach(
             (address, link) -> {
               boolean isNeeded =
@@ -290,7 +296,7 @@ final class Router {
   private ReplicaLink getLink(String address) {
     ReplicaLink link = linksByAddress.get(address);
     if (link == null) {
-      link = new ReplicaLink(address, loop, transport, this);
+      link = new ReplicaLink(address, loop, connector, this);
       linksByAddress.put(address, link);
     }
     return link;

@@ -1,4 +1,4 @@
-package io.orgledger.client;
+package io.orgledger.client.internal;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Query;
+import io.orgledger.client.ScriptedReplica;
 import io.orgledger.internal.execution.Messages;
+import io.orgledger.internal.placement.FleetThresholds;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.runtime.ClientAccess;
@@ -48,7 +50,12 @@ class ReplicaLinkLingerTest {
       new EventLoop(Throwable::printStackTrace, /* separateIoThreads= */ true);
   private final Transport transport = new Transport(loop, true, ByteString.EMPTY, null);
   private final Router router =
-      new Router(loop, transport, new CallTable(loop, 1 << 20, new ResultCallbacks()), List.of());
+      new Router(
+          loop,
+          transport::connect,
+          new CallTable(loop, 1 << 20, new ResultCallbacks()),
+          List.of(),
+          FleetThresholds.DEFAULT);
   private ReplicaLink link;
 
   @AfterEach
@@ -151,7 +158,7 @@ class ReplicaLinkLingerTest {
                             address,
                             id <= sealedCount ? Member.State.SEALED : Member.State.JOINED))
                 .toList());
-    link = callOnLoop(() -> new ReplicaLink(address, loop, transport, router));
+    link = callOnLoop(() -> new ReplicaLink(address, loop, transport::connect, router));
     waitUntil(() -> router.getView().isLarge());
   }
 

@@ -1,11 +1,11 @@
-package io.orgledger.client;
+package io.orgledger.client.internal;
 
 import io.orgledger.api.ErrorCodes;
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.embedded.ResponseBatcher;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.runtime.Callbacks;
-import io.orgledger.internal.runtime.EventLoop;
 import io.orgledger.internal.runtime.ResultCallbacks;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CallTable {
 
-  private final EventLoop loop;
+  private final Scheduler loop;
   private final long maxPendingBytes;
   private final ResultCallbacks callbacks;
   private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
@@ -35,11 +35,11 @@ final class CallTable {
   private long completedBytes;
   private long earliestDeadlineNanos;
 
-  CallTable(EventLoop loop, long maxPendingBytes, ResultCallbacks callbacks) {
+  CallTable(Scheduler loop, long maxPendingBytes, ResultCallbacks callbacks) {
     this.loop = loop;
     this.maxPendingBytes = maxPendingBytes;
     this.callbacks = callbacks;
-    results = new ResponseBatcher(loop, callbacks);
+    results = new ResponseBatcher(loop::execute, callbacks);
     earliestDeadlineNanos = loop.getNanos();
   }
 
@@ -165,8 +165,7 @@ final class CallTable {
       return call.createFailure(ErrorCodes.STOPPED, "the client is closed");
     }
     if (pendingBytes >= maxPendingBytes) {
-      return call.createFailure(
-          OrgledgerClient.OVERLOADED, "pending requests exceed maxPendingBytes");
+      return call.createFailure(ErrorCodes.OVERLOADED, "pending requests exceed maxPendingBytes");
     }
     return Messages.findSizeViolation(call.request);
   }

@@ -1,4 +1,4 @@
-package io.orgledger.client;
+package io.orgledger.client.internal;
 
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.base.Text;
@@ -11,7 +11,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** One request, and what its attempts have shown so far. */
-final class Call {
+public final class Call {
   static final long NO_ATTEMPT = 0;
   private static final int OVERHEAD_BYTES = 400;
 
@@ -40,7 +40,11 @@ final class Call {
   private boolean hasUnknownAttempt;
   private @Nullable Response lastError;
 
-  Call(Request request, long deadlineNanos, Executor executor, Receiver receiver, int index) {
+  /**
+   * Creates a call whose result goes to {@code receiver}, with {@code index}, on {@code executor}.
+   */
+  public Call(
+      Request request, long deadlineNanos, Executor executor, Receiver receiver, int index) {
     this.request = request;
     this.deadlineNanos = deadlineNanos;
     this.executor = executor;

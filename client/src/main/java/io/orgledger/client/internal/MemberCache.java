@@ -1,7 +1,8 @@
-package io.orgledger.client;
+package io.orgledger.client.internal;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.orgledger.internal.placement.FleetThresholds;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
 import java.util.HashMap;
@@ -18,7 +19,13 @@ final class MemberCache {
 
   private final Map<Long, Entry> entriesByLogId = new HashMap<>();
 
+  private final FleetThresholds thresholds;
+
   private record Entry(Member member, long listedNanos) {}
+
+  MemberCache(FleetThresholds thresholds) {
+    this.thresholds = thresholds;
+  }
 
   /** Returns the merged view. */
   View mergeMembers(List<Member> members, long nowNanos) {
@@ -31,6 +38,6 @@ final class MemberCache {
       entriesByLogId.put(member.logId(), new Entry(later, nowNanos));
     }
     entriesByLogId.values().removeIf(entry -> nowNanos - entry.listedNanos() > RETENTION_NANOS);
-    return new View(entriesByLogId.values().stream().map(Entry::member).toList());
+    return new View(entriesByLogId.values().stream().map(Entry::member).toList(), thresholds);
   }
 }

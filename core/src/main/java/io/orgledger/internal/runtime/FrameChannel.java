@@ -1,0 +1,15 @@
+package io.orgledger.internal.runtime;
+
+import com.google.protobuf.MessageLite;
+
+/** The sending side of an ordered connection. Protocol thread only. */
+public interface FrameChannel {
+  /** Queues {@code message} until the end of this loop turn; false means that it was dropped. */
+  boolean send(MessageLite message);
+
+  /** Sends the queued messages now. */
+  void flush();
+
+  /** Closes without sending what is queued. The listener is notified after this call returns. */
+  void close(String reason);
+}
