@@ -39,9 +39,12 @@ class ArchitectureTest {
           "execution",
           "placement",
           "log",
+          "head",
           "membership",
           "fsck",
-          "ownership",
+          "routing",
+          "key",
+          "transfer",
           "engine");
 
   /** The packages with threads and sockets, which continue that order. */

@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.engine.EngineSettings;
+import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.log.LogSettings;
-import io.orgledger.internal.ownership.OwnershipSettings;
 import io.orgledger.internal.state.StateSettings;
 import io.orgledger.testkit.capacity.CapacityModel;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package io.orgledger.internal.direct;
 
 import io.orgledger.internal.base.Metrics;
-import io.orgledger.internal.log.StoredKeyLoader;
+import io.orgledger.internal.head.StoredKeyLoader;
 import io.orgledger.internal.state.PagedStateStore;
 import io.orgledger.internal.state.StateSettings;
 import io.orgledger.internal.state.StateStore;

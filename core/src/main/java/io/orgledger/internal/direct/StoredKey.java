@@ -1,7 +1,7 @@
 package io.orgledger.internal.direct;
 
 import io.orgledger.internal.execution.StateReader;
-import io.orgledger.internal.log.StoredKeyLoader;
+import io.orgledger.internal.head.StoredKeyLoader;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.PageMissException;
 import io.orgledger.internal.state.PagePins;

@@ -1,7 +1,7 @@
 package io.orgledger.internal.engine;
 
+import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.log.LogSettings;
-import io.orgledger.internal.ownership.OwnershipSettings;
 import io.orgledger.internal.state.StateSettings;
 
 /** The settings of a {@link LogEngine}. */

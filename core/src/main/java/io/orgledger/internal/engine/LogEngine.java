@@ -6,13 +6,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.execution.OperationRunner;
+import io.orgledger.internal.key.KeyTable;
+import io.orgledger.internal.key.RoundHistory;
 import io.orgledger.internal.log.LogWriter;
 import io.orgledger.internal.membership.Connectivity;
 import io.orgledger.internal.membership.Membership;
-import io.orgledger.internal.ownership.Owner;
-import io.orgledger.internal.ownership.ReplicaContext;
-import io.orgledger.internal.ownership.RoundHistory;
-import io.orgledger.internal.ownership.Router;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.HandoffEvent;
@@ -21,12 +19,15 @@ import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.Reachability;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.routing.Router;
 import io.orgledger.internal.state.PagedStateStore;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreScheduler;
 import io.orgledger.internal.store.StoreScheduler.Priority;
+import io.orgledger.internal.transfer.Owner;
+import io.orgledger.internal.transfer.ReplicaContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,8 @@ public final class LogEngine implements Engine {
   private final EngineSettings settings;
   private final Router router;
   private final PagedStateStore stateStore;
+  private final RoundHistory history;
+  private final KeyTable.Factory keyTables;
   private final ReplicaContext context;
   private final List<Runnable> stopCallbacks = new ArrayList<>();
   private @Nullable Listener listener;
@@ -76,7 +79,7 @@ public final class LogEngine implements Engine {
   private boolean hasServed;
   private boolean leaving;
 
-  private record OpenLog(LogWriter writer, Owner owner) {}
+  private record OpenLog(LogWriter writer, KeyTable keys, Owner owner) {}
 
   /** Creates the engine; {@code membership} uses the store directly, so a seal never waits. */
   public LogEngine(
@@ -100,21 +103,25 @@ public final class LogEngine implements Engine {
             metrics,
             settings.state());
     metrics.setGauge("memory_limit_percent", () -> Math.round(100 * memoryScale));
-    context =
-        new ReplicaContext(
+    history =
+        new RoundHistory(
+            metrics,
+            (key, round) -> requireNonNull(listener).onKeyAcquired(key, round),
+            (key, round) -> requireNonNull(listener).onKeyLost(key, round));
+    keyTables =
+        new KeyTable.Factory(
             scheduler,
             stores,
-            membership,
-            router,
             stateStore,
             runner,
-            new RoundHistory(
-                metrics,
-                (key, round) -> requireNonNull(listener).onKeyAcquired(key, round),
-                (key, round) -> requireNonNull(listener).onKeyLost(key, round)),
+            router,
+            history,
             settings.ownership(),
             () -> memoryScale,
             metrics);
+    context =
+        new ReplicaContext(
+            scheduler, stores, membership, router, stateStore, settings.ownership(), metrics);
   }
 
   @Override
@@ -211,7 +218,8 @@ public final class LogEngine implements Engine {
     current = null;
     serving = false;
     if (closed != null) {
-      closed.owner().close();
+      closed.writer().close();
+      closed.keys().close();
     }
   }
 
@@ -223,7 +231,7 @@ public final class LogEngine implements Engine {
       context.metrics().getCounter("fences_total").increment();
       closeLog();
       membership.reportFenced();
-      router.setOwner(null);
+      router.setLocalKeys(null);
     }
   }
 
@@ -245,12 +253,12 @@ public final class LogEngine implements Engine {
 
   @Override
   public List<HandoffEvent> getRecentHandoffs() {
-    return context.history().getEvents();
+    return history.getEvents();
   }
 
   @Override
   public Map<String, Long> getBusiestKeys() {
-    return current == null ? Map.of() : current.owner().getBusiestKeys();
+    return current == null ? Map.of() : current.keys().getBusiestKeys();
   }
 
   private final class MembershipHost implements Membership.Host, LogWriter.Listener {
@@ -264,8 +272,9 @@ public final class LogEngine implements Engine {
           new LogWriter(
               self.logId(), scheduler, context.stores(), settings.log(), context.metrics(), this);
       writer.setReachability(reachability);
-      Owner owner = new Owner(context, self, writer);
-      current = new OpenLog(writer, owner);
+      KeyTable keys = keyTables.createTable(writer, self.name(), membership::getView);
+      Owner owner = new Owner(context, self, writer, keys);
+      current = new OpenLog(writer, keys, owner);
       writer.commitRoot(
           () -> {
             onOpen.run();
@@ -281,7 +290,7 @@ public final class LogEngine implements Engine {
         owner.startDrain();
       }
       owner.start();
-      router.setOwner(owner);
+      router.setLocalKeys(owner);
       if (!hasServed) {
         hasServed = true;
         requireNonNull(listener).onReady();
@@ -291,7 +300,7 @@ public final class LogEngine implements Engine {
     @Override
     public void closeLog() {
       LogEngine.this.closeLog();
-      router.setOwner(null);
+      router.setLocalKeys(null);
     }
 
     @Override

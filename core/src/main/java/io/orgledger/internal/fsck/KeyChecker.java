@@ -1,8 +1,8 @@
 package io.orgledger.internal.fsck;
 
 import io.orgledger.internal.base.Metrics;
-import io.orgledger.internal.log.StoredHead;
-import io.orgledger.internal.log.StoredKeyLoader;
+import io.orgledger.internal.head.StoredHead;
+import io.orgledger.internal.head.StoredKeyLoader;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.state.PageAuditor;
 import io.orgledger.internal.state.PagedStateStore;

@@ -13,6 +13,8 @@ import io.orgledger.internal.proto.Listing;
 import io.orgledger.internal.proto.LogRecord;
 import io.orgledger.internal.state.KeyState;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +42,7 @@ public final class ListedKey {
   private Listing listing = Listing.LISTING_ACQUIRED;
   private @Nullable Listing loggedListing;
   private @Nullable Listing savedListing;
-  private @Nullable Runnable onAcquired;
+  private @Nullable List<Runnable> acquireCallbacks;
   private @Nullable Runnable onReleased;
 
   /** Whether the next commit has this key in its list. */
@@ -59,11 +61,11 @@ public final class ListedKey {
 
   private record Waiter(long version, Runnable callback) {}
 
-  ListedKey(String key, long round, KeyState state, Runnable onAcquired) {
+  ListedKey(String key, long round, KeyState state) {
     this.key = key;
     this.round = round;
     this.state = state;
-    this.onAcquired = onAcquired;
+
     keyBytes = key.getBytes(UTF_8);
     keyHash = Text.computeHash(key);
     baseVersion = state.getVersion();
@@ -108,6 +110,22 @@ public final class ListedKey {
 
   public boolean isAcquireSaved() {
     return savedListing != null;
+  }
+
+  public boolean isReleaseSaved() {
+    return savedListing == Listing.LISTING_RELEASED;
+  }
+
+  /** Runs {@code callback} once the round's acquire is saved, which may be at once. */
+  public void runAfterAcquire(Runnable callback) {
+    if (isAcquireSaved()) {
+      callback.run();
+      return;
+    }
+    if (acquireCallbacks == null) {
+      acquireCallbacks = new ArrayList<>(2);
+    }
+    acquireCallbacks.add(callback);
   }
 
   public int getWaiterCount() {
@@ -215,8 +233,8 @@ public final class ListedKey {
 
   void drop() {
     checkInvariant(
-        savedListing == Listing.LISTING_RELEASED,
-        "key=%s round=%d: dropped while its saved listing is %s",
+        isReleaseSaved(),
+        "rule 9: key=%s round=%d: dropped while its saved listing is %s",
         key,
         round,
         savedListing);
@@ -346,10 +364,10 @@ public final class ListedKey {
   }
 
   void runSavedCallbacks() {
-    Runnable acquired = onAcquired;
-    if (acquired != null) {
-      onAcquired = null;
-      acquired.run();
+    List<Runnable> callbacks = acquireCallbacks;
+    if (callbacks != null) {
+      acquireCallbacks = null;
+      callbacks.forEach(Runnable::run);
     }
     while (waiters != null && waiters.element().version() <= savedVersion) {
       Waiter waiter = waiters.remove();
@@ -359,7 +377,7 @@ public final class ListedKey {
       waiter.callback().run();
     }
     Runnable released = onReleased;
-    if (released != null && savedListing == Listing.LISTING_RELEASED) {
+    if (released != null && isReleaseSaved()) {
       onReleased = null;
       released.run();
     }

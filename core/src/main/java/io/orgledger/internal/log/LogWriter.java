@@ -2,12 +2,14 @@ package io.orgledger.internal.log;
 
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 
-import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Prefetcher;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.WireBuffer;
+import io.orgledger.internal.log.RootRegister.StoredRoot;
 import io.orgledger.internal.log.RunBuilder.DeferredWrites;
+import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.Listing;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Reachability;
@@ -39,7 +41,9 @@ public final class LogWriter {
   private final String rootName;
   private final Scheduler scheduler;
   private final LogSettings settings;
+  private final Lifetime lifetime = new Lifetime();
   private final StoreClient store;
+  private final RootRegister register;
   private final Listener listener;
   private final CommitPacer pacer;
   private final HedgePolicy hedging;
@@ -56,14 +60,12 @@ public final class LogWriter {
   private List<Runnable> confirmCallbacks = new ArrayList<>();
   private Reachability reachability = Reachability.getDefaultInstance();
   private Scheduler.@Nullable Cancellable timer;
-  private @Nullable String rootEtag;
+  private StoredRoot savedRoot;
   private StoreClient.@Nullable PendingSwap rootSwap;
-  private long sequence;
 
   private boolean committing;
   private boolean confirming;
   private boolean expedited;
-  private boolean closed;
 
   /** Listed for each commit: a reference from the long-lived key would dirty a card per write. */
   private record PendingWrite(ListedKey key, long version, Runnable onSaved) {}
@@ -89,7 +91,9 @@ public final class LogWriter {
     this.settings = settings;
     this.listener = listener;
     rootName = ObjectNames.getRootName(logId);
-    store = new StoreClient(stores.getStore(Priority.COMMIT), scheduler, () -> !closed);
+    savedRoot = StoredRoot.ofAbsent(logId);
+    store = stores.createClient(Priority.COMMIT, lifetime);
+    register = new RootRegister(store);
     pacer = new CommitPacer(settings, scheduler.getNanos());
     hedging = new HedgePolicy(settings.hedgeFraction());
     runSet =
@@ -98,7 +102,7 @@ public final class LogWriter {
             scheduler,
             settings,
             store,
-            new StoreClient(stores.getStore(Priority.BACKGROUND), scheduler, () -> !closed),
+            stores.createClient(Priority.BACKGROUND, lifetime),
             metrics,
             writes -> {
               storedDeferredWrites.addAll(writes);
@@ -111,9 +115,25 @@ public final class LogWriter {
     savedWriteCount = metrics.getCounter("saved_writes_total");
   }
 
-  /** Lists a round whose head names this log; {@code onSaved} runs once the acquire is saved. */
-  public ListedKey acquireKey(String key, long round, KeyState state, Runnable onSaved) {
-    ListedKey listed = new ListedKey(key, round, state, onSaved);
+  public long getLogId() {
+    return logId;
+  }
+
+  /** Returns the lifetime that ends when the log is closed or found sealed. */
+  public Lifetime getLifetime() {
+    return lifetime;
+  }
+
+  /** Lists the round of {@code head}, which names this log, with the next commit (rule 4). */
+  public ListedKey acquireKey(Head head, KeyState state) {
+    checkInvariant(
+        head.getLogId() == logId,
+        "rule 4: key=%s round=%d belongs to log %016x, not %016x",
+        head.getKey(),
+        head.getRound(),
+        head.getLogId(),
+        logId);
+    ListedKey listed = new ListedKey(head.getKey(), head.getRound(), state);
     markDirty(listed);
     return listed;
   }
@@ -139,8 +159,16 @@ public final class LogWriter {
     markDirty(key);
   }
 
-  /** Unlists a released round, once an acquire of a higher round is saved (rule 9). */
-  public void dropKey(ListedKey key) {
+  /**
+   * Unlists a released round, once some log has saved an acquire of {@code acquiredRound} (rule 9).
+   */
+  public void dropKey(ListedKey key, long acquiredRound) {
+    checkInvariant(
+        acquiredRound > key.getRound(),
+        "rule 9: key=%s round=%d is dropped for an acquire of round %d",
+        key.getKey(),
+        key.getRound(),
+        acquiredRound);
     key.drop();
     markDirty(key);
   }
@@ -180,7 +208,7 @@ public final class LogWriter {
   }
 
   public void close() {
-    closed = true;
+    lifetime.close();
     cancelTimer();
   }
 
@@ -197,7 +225,7 @@ public final class LogWriter {
   }
 
   private void scheduleCommit() {
-    if (committing || closed || timer != null) {
+    if (committing || !lifetime.isActive() || timer != null) {
       return;
     }
     if (needsCommit() || (!confirmCallbacks.isEmpty() && !confirming)) {
@@ -219,6 +247,7 @@ public final class LogWriter {
 
   private void startRequest() {
     timer = null;
+    String rootEtag = savedRoot.etag();
     if (needsCommit() || rootEtag == null) {
       startCommit();
     } else {
@@ -236,15 +265,17 @@ public final class LogWriter {
     callbacks.addAll(confirmCallbacks);
     commitCallbacks = new ArrayList<>();
     confirmCallbacks = new ArrayList<>();
-    Root.Builder root =
-        Root.newBuilder().setLogId(logId).setSequence(++sequence).setReachability(reachability);
-    List<String> droppedRuns = runSet.fillRoot(root);
-    ByteString body = ObjectFormat.ROOT.encode(root.build());
+    Root.Builder builder =
+        Root.newBuilder()
+            .setLogId(logId)
+            .setSequence(savedRoot.root().getSequence() + 1)
+            .setReachability(reachability);
+    List<String> droppedRuns = runSet.fillRoot(builder);
+    Root root = builder.build();
     rootSwap =
-        store.compareAndSwap(
-            rootName,
-            body,
-            rootEtag,
+        register.commitRoot(
+            savedRoot,
+            root,
             hedging.startPut(),
             result -> {
               if (result instanceof StoreClient.Superseded superseded) {
@@ -252,7 +283,7 @@ public final class LogWriter {
                 return;
               }
               rootSwap = null;
-              rootEtag = ((StoreClient.Swapped) result).etag();
+              savedRoot = new StoredRoot(root, ((StoreClient.Swapped) result).etag());
               long latencyNanos = getCommitStallNanos();
               expedited |=
                   hasOverdueWrites(latencyNanos) && hedging.tryExpedite(scheduler.getNanos());
@@ -288,7 +319,7 @@ public final class LogWriter {
   /** Answers the writes in order of arrival, and before the callback of their round's release. */
   private void completeWrites(List<ListedKey> keys, List<PendingWrite> writes) {
     keys.forEach(ListedKey::markSaved);
-    for (int i = 0; i < writes.size() && !closed; i++) {
+    for (int i = 0; i < writes.size() && lifetime.isActive(); i++) {
       if (i % Prefetcher.GROUP_SIZE == 0) {
         prefetchWrites(writes.subList(i, Math.min(writes.size(), i + Prefetcher.GROUP_SIZE)));
       }
@@ -297,7 +328,7 @@ public final class LogWriter {
       // The write of a deferred key goes on waiting, for a run.
       write.key().whenSaved(write.version(), write.onSaved());
     }
-    for (int i = 0; i < keys.size() && !closed; i++) {
+    for (int i = 0; i < keys.size() && lifetime.isActive(); i++) {
       keys.get(i).runSavedCallbacks();
     }
   }
@@ -368,7 +399,7 @@ public final class LogWriter {
   }
 
   private void runCallbacks(List<Runnable> callbacks) {
-    for (int i = 0; i < callbacks.size() && !closed; i++) {
+    for (int i = 0; i < callbacks.size() && lifetime.isActive(); i++) {
       callbacks.get(i).run();
     }
     scheduleCommit();
@@ -395,7 +426,8 @@ public final class LogWriter {
       Root root = decodeRoot(found);
       if (root.getState() == LogState.LOG_STATE_OPEN) {
         throw new CorruptObjectException(
-            rootName, "open at sequence " + root.getSequence() + ", expected " + sequence);
+            rootName,
+            "open at sequence " + root.getSequence() + ", saved " + savedRoot.root().getSequence());
       }
       listener.onFenced();
     } catch (CorruptObjectException e) {

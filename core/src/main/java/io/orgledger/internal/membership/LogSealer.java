@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.log.RootRegister;
+import io.orgledger.internal.log.RootRegister.StoredRoot;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Root;
@@ -64,11 +66,13 @@ final class LogSealer {
   record Unreadable() implements RootStatus {}
 
   private final MembershipContext context;
+  private final RootRegister register;
   private final Consumer<Member> onSealed;
   private final Metrics.Counter unreadableCount;
 
   LogSealer(MembershipContext context, Consumer<Member> onSealed) {
     this.context = context;
+    register = new RootRegister(context.storeClient);
     this.onSealed = onSealed;
     unreadableCount = context.metrics.getCounter("unreadable_roots_total");
     for (Reason reason : Reason.values()) {
@@ -91,15 +95,9 @@ final class LogSealer {
 
   /** Seals the log if its root is still {@code expected}, and reports the status afterwards. */
   void sealIfUnchanged(long logId, Open expected, Reason reason, Consumer<RootStatus> callback) {
-    Root sealed =
-        expected.root().toBuilder()
-            .setState(LogState.LOG_STATE_SEALED)
-            .setSealedBy(context.settings.name())
-            .build();
-    context.storeClient.compareAndSwap(
-        ObjectNames.getRootName(logId),
-        ObjectFormat.ROOT.encode(sealed),
-        expected.etag(),
+    register.sealRoot(
+        new StoredRoot(expected.root(), expected.etag()),
+        context.settings.name(),
         HEDGE_DELAY_NANOS,
         result -> {
           if (result instanceof Superseded superseded) {
@@ -135,7 +133,7 @@ final class LogSealer {
 
   private RootStatus decodeRoot(long logId, @Nullable Found object) {
     if (object == null) {
-      return new Open(Root.newBuilder().setLogId(logId).build(), null);
+      return new Open(StoredRoot.ofAbsent(logId).root(), null);
     }
     Root root;
     try {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import java.util.ArrayDeque;
@@ -34,7 +35,7 @@ public final class StoreScheduler {
 
   /** Request classes, most urgent first, each with the share of the bound that it may use. */
   public enum Priority {
-    /** Commits, spills and seals, which never wait. */
+    /** Commits and spills, which never wait. Seals bypass this scheduler. */
     COMMIT(1),
     TAKEOVER(0.75),
     PAGE_READ(0.75),
@@ -63,6 +64,11 @@ public final class StoreScheduler {
   /** Returns the store whose requests have {@code priority}. */
   public ObjectStore getStore(Priority priority) {
     return requireNonNull(queues.get(priority));
+  }
+
+  /** Returns a client whose requests have {@code priority}, and end with {@code lifetime}. */
+  public StoreClient createClient(Priority priority, Lifetime lifetime) {
+    return new StoreClient(getStore(priority), scheduler, lifetime::isActive);
   }
 
   /** Returns the number of results for which {@link ObjectStore#isResponse} held. */

@@ -8,7 +8,7 @@ import io.orgledger.internal.fsck.BucketChecker;
 import io.orgledger.internal.fsck.DeadlineStore;
 import io.orgledger.internal.fsck.Finding;
 import io.orgledger.internal.fsck.Finding.Kind;
-import io.orgledger.internal.log.StoredHead;
+import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.execution.Messages;
-import io.orgledger.internal.ownership.OwnershipSettings;
+import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;

@@ -6,7 +6,7 @@ import io.orgledger.internal.execution.ApplicationRunner;
 import io.orgledger.internal.execution.ExecutionSettings;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.execution.OperationRunner;
-import io.orgledger.internal.log.StoredKeyLoader;
+import io.orgledger.internal.head.StoredKeyLoader;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.internal.engine.EngineSettings;
-import io.orgledger.internal.ownership.OwnershipSettings;
+import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.testkit.simulation.StoreFault;

@@ -1,0 +1,150 @@
+package io.orgledger.internal.head;
+
+import io.orgledger.internal.log.LogImage;
+import io.orgledger.internal.log.LogReader;
+import io.orgledger.internal.log.RecordReads;
+import io.orgledger.internal.proto.Delta;
+import io.orgledger.internal.proto.Head;
+import io.orgledger.internal.proto.Offer;
+import io.orgledger.internal.proto.RecordLocations;
+import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.state.StateStore;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.StoreClient;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A head whose round has ended in the store, with the round's writes that its snapshot lacks. It
+ * can be built only from evidence, and {@link HeadStore#startRound} needs one, so no takeover can
+ * skip a step of safety rule 3.
+ */
+public final class EndedRound {
+  /** How the round ended. */
+  public enum Cause {
+    /** The key has no head, and so no round. */
+    CREATED,
+    /** An import wrote the head, and no log has held the key. */
+    IMPORTED,
+    RELEASED,
+    SEALED
+  }
+
+  private final Head head;
+  private final @Nullable String etag;
+  private final List<Delta> deltas;
+  private final Cause cause;
+
+  private EndedRound(Head head, @Nullable String etag, List<Delta> deltas, Cause cause) {
+    this.head = head;
+    this.etag = etag;
+    this.deltas = deltas;
+    this.cause = cause;
+  }
+
+  private EndedRound(StoredHead stored, List<Delta> deltas, Cause cause) {
+    this(stored.head(), stored.etag(), deltas, cause);
+  }
+
+  /** The evidence is the put itself, which the store accepts only if the key has no head. */
+  public static EndedRound ofAbsentHead(String key) {
+    return new EndedRound(Head.newBuilder().setKey(key).build(), null, List.of(), Cause.CREATED);
+  }
+
+  /** Returns null unless {@code stored} names no log. */
+  public static @Nullable EndedRound findInHead(StoredHead stored) {
+    return stored.head().getLogId() == 0 ? new EndedRound(stored, List.of(), Cause.IMPORTED) : null;
+  }
+
+  /**
+   * Returns null unless {@code records} show the round's release or its log's seal. They were read
+   * from the same root, so they include the round's last write.
+   */
+  public static @Nullable EndedRound findInLog(StoredHead stored, LogReader.Records records) {
+    Head head = stored.head();
+    LogImage image = records.image();
+    if (image.getRoot().getLogId() != head.getLogId()
+        || !image.hasRoundEnded(head.getKey(), head.getRound())) {
+      return null;
+    }
+    return new EndedRound(
+        stored, records.getDeltas(head.getKey()), image.isOpen() ? Cause.RELEASED : Cause.SEALED);
+  }
+
+  /**
+   * Returns null unless {@code offer}, which follows a saved release, has the head of its round.
+   */
+  public static @Nullable EndedRound findInOffer(Offer offer) {
+    StoredHead stored = new StoredHead(offer.getHead(), offer.getHeadEtag());
+    return offer.hasHead() && stored.matchesOffer(offer)
+        ? new EndedRound(stored, List.of(), Cause.RELEASED)
+        : null;
+  }
+
+  /**
+   * Returns null unless {@code offer}, which follows a saved release or seal, has the records of
+   * the round of {@code stored}.
+   */
+  public static @Nullable EndedRound findInOffer(StoredHead stored, Offer offer, boolean sealed) {
+    return offer.getHasRecords() && stored.matchesOffer(offer)
+        ? new EndedRound(stored, offer.getDeltasList(), sealed ? Cause.SEALED : Cause.RELEASED)
+        : null;
+  }
+
+  /**
+   * Reads the records at {@code locations}, which a recoverer sends only after it has read the seal
+   * of the log of {@code stored}. Runs {@code onFailure} if a run is absent or damaged.
+   */
+  public static void readLocations(
+      StoredHead stored,
+      RecordLocations locations,
+      StoreClient store,
+      Consumer<EndedRound> onEnded,
+      Runnable onFailure) {
+    LogReader.RecordQuery query = stored.getRecordQuery();
+    RecordReads reads = new RecordReads(stored.head().getLogId(), store);
+    reads.addQuery(query, locations);
+    reads.start(
+        deltasByKey ->
+            onEnded.accept(
+                new EndedRound(
+                    stored, deltasByKey.getOrDefault(query.key(), List.of()), Cause.SEALED)),
+        runName -> onFailure.run(),
+        reason -> onFailure.run());
+  }
+
+  public Cause getCause() {
+    return cause;
+  }
+
+  /** Returns the log of the round, or 0 if the key has never had a holder. */
+  public long getLogId() {
+    return head.getLogId();
+  }
+
+  /** Returns the ETag of the head, or null if the key has none. */
+  public @Nullable String getEtag() {
+    return etag;
+  }
+
+  Head getHead() {
+    return head;
+  }
+
+  /** Returns the last version that the head or a record has. */
+  long getLastVersion() {
+    long version = StoredHead.getBaseVersion(head);
+    for (Delta delta : deltas) {
+      version = Math.max(version, delta.getLastVersion());
+    }
+    return version;
+  }
+
+  /** Returns the state after the round's last write. */
+  public KeyState replayRecords(StateStore stateStore) throws CorruptObjectException {
+    return etag == null
+        ? stateStore.openEmptyState(head.getKey())
+        : new StoredHead(head, etag).replayDeltas(stateStore, deltas);
+  }
+}

@@ -1,0 +1,106 @@
+package io.orgledger.internal.head;
+
+import static io.orgledger.internal.base.Invariants.checkInvariant;
+
+import io.orgledger.internal.proto.Head;
+import io.orgledger.internal.proto.Snapshot;
+import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.store.StoreClient.PendingSwap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The only code that puts a head. Each put is conditional on the head that it replaces, and raises
+ * its put count (safety rule 11). A callback gets the new head, or null if another put replaced the
+ * old one; in that case the new head may have landed first.
+ */
+public final class HeadStore {
+  private final StoreClient store;
+  private final RandomGenerator random;
+
+  public HeadStore(StoreClient store, RandomGenerator random) {
+    this.store = store;
+    this.random = random;
+  }
+
+  /**
+   * Gives the round after {@code ended} to {@code logId}, with that round's final state (rule 3).
+   */
+  public PendingSwap startRound(
+      EndedRound ended,
+      KeyState finalState,
+      long logId,
+      long hedgeDelayNanos,
+      Consumer<@Nullable StoredHead> callback) {
+    Head previous = ended.getHead();
+    checkInvariant(
+        finalState.getVersion() == ended.getLastVersion(),
+        "rule 3: key=%s round=%d ended at version %d, but the carried state has version %d",
+        previous.getKey(),
+        previous.getRound(),
+        ended.getLastVersion(),
+        finalState.getVersion());
+    PastRounds pastRounds = PastRounds.fromHead(previous);
+    // The versions of an imported key were saved by no round of this bucket.
+    if (previous.getLogId() != 0) {
+      pastRounds = pastRounds.withRound(previous.getRound(), finalState.getVersion());
+    }
+    Head head =
+        pastRounds
+            .addToHead(Head.newBuilder())
+            .setKey(previous.getKey())
+            .setRound(previous.getRound() + 1)
+            .setLogId(logId)
+            .setNonce(random.nextLong())
+            .setPutCount(previous.getPutCount() + 1)
+            .setSnapshot(finalState.encodeSnapshot())
+            .build();
+    return putHead(head, ended.getEtag(), hedgeDelayNanos, callback);
+  }
+
+  /** Replaces the snapshot of {@code current} by one whose writes are saved (rule 6). */
+  public void saveCheckpoint(
+      HeadMetadata current, Snapshot snapshot, Consumer<@Nullable StoredHead> callback) {
+    Head head = current.createHead(snapshot);
+    putHead(
+        head.toBuilder().setPutCount(head.getPutCount() + 1).build(),
+        current.getEtag(),
+        0,
+        callback);
+  }
+
+  /** Creates the head of a key that has none. It names no log, so {@code round} has ended. */
+  public void importKey(
+      String key, long round, Snapshot snapshot, Consumer<@Nullable StoredHead> callback) {
+    Head head =
+        Head.newBuilder()
+            .setKey(key)
+            .setRound(round)
+            .setNonce(random.nextLong())
+            .setPutCount(1)
+            .setSnapshot(snapshot)
+            .build();
+    putHead(head, null, 0, callback);
+  }
+
+  private PendingSwap putHead(
+      Head head,
+      @Nullable String previousEtag,
+      long hedgeDelayNanos,
+      Consumer<@Nullable StoredHead> callback) {
+    return store.compareAndSwap(
+        ObjectNames.getHeadName(head.getKey()),
+        ObjectFormat.HEAD.encode(head),
+        previousEtag,
+        hedgeDelayNanos,
+        result ->
+            callback.accept(
+                result instanceof StoreClient.Swapped swapped
+                    ? new StoredHead(head, swapped.etag())
+                    : null));
+  }
+}

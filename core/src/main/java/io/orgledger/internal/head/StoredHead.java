@@ -1,0 +1,63 @@
+package io.orgledger.internal.head;
+
+import io.orgledger.internal.log.LogReader;
+import io.orgledger.internal.proto.Delta;
+import io.orgledger.internal.proto.Head;
+import io.orgledger.internal.proto.Offer;
+import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.state.StateStore;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
+import java.util.Comparator;
+import java.util.List;
+
+/** A head with the ETag that a compare-and-swap needs to replace it. */
+public record StoredHead(Head head, String etag) {
+  public static StoredHead decode(String key, Found found) throws CorruptObjectException {
+    String name = ObjectNames.getHeadName(key);
+    Head head = ObjectFormat.HEAD.decode(name, found.body(), Head.parser());
+    if (!head.getKey().equals(key) || head.getRound() < 1) {
+      throw new CorruptObjectException(name, "has another key, or round " + head.getRound());
+    }
+    return new StoredHead(head, found.etag());
+  }
+
+  /** Returns whether {@code offer} is for the round of this head. */
+  public boolean matchesOffer(Offer offer) {
+    return offer.getKey().equals(head.getKey())
+        && offer.getLogId() == head.getLogId()
+        && offer.getRound() == head.getRound();
+  }
+
+  /** Returns the query for the records that follow this head's snapshot. */
+  public LogReader.RecordQuery getRecordQuery() {
+    return new LogReader.RecordQuery(head.getKey(), head.getRound(), getBaseVersion(head));
+  }
+
+  static long getBaseVersion(Head head) {
+    return head.getSnapshot().getBuffer().getLastVersion();
+  }
+
+  /** Returns the snapshot with {@code deltas} applied, which may overlap but must leave no gap. */
+  public KeyState replayDeltas(StateStore stateStore, List<Delta> deltas)
+      throws CorruptObjectException {
+    KeyState state = stateStore.openState(head.getKey(), head.getSnapshot());
+    for (Delta delta :
+        deltas.stream().sorted(Comparator.comparingLong(Delta::getAfterVersion)).toList()) {
+      if (delta.getAfterVersion() > state.getVersion()) {
+        throw new CorruptObjectException(
+            ObjectNames.getHeadName(head.getKey()),
+            "its log lacks versions "
+                + (state.getVersion() + 1)
+                + " to "
+                + delta.getAfterVersion());
+      }
+      if (delta.getLastVersion() > state.getVersion()) {
+        state.applyDelta(delta);
+      }
+    }
+    return state;
+  }
+}

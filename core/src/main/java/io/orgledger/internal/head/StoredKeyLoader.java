@@ -1,0 +1,109 @@
+package io.orgledger.internal.head;
+
+import io.orgledger.internal.log.LogReader;
+import io.orgledger.internal.log.LogReaderCache;
+import io.orgledger.internal.proto.Delta;
+import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.state.StateStore;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.ObjectStore.NotModified;
+import io.orgledger.internal.store.StoreClient;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Reads a key from the store alone, with every write that was saved before the call (safety rule
+ * 8). Pages load later, on demand; if one is absent by then, load the key again.
+ */
+public final class StoredKeyLoader {
+  private static final long DEFAULT_CACHE_BYTES = 64 << 20;
+
+  private final StoreClient store;
+  private final StateStore stateStore;
+  private final LogReaderCache logs;
+
+  /** The outcome of {@link #load}. */
+  public sealed interface Result {}
+
+  /** The key's state, and the round and log of the head that it was read from. */
+  public record Loaded(KeyState state, long round, long logId) implements Result {}
+
+  /** The key has no head. */
+  public record Absent() implements Result {}
+
+  /** The head, or its log, is damaged or incomplete. */
+  public record Corrupt(String reason) implements Result {}
+
+  public StoredKeyLoader(StoreClient store, StateStore stateStore) {
+    this(store, stateStore, DEFAULT_CACHE_BYTES);
+  }
+
+  /** Creates a loader that caches log indexes, at about 200 bytes a key, in {@code cacheBytes}. */
+  public StoredKeyLoader(StoreClient store, StateStore stateStore, long cacheBytes) {
+    this.store = store;
+    this.stateStore = stateStore;
+    logs = new LogReaderCache(store, cacheBytes);
+  }
+
+  public void load(String key, Consumer<Result> callback) {
+    store.get(
+        GetRequest.of(ObjectNames.getHeadName(key)),
+        result -> {
+          if (result instanceof Found found) {
+            loadLog(key, found, callback);
+          } else {
+            callback.accept(new Absent());
+          }
+        });
+  }
+
+  private void loadLog(String key, Found headObject, Consumer<Result> callback) {
+    StoredHead stored;
+    try {
+      stored = StoredHead.decode(key, headObject);
+    } catch (CorruptObjectException e) {
+      callback.accept(new Corrupt(String.valueOf(e.getMessage())));
+      return;
+    }
+    if (stored.head().getLogId() == 0) {
+      callback.accept(replayDeltas(stored, List.of()));
+      return;
+    }
+    logs.getReader(stored.head().getLogId())
+        .readRecords(
+            List.of(stored.getRecordQuery()), records -> recheckHead(stored, records, callback));
+  }
+
+  /** A checkpoint or takeover since the first read may have let the log drop records. */
+  private void recheckHead(StoredHead stored, LogReader.Result log, Consumer<Result> callback) {
+    String key = stored.head().getKey();
+    String name = ObjectNames.getHeadName(key);
+    store.get(
+        GetRequest.ifChanged(name, stored.etag()),
+        result -> {
+          if (result instanceof Found changed) {
+            loadLog(key, changed, callback);
+          } else if (!(result instanceof NotModified)) {
+            callback.accept(new Corrupt("object " + name + ": deleted during the read"));
+          } else if (log instanceof LogReader.Records records) {
+            callback.accept(replayDeltas(stored, records.getDeltas(key)));
+          } else {
+            callback.accept(new Corrupt(((LogReader.Unreadable) log).reason()));
+          }
+        });
+  }
+
+  private Result replayDeltas(StoredHead stored, List<Delta> deltas) {
+    try {
+      return new Loaded(
+          stored.replayDeltas(stateStore, deltas),
+          stored.head().getRound(),
+          stored.head().getLogId());
+    } catch (CorruptObjectException e) {
+      return new Corrupt(String.valueOf(e.getMessage()));
+    }
+  }
+}

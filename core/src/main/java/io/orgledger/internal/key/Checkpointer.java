@@ -1,0 +1,231 @@
+package io.orgledger.internal.key;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.head.HeadStore;
+import io.orgledger.internal.key.HeldKeyState.Event;
+import io.orgledger.internal.log.LogWriter;
+import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.store.ObjectNames;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * Folds saved writes into heads (safety rule 6): by age, by size, and so that a state can be
+ * unloaded.
+ */
+final class Checkpointer {
+  private static final int MAX_CONCURRENCY = 48;
+
+  /** The pause between two scans for each held key, which keeps scanning below 1% of a core. */
+  private static final long SCAN_PAUSE_NANOS_PER_KEY = MICROSECONDS.toNanos(100);
+
+  /** The same while the log is over its limit and no checkpoint is queued, or states load fast. */
+  private static final long URGENT_SCAN_PAUSE_NANOS_PER_KEY = MICROSECONDS.toNanos(10);
+
+  private static final long FAILURE_PAUSE_NANOS = SECONDS.toNanos(5);
+
+  /** Writes are refused while one key's logged writes exceed this, so that handoffs stay small. */
+  private static final long MAX_KEY_LOG_BYTES = 24 << 20;
+
+  private final Scheduler scheduler;
+  private final LogWriter log;
+  private final HeadStore heads;
+  private final Collection<HeldKey> keys;
+  private final StateEvictor evictor;
+  private final CorruptionReporter corruption;
+  private final OwnershipSettings settings;
+
+  private final Metrics.Counter checkpointCount;
+  private final Set<HeldKey> queue = new LinkedHashSet<>();
+  private int runningCount;
+  private long logBytes;
+
+  private long lastScanNanos;
+  private long lastLogScanNanos;
+
+  Checkpointer(
+      Scheduler scheduler,
+      LogWriter log,
+      HeadStore heads,
+      Collection<HeldKey> keys,
+      StateEvictor evictor,
+      CorruptionReporter corruption,
+      OwnershipSettings settings,
+      Metrics metrics) {
+    this.scheduler = scheduler;
+    this.log = log;
+    this.heads = heads;
+    this.keys = keys;
+    this.evictor = evictor;
+    this.corruption = corruption;
+    this.settings = settings;
+    checkpointCount = metrics.getCounter("checkpoints_total");
+    lastScanNanos = scheduler.getNanos();
+    lastLogScanNanos = lastScanNanos;
+    metrics.setGauge("log_bytes", () -> logBytes);
+  }
+
+  /** Returns whether a write must be refused because checkpoints have fallen behind. */
+  boolean isLogFull(KeyState state) {
+    return logBytes > settings.maxLogBytes() + Math.max(settings.maxLogBytes(), MAX_KEY_LOG_BYTES)
+        || state.getLogBytes() > MAX_KEY_LOG_BYTES;
+  }
+
+  void removeKey(HeldKey held) {
+    setLogBytes(held, 0);
+    queue.remove(held);
+  }
+
+  private void setLogBytes(HeldKey held, long keyLogBytes) {
+    logBytes += keyLogBytes - held.logBytes;
+    held.logBytes = keyLogBytes;
+  }
+
+  void onWrite(HeldKey held, long nowNanos) {
+    setLogBytes(held, getLogBytes(held));
+    if (held.checkpointDueNanos == null) {
+      // Keys that were taken over together must not all checkpoint together.
+      long period = settings.checkpointPeriodNanos();
+      held.checkpointDueNanos = nowNanos + period / 2 + scheduler.getRandom().nextLong(period);
+    }
+    // A large key does not queue behind the many small ones, and erased pages are deleted at once.
+    KeyState state = held.getListing().getState();
+    if (!held.isCheckpointing()
+        && (held.logBytes >= settings.checkpointBytes()
+            || (state != null && state.hasClearedPages()))) {
+      if (runningCount < 2 * MAX_CONCURRENCY) {
+        startCheckpoint(held);
+      } else {
+        queue.add(held);
+      }
+    }
+  }
+
+  void runTick() {
+    long nowNanos = scheduler.getNanos();
+    long keyCount = keys.size();
+
+    long pauseNanos =
+        evictor.isLoadingFast() ? URGENT_SCAN_PAUSE_NANOS_PER_KEY : SCAN_PAUSE_NANOS_PER_KEY;
+    if (nowNanos - lastScanNanos >= pauseNanos * keyCount) {
+      lastScanNanos = nowNanos;
+      scanKeys(nowNanos);
+    } else if (logBytes > settings.maxLogBytes()
+        && queue.isEmpty()
+        && nowNanos - lastLogScanNanos >= URGENT_SCAN_PAUSE_NANOS_PER_KEY * keyCount) {
+      // Reads no state, each of which would cost several cache misses.
+      queueLargestKeys(nowNanos);
+    } else {
+      return;
+    }
+    startQueuedCheckpoints();
+  }
+
+  private void queueLargestKeys(long nowNanos) {
+    lastLogScanNanos = nowNanos;
+    queue.addAll(
+        ExcessSelector.selectKeys(
+            keys, logBytes, settings.maxLogBytes(), key -> key.logBytes, key -> -key.logBytes));
+  }
+
+  private void scanKeys(long nowNanos) {
+    for (HeldKey held : keys) {
+      if (held.checkpointDueNanos != null && nowNanos - held.checkpointDueNanos >= 0) {
+        queue.add(held);
+      }
+    }
+    queueLargestKeys(nowNanos);
+    queue.addAll(evictor.unloadExcess(nowNanos));
+  }
+
+  private static long getLogBytes(HeldKey held) {
+    KeyState state = held.getListing().getState();
+    return state == null ? 0 : state.getLogBytes();
+  }
+
+  private void startQueuedCheckpoints() {
+    while (runningCount < MAX_CONCURRENCY && !queue.isEmpty()) {
+      startCheckpoint(queue.iterator().next());
+    }
+  }
+
+  private void startCheckpoint(HeldKey held) {
+    queue.remove(held);
+    KeyState state = held.getListing().getState();
+    if (state == null
+        || !held.allowsEvent(Event.START_CHECKPOINT)
+        || held.getListing().isCheckpointed()) {
+      return;
+    }
+    held.applyEvent(Event.START_CHECKPOINT);
+    held.checkpointDueNanos = null;
+    runningCount++;
+    state.prepareCheckpoint(
+        held.getRound(),
+        result -> {
+          if (!log.getLifetime().isActive()) {
+            return;
+          }
+          if (result instanceof KeyState.Checkpoint checkpoint) {
+            long version = checkpoint.snapshot().getBuffer().getLastVersion();
+            held.getListing().whenSaved(version, () -> writeHead(held, checkpoint, version));
+          } else {
+            failCheckpoint(held, ((KeyState.PageFailure) result).reason());
+          }
+        });
+  }
+
+  private void writeHead(HeldKey held, KeyState.Checkpoint checkpoint, long version) {
+    heads.saveCheckpoint(
+        held.getHead(),
+        checkpoint.snapshot(),
+        stored -> {
+          runningCount--;
+          if (stored != null) {
+            held.replaceHead(stored);
+            held.getListing().advanceBaseVersion(version);
+            checkpoint.onSaved().run();
+            setLogBytes(held, getLogBytes(held));
+            checkpointCount.increment();
+            finishCheckpoint(held);
+          } else {
+            // Only a takeover replaces the head, so the log is sealed. The key stays in its
+            // checkpoint: if the log is open after all, its records must stay there.
+            String headName = ObjectNames.getHeadName(held.getKey());
+            log.confirmOpen(
+                () ->
+                    corruption.reportCorruption(
+                        "object " + headName + ": changed during its round"));
+          }
+          startQueuedCheckpoints();
+        });
+  }
+
+  private void failCheckpoint(HeldKey held, String reason) {
+    runningCount--;
+    log.confirmOpen(
+        () -> {
+          corruption.reportCorruption(reason);
+          scheduler.schedule(
+              FAILURE_PAUSE_NANOS, log.getLifetime().bindTask(() -> finishCheckpoint(held)));
+        });
+  }
+
+  private void finishCheckpoint(HeldKey held) {
+    held.finishCheckpoint();
+    if (held.isReleaseRequested()) {
+      return;
+    }
+    if (held.getListing().isCheckpointed()) {
+      held.checkpointDueNanos = null;
+      evictor.onCheckpointed(held);
+    } else {
+      onWrite(held, scheduler.getNanos());
+    }
+  }
+}

@@ -1,0 +1,212 @@
+package io.orgledger.internal.key;
+
+import static io.orgledger.internal.base.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
+
+import io.orgledger.internal.head.HeadMetadata;
+import io.orgledger.internal.head.StoredHead;
+import io.orgledger.internal.key.HeldKeyState.Event;
+import io.orgledger.internal.log.ListedKey;
+import io.orgledger.internal.proto.HandoffEvent;
+import io.orgledger.internal.proto.KeyDiagnostics;
+import io.orgledger.internal.routing.Call;
+import io.orgledger.internal.state.KeyState;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One key from its takeover until its release is saved: its {@link HeldKeyState}, and what waits
+ * for a change of that state. It calls no other component.
+ */
+public final class HeldKey {
+  private final ListedKey listing;
+  private final HandoffEvent takeoverEvent;
+  private HeldKeyState lifeCycleState = HeldKeyState.LOADED;
+  private HeadMetadata head;
+  private List<Call> blockedCalls = new ArrayList<>(0);
+  private List<Runnable> loadCallbacks = new ArrayList<>(0);
+  private @Nullable Runnable deferredRelease;
+  private int pageLoadCount;
+  private long lastUseNanos;
+  private long requestCount;
+  private long loadNanos;
+  private long executeNanos;
+  private long commitNanos;
+
+  final long keyHash;
+
+  // The key is its own entry in three collections, since each map would cost a write a cache miss.
+
+  /** The chain of {@link HeldKeyIndex}. */
+  @Nullable HeldKey nextInBucket;
+
+  /** For {@link Checkpointer}: the logged bytes, and when the next checkpoint is due. */
+  long logBytes;
+
+  @Nullable Long checkpointDueNanos;
+
+  /** The position in {@link TimerQueue}, or 0 if the key has none. */
+  long queuedDueMillis;
+
+  HeldKey(ListedKey listing, HeadMetadata head, HandoffEvent takeoverEvent, long nowNanos) {
+    this.listing = listing;
+    this.head = head;
+    this.takeoverEvent = takeoverEvent;
+    lastUseNanos = nowNanos;
+    keyHash = listing.getKeyHash();
+  }
+
+  public String getKey() {
+    return listing.getKey();
+  }
+
+  public long getRound() {
+    return listing.getRound();
+  }
+
+  public ListedKey getListing() {
+    return listing;
+  }
+
+  public HeadMetadata getHead() {
+    return head;
+  }
+
+  public boolean isReleaseRequested() {
+    return !allowsEvent(Event.REQUEST_RELEASE);
+  }
+
+  boolean allowsEvent(Event event) {
+    return lifeCycleState.findNext(event) != null;
+  }
+
+  /** The only place that changes the state. */
+  void applyEvent(Event event) {
+    HeldKeyState next = lifeCycleState.findNext(event);
+    checkInvariant(
+        next != null,
+        "key=%s round=%d: event %s in state %s",
+        getKey(),
+        getRound(),
+        event,
+        lifeCycleState);
+    lifeCycleState = requireNonNull(next);
+  }
+
+  boolean isCheckpointing() {
+    return allowsEvent(Event.FINISH_CHECKPOINT);
+  }
+
+  void replaceHead(StoredHead stored) {
+    head = new HeadMetadata(stored);
+  }
+
+  /** Runs {@code commitRelease} as soon as no checkpoint is running. */
+  void requestRelease(Runnable commitRelease) {
+    applyEvent(Event.REQUEST_RELEASE);
+    if (isCheckpointing()) {
+      deferredRelease = commitRelease;
+    } else {
+      commitRelease.run();
+    }
+  }
+
+  void finishCheckpoint() {
+    applyEvent(Event.FINISH_CHECKPOINT);
+    Runnable release = deferredRelease;
+    deferredRelease = null;
+    if (release != null) {
+      release.run();
+    }
+  }
+
+  /** Frees the state's memory if the head holds all of it and nothing uses it. */
+  boolean tryUnloadState() {
+    boolean unused = allowsEvent(Event.UNLOAD) && listing.isCheckpointed() && pageLoadCount == 0;
+    if (unused) {
+      applyEvent(Event.UNLOAD);
+      listing.replaceState(null);
+    }
+    return unused;
+  }
+
+  void finishLoad(KeyState state, long nowNanos) {
+    applyEvent(Event.FINISH_LOAD);
+    listing.replaceState(state);
+    lastUseNanos = nowNanos;
+  }
+
+  /** Keeps {@code call} until the state is loaded or the release is saved. */
+  void blockCall(Call call) {
+    blockedCalls.add(call);
+  }
+
+  List<Call> removeBlockedCalls() {
+    List<Call> calls = blockedCalls;
+    blockedCalls = new ArrayList<>(0);
+    return calls;
+  }
+
+  void addLoadCallback(Runnable callback) {
+    loadCallbacks.add(callback);
+  }
+
+  boolean hasLoadCallbacks() {
+    return !loadCallbacks.isEmpty();
+  }
+
+  List<Runnable> removeLoadCallbacks() {
+    List<Runnable> callbacks = loadCallbacks;
+    loadCallbacks = new ArrayList<>(0);
+    return callbacks;
+  }
+
+  void startPageLoad() {
+    pageLoadCount++;
+  }
+
+  void finishPageLoad(long durationNanos) {
+    pageLoadCount--;
+    loadNanos += durationNanos;
+  }
+
+  void recordRun(long startNanos, long endNanos) {
+    lastUseNanos = endNanos;
+    executeNanos += endNanos - startNanos;
+  }
+
+  void countRequest() {
+    requestCount++;
+  }
+
+  void recordCommitWait(long durationNanos) {
+    commitNanos += durationNanos;
+  }
+
+  long getRequestCount() {
+    return requestCount;
+  }
+
+  long getLastUseNanos() {
+    return lastUseNanos;
+  }
+
+  /** Reads the cache lines of this object that a request uses. */
+  int prefetchFields() {
+    return (int) (keyHash + logBytes) + (nextInBucket == null ? 0 : 1);
+  }
+
+  /** Returns the statistics of this round. */
+  KeyDiagnostics.Builder createDiagnostics(KeyState state) {
+    return KeyDiagnostics.newBuilder()
+        .setQueueDepth(listing.getWaiterCount() + pageLoadCount)
+        .setStateBytes(state.getStateBytes())
+        .setLogBytes(state.getLogBytes())
+        .setRequestCount(requestCount)
+        .setLoadNanos(loadNanos)
+        .setExecuteNanos(executeNanos)
+        .setCommitNanos(commitNanos)
+        .addHandoffs(takeoverEvent);
+  }
+}

@@ -1,0 +1,80 @@
+package io.orgledger.internal.key;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The life cycle of a held key. A key whose release is requested goes on serving, and may load its
+ * state for that, until the log builds the root that has the release.
+ */
+enum HeldKeyState {
+  /** The state is in memory. A round starts here. */
+  LOADED,
+  CHECKPOINTING,
+  /** The head has the whole state, and the memory is freed. */
+  UNLOADED,
+  LOADING,
+  /** The successor needs the head's final ETag, so the release waits for the running checkpoint. */
+  RELEASE_DEFERRED,
+  RELEASING,
+  RELEASING_UNLOADED,
+  RELEASING_LOADING,
+  /** The release is saved, and the key has left its table. */
+  RELEASED;
+
+  enum Event {
+    START_CHECKPOINT,
+    FINISH_CHECKPOINT,
+    UNLOAD,
+    START_LOAD,
+    FINISH_LOAD,
+    ABORT_LOAD,
+    REQUEST_RELEASE,
+    SAVE_RELEASE
+  }
+
+  /** Returns the state after {@code event}, or null if this state does not allow it. */
+  @Nullable HeldKeyState findNext(Event event) {
+    return switch (event) {
+      case START_CHECKPOINT -> this == LOADED ? CHECKPOINTING : null;
+      case FINISH_CHECKPOINT ->
+          switch (this) {
+            case CHECKPOINTING -> LOADED;
+            case RELEASE_DEFERRED -> RELEASING;
+            default -> null;
+          };
+      case UNLOAD -> this == LOADED ? UNLOADED : null;
+      case START_LOAD ->
+          switch (this) {
+            case UNLOADED -> LOADING;
+            case RELEASING_UNLOADED -> RELEASING_LOADING;
+            default -> null;
+          };
+      case FINISH_LOAD ->
+          switch (this) {
+            case LOADING -> LOADED;
+            case RELEASING_LOADING -> RELEASING;
+            default -> null;
+          };
+      case ABORT_LOAD ->
+          switch (this) {
+            case LOADING -> UNLOADED;
+            case RELEASING_LOADING -> RELEASING_UNLOADED;
+            case RELEASED -> RELEASED;
+            default -> null;
+          };
+      case REQUEST_RELEASE ->
+          switch (this) {
+            case LOADED -> RELEASING;
+            case CHECKPOINTING -> RELEASE_DEFERRED;
+            case UNLOADED -> RELEASING_UNLOADED;
+            case LOADING -> RELEASING_LOADING;
+            default -> null;
+          };
+      case SAVE_RELEASE ->
+          switch (this) {
+            case RELEASING, RELEASING_UNLOADED, RELEASING_LOADING -> RELEASED;
+            default -> null;
+          };
+    };
+  }
+}

@@ -1,0 +1,39 @@
+package io.orgledger.internal.key;
+
+import io.orgledger.internal.base.Text;
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.placement.View;
+import io.orgledger.internal.proto.KeyDiagnostics;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.state.KeyState;
+import java.util.function.Supplier;
+
+/** Answers the requests of {@code orgledger explain}. */
+final class KeyExplainer {
+  private final String replicaName;
+  private final Supplier<View> view;
+
+  KeyExplainer(String replicaName, Supplier<View> view) {
+    this.replicaName = replicaName;
+    this.view = view;
+  }
+
+  Response explainHeldKey(HeldKey held, KeyState state) {
+    return createResponse(held.getKey(), held.createDiagnostics(state).setHolder(replicaName))
+        .setRound(held.getRound())
+        .setVersion(state.getVersion())
+        .build();
+  }
+
+  Response explainAbsentKey(String key) {
+    return createResponse(key, KeyDiagnostics.newBuilder()).build();
+  }
+
+  private Response.Builder createResponse(String key, KeyDiagnostics.Builder diagnostics) {
+    Member preferred = view.get().getPlacement().findPreferredOwner(Text.computeHash(key));
+    diagnostics.setPreferredOwner(preferred == null ? "" : preferred.name());
+    return Response.newBuilder()
+        .setStatus(Response.Status.STATUS_READ)
+        .setResult(diagnostics.build().toByteString());
+  }
+}

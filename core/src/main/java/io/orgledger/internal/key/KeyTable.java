@@ -1,0 +1,236 @@
+package io.orgledger.internal.key;
+
+import static io.orgledger.internal.base.Invariants.checkInvariant;
+
+import io.orgledger.internal.base.Lifetime;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.execution.OperationRunner;
+import io.orgledger.internal.head.HeadMetadata;
+import io.orgledger.internal.head.HeadStore;
+import io.orgledger.internal.head.StoredHead;
+import io.orgledger.internal.key.HeldKeyState.Event;
+import io.orgledger.internal.log.ListedKey;
+import io.orgledger.internal.log.LogWriter;
+import io.orgledger.internal.placement.View;
+import io.orgledger.internal.proto.HandoffEvent;
+import io.orgledger.internal.proto.Head;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.routing.Call;
+import io.orgledger.internal.routing.Router;
+import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.state.StateStore;
+import io.orgledger.internal.store.StoreScheduler;
+import io.orgledger.internal.store.StoreScheduler.Priority;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys that one log holds. It serves them, and is told when a round starts and when to release
+ * one: it does not decide where a key belongs. When the log is fenced the whole table is discarded,
+ * with everything unsaved (safety rule 5).
+ */
+public final class KeyTable {
+  private static final int BUSIEST_KEY_COUNT = 10;
+
+  private final Scheduler scheduler;
+  private final LogWriter log;
+  private final Router router;
+  private final RoundHistory history;
+  private final HeldKeyIndex keys;
+  private final StateEvictor evictor;
+  private final Checkpointer checkpointer;
+  private final TimerQueue timers;
+  private final RequestExecutor executor;
+  private final NoTakeoverReads noTakeoverReads;
+
+  /** Assembles the table of each log that a replica opens. */
+  public static final class Factory {
+    private final Scheduler scheduler;
+    private final StoreScheduler stores;
+    private final StateStore stateStore;
+    private final OperationRunner runner;
+    private final Router router;
+    private final RoundHistory history;
+    private final OwnershipSettings settings;
+    private final DoubleSupplier memoryScale;
+    private final Metrics metrics;
+
+    public Factory(
+        Scheduler scheduler,
+        StoreScheduler stores,
+        StateStore stateStore,
+        OperationRunner runner,
+        Router router,
+        RoundHistory history,
+        OwnershipSettings settings,
+        DoubleSupplier memoryScale,
+        Metrics metrics) {
+      this.scheduler = scheduler;
+      this.stores = stores;
+      this.stateStore = stateStore;
+      this.runner = runner;
+      this.router = router;
+      this.history = history;
+      this.settings = settings;
+      this.memoryScale = memoryScale;
+      this.metrics = metrics;
+    }
+
+    public KeyTable createTable(LogWriter log, String replicaName, Supplier<View> view) {
+      return new KeyTable(this, log, new KeyExplainer(replicaName, view));
+    }
+  }
+
+  private KeyTable(Factory factory, LogWriter log, KeyExplainer explainer) {
+    this.log = log;
+    scheduler = factory.scheduler;
+    router = factory.router;
+    history = factory.history;
+    OperationRunner runner = factory.runner;
+    OwnershipSettings settings = factory.settings;
+    Metrics metrics = factory.metrics;
+    Lifetime lifetime = log.getLifetime();
+    var headReads = factory.stores.createClient(Priority.TAKEOVER, lifetime);
+    var backgroundStore = factory.stores.createClient(Priority.BACKGROUND, lifetime);
+    var heads = new HeadStore(backgroundStore, scheduler.getRandom());
+    var corruption = new CorruptionReporter(metrics);
+    keys = new HeldKeyIndex(log.getLogId());
+    evictor = new StateEvictor(scheduler, keys.getKeys(), settings, factory.memoryScale, metrics);
+    checkpointer =
+        new Checkpointer(
+            scheduler, log, heads, keys.getKeys(), evictor, corruption, settings, metrics);
+    var committer = new OutcomeCommitter(scheduler, log, router, this::onWrite);
+    var loader =
+        new StateLoader(scheduler, log, headReads, factory.stateStore, router, evictor, corruption);
+    timers =
+        new TimerQueue(
+            scheduler, lifetime, runner, committer, loader, checkpointer, corruption, metrics);
+    executor =
+        new RequestExecutor(
+            scheduler, runner, router, committer, loader, checkpointer, explainer, corruption);
+    noTakeoverReads =
+        new NoTakeoverReads(
+            scheduler, lifetime, backgroundStore, runner, router, keys, committer, settings);
+    metrics.setGauge("held_keys", () -> lifetime.isActive() ? getKeys().size() : 0);
+    metrics.setGauge("max_held_keys", settings::maxHeldKeys);
+  }
+
+  public @Nullable HeldKey findKey(String key) {
+    return keys.findKey(key);
+  }
+
+  /** Returns a live view of the held keys, in the order of their takeovers. */
+  public Collection<HeldKey> getKeys() {
+    return keys.getKeys();
+  }
+
+  /** Starts serving the round of {@code stored}, which this log has just put (safety rule 4). */
+  public HeldKey addKey(StoredHead stored, KeyState state, HandoffEvent event) {
+    Head head = stored.head();
+    checkInvariant(
+        findKey(head.getKey()) == null,
+        "rule 4: key=%s round=%d starts while the log holds another round",
+        head.getKey(),
+        head.getRound());
+    ListedKey listing = log.acquireKey(head, state);
+    HeldKey held = new HeldKey(listing, new HeadMetadata(stored), event, scheduler.getNanos());
+    keys.addKey(held);
+    evictor.onStateLoaded(held);
+    timers.updateKey(held);
+    history.recordTakeover(event);
+    return held;
+  }
+
+  /**
+   * Ends the round of {@code held}. Once its release is saved the key leaves the table, {@code
+   * onReleased} runs, and the calls that waited for it are routed again.
+   */
+  public void releaseKey(HeldKey held, Runnable onReleased) {
+    held.requestRelease(() -> log.releaseKey(held.getListing(), () -> removeKey(held, onReleased)));
+  }
+
+  private void removeKey(HeldKey held, Runnable onReleased) {
+    held.applyEvent(Event.SAVE_RELEASE);
+    keys.removeKey(held);
+    timers.updateKey(held);
+    checkpointer.removeKey(held);
+    endRound(held);
+    onReleased.run();
+    held.removeBlockedCalls().forEach(router::route);
+  }
+
+  /** Ends all rounds, after the log has been closed. */
+  public void close() {
+    getKeys().forEach(this::endRound);
+  }
+
+  private void endRound(HeldKey held) {
+    held.getListing().stopStateWork();
+    history.recordLoss(held.getKey(), held.getRound());
+  }
+
+  /** Takes {@code call} if its key is held. */
+  public boolean acceptIfHeld(Call call) {
+    HeldKey held = keys.findKey(call);
+    if (held == null) {
+      return false;
+    }
+    if (call.isNoTakeoverRead()) {
+      noTakeoverReads.addCall(call);
+    } else {
+      executor.executeCall(held, call);
+    }
+    return true;
+  }
+
+  /** Answers a query for a key that need not be held, and leaves the key where it is. */
+  public void readWithoutTakeover(Call call) {
+    noTakeoverReads.addCall(call);
+  }
+
+  /** Answers a read of a key that has no head. */
+  public Response readAbsentKey(Request request, KeyState emptyState) {
+    return executor.readAbsentKey(request, emptyState);
+  }
+
+  public void prefetchStates(List<Call> calls) {
+    keys.prefetchStates(calls);
+  }
+
+  /** Starts the checkpoints and unloads that are due. */
+  public void runTick() {
+    checkpointer.runTick();
+  }
+
+  /** Returns why a request may not start a round here, or null if it may. */
+  public @Nullable Response findRoundRefusal(boolean hadHolder) {
+    return evictor.findRoundRefusal(hadHolder);
+  }
+
+  public boolean wasMemoryRecentlyFull() {
+    return evictor.wasMemoryRecentlyFull();
+  }
+
+  /** Returns the request counts of the busiest keys in their current rounds, highest first. */
+  public Map<String, Long> getBusiestKeys() {
+    Map<String, Long> counts = new LinkedHashMap<>();
+    getKeys().stream()
+        .sorted(Comparator.comparingLong(HeldKey::getRequestCount).reversed())
+        .limit(BUSIEST_KEY_COUNT)
+        .forEach(held -> counts.put(held.getKey(), held.getRequestCount()));
+    return counts;
+  }
+
+  private void onWrite(HeldKey held, long nowNanos) {
+    timers.updateKey(held);
+    checkpointer.onWrite(held, nowNanos);
+  }
+}

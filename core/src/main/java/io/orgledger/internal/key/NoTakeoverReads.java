@@ -1,0 +1,195 @@
+package io.orgledger.internal.key;
+
+import io.orgledger.internal.base.Lifetime;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.execution.OperationRunner;
+import io.orgledger.internal.execution.OperationRunner.Completed;
+import io.orgledger.internal.execution.OperationRunner.Outcome;
+import io.orgledger.internal.execution.OperationRunner.PageMiss;
+import io.orgledger.internal.head.StoredKeyLoader;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.routing.Call;
+import io.orgledger.internal.routing.Refusals;
+import io.orgledger.internal.routing.Router;
+import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.state.PagePins;
+import io.orgledger.internal.state.PagedStateStore;
+import io.orgledger.internal.state.StateSettings;
+import io.orgledger.internal.state.StateStore;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.StoreClient;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the queries of a scan over all keys, which must neither move a key nor displace the pages
+ * and states that live requests use. A query runs on the first of these that has what it needs:
+ *
+ * <ol>
+ *   <li>The held state and the replica's page cache, as an owner read (safety rule 7).
+ *   <li>A copy of the held state, whose pages are not cached, also as an owner read.
+ *   <li>The store (safety rule 8).
+ * </ol>
+ */
+final class NoTakeoverReads {
+  /** Bounds the pinned pages, and the CPU that a scan takes from live requests. */
+  private static final int MAX_RUNNING_COUNT = 32;
+
+  /** A checkpoint may delete a page that a store read still needs. */
+  private static final int MAX_RESTART_COUNT = 3;
+
+  private static final int LOG_CACHE_DIVISOR = 4;
+
+  private final Scheduler scheduler;
+  private final Lifetime lifetime;
+  private final OperationRunner runner;
+  private final Router router;
+  private final HeldKeyIndex keys;
+  private final OutcomeCommitter committer;
+  private final OwnershipSettings settings;
+
+  private final StateStore uncachedStates;
+  private final StoredKeyLoader loader;
+
+  /** Bounded by the router, in which each call keeps its capacity until it leaves this queue. */
+  private final Queue<Call> waitingCalls = new ArrayDeque<>();
+
+  private int runningCount;
+
+  NoTakeoverReads(
+      Scheduler scheduler,
+      Lifetime lifetime,
+      StoreClient store,
+      OperationRunner runner,
+      Router router,
+      HeldKeyIndex keys,
+      OutcomeCommitter committer,
+      OwnershipSettings settings) {
+    this.scheduler = scheduler;
+    this.lifetime = lifetime;
+    this.runner = runner;
+    this.router = router;
+    this.keys = keys;
+    this.committer = committer;
+    this.settings = settings;
+    uncachedStates =
+        new PagedStateStore(
+            scheduler, store, store, new Metrics(), StateSettings.DEFAULT.withCacheBytes(0));
+    loader = new StoredKeyLoader(store, uncachedStates, settings.maxLogBytes() / LOG_CACHE_DIVISOR);
+  }
+
+  void addCall(Call call) {
+    HeldKey held = keys.findKey(call.getKey());
+    KeyState state = getServingState(held);
+    if (held != null
+        && state != null
+        && runQuery(call, held.getRound(), state, new PagePins()) instanceof Completed completed) {
+      committer.commitOutcome(held, completed, call, scheduler.getNanos());
+    } else {
+      waitingCalls.add(call);
+      startNextRead();
+    }
+  }
+
+  private void startNextRead() {
+    while (!waitingCalls.isEmpty() && waitingCalls.element().isAnswered()) {
+      router.route(waitingCalls.remove());
+    }
+    if (runningCount < MAX_RUNNING_COUNT && !waitingCalls.isEmpty()) {
+      runningCount++;
+      readCopy(waitingCalls.remove());
+    }
+  }
+
+  private void finishRead() {
+    runningCount--;
+    scheduler.schedule(0, lifetime.bindTask(this::startNextRead));
+  }
+
+  private void readCopy(Call call) {
+    HeldKey held = keys.findKey(call.getKey());
+    KeyState state = getServingState(held);
+    if (held == null || state == null || state.getLogBytes() > settings.maxOfferBytes()) {
+      readStore(call);
+      return;
+    }
+    KeyState copy;
+    try {
+      copy = uncachedStates.openState(call.getKey(), state.encodeSnapshot());
+    } catch (CorruptObjectException e) {
+      throw new IllegalStateException("key=" + call.getKey() + ": its own snapshot is invalid", e);
+    }
+    runWithLoads(
+        call,
+        held.getRound(),
+        copy,
+        new PagePins(),
+        outcome -> {
+          if (outcome instanceof Completed completed && held.getListing().isServing()) {
+            committer.commitOutcome(held, completed, call, scheduler.getNanos());
+            finishRead();
+          } else {
+            readStore(call);
+          }
+        });
+  }
+
+  private void readStore(Call call) {
+    loader.load(
+        call.getKey(),
+        result -> {
+          if (result instanceof StoredKeyLoader.Loaded loaded) {
+            runWithLoads(
+                call,
+                loaded.round(),
+                loaded.state(),
+                new PagePins(),
+                outcome -> finishStoreRead(call, outcome));
+          } else {
+            finishStoreRead(call, null);
+          }
+        });
+  }
+
+  /** The caller repeats a failed read with a store reader, which names any damage. */
+  private void finishStoreRead(Call call, @Nullable Outcome outcome) {
+    if (outcome instanceof PageMiss && call.absentPageCount++ < MAX_RESTART_COUNT) {
+      readStore(call);
+      return;
+    }
+    Response response =
+        outcome instanceof Completed completed ? completed.response() : Refusals.STORE_READ_FAILED;
+    router.completeCall(call, response);
+    finishRead();
+  }
+
+  /** Passes on the page miss if a page cannot be loaded. */
+  private void runWithLoads(
+      Call call, long round, KeyState state, PagePins pins, Consumer<Outcome> callback) {
+    Outcome outcome = runQuery(call, round, state, pins);
+    if (outcome instanceof Completed) {
+      callback.accept(outcome);
+      return;
+    }
+    state.loadPages(
+        pins,
+        result -> {
+          if (result instanceof KeyState.PageFailure) {
+            callback.accept(outcome);
+          } else {
+            runWithLoads(call, round, state, pins, callback);
+          }
+        });
+  }
+
+  private Outcome runQuery(Call call, long round, KeyState state, PagePins pins) {
+    return runner.runRequest(call.getKey(), round, state, call.request, pins);
+  }
+
+  private static @Nullable KeyState getServingState(@Nullable HeldKey held) {
+    return held != null && held.getListing().isServing() ? held.getListing().getState() : null;
+  }
+}

@@ -1,0 +1,98 @@
+package io.orgledger.internal.key;
+
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.execution.OperationRunner.Completed;
+import io.orgledger.internal.log.EarlyConfirmation;
+import io.orgledger.internal.log.ListedKey;
+import io.orgledger.internal.log.LogWriter;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.proto.Response.Status;
+import io.orgledger.internal.routing.Call;
+import io.orgledger.internal.routing.Refusals;
+import io.orgledger.internal.routing.Router;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Logs the write of an outcome, if it has one, and holds back its answer and effects until the
+ * store has confirmed what they depend on (safety rules 1 and 7).
+ */
+final class OutcomeCommitter {
+  private final Scheduler scheduler;
+  private final LogWriter log;
+  private final Router router;
+  private final ObjLongConsumer<HeldKey> onWrite;
+
+  /** Creates a committer; {@code onWrite} gets each key that has a new write, and the time. */
+  OutcomeCommitter(
+      Scheduler scheduler, LogWriter log, Router router, ObjLongConsumer<HeldKey> onWrite) {
+    this.scheduler = scheduler;
+    this.log = log;
+    this.router = router;
+    this.onWrite = onWrite;
+  }
+
+  void commitOutcome(HeldKey held, Completed outcome, @Nullable Call call, long nowNanos) {
+    ListedKey listing = held.getListing();
+    Response response = restoreFirstRound(held, outcome.response());
+    Status status = response.getStatus();
+    Runnable afterSave = outcome.afterSave();
+    Runnable answer =
+        () -> {
+          held.recordCommitWait(Math.max(0, scheduler.getEventNanos() - nowNanos));
+          if (call != null) {
+            router.completeCall(call, response);
+          }
+          if (afterSave != null) {
+            afterSave.run();
+          }
+        };
+    if (call != null && (status == Status.STATUS_SAVED || status == Status.STATUS_DUPLICATE)) {
+      call.markPossiblyApplied();
+    }
+    if (status == Status.STATUS_SAVED) {
+      log.appendWrite(listing, answer);
+      onWrite.accept(held, nowNanos);
+    } else if (status == Status.STATUS_DUPLICATE) {
+      listing.whenSaved(response.getVersion(), answer);
+    } else if (status == Status.STATUS_UNAVAILABLE) {
+      answer.run();
+    } else if (call != null && !router.tryRetainResult(call, response)) {
+      router.completeCall(call, Refusals.OVERLOADED);
+    } else {
+      long version = listing.getVersion();
+      Runnable onOpen = () -> listing.whenSaved(version, answer);
+      EarlyConfirmation confirmation = findConfirmation(listing, call);
+      if (confirmation != null) {
+        confirmation.whenConfirmed(onOpen);
+      } else {
+        log.confirmOpen(onOpen);
+      }
+    }
+  }
+
+  /** Starts the store request of rule 7 for a read that must first load pages. */
+  void startConfirmation(HeldKey held, Call call) {
+    if (findConfirmation(held.getListing(), call) == null) {
+      call.confirmation = new EarlyConfirmation(held.getListing(), log);
+    }
+  }
+
+  /** A confirmation says nothing about another round, which a rerouted call may have reached. */
+  private static @Nullable EarlyConfirmation findConfirmation(
+      ListedKey listing, @Nullable Call call) {
+    EarlyConfirmation confirmation = call == null ? null : call.confirmation;
+    return confirmation != null && confirmation.isFor(listing) ? confirmation : null;
+  }
+
+  /** A duplicate repeats the first answer, which an earlier round may have given. */
+  private static Response restoreFirstRound(HeldKey held, Response response) {
+    if (response.getStatus() != Status.STATUS_DUPLICATE) {
+      return response;
+    }
+    long firstRound = held.getHead().findRound(response.getVersion());
+    return firstRound == held.getRound()
+        ? response
+        : response.toBuilder().setRound(firstRound).build();
+  }
+}

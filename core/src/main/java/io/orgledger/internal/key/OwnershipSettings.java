@@ -1,0 +1,61 @@
+package io.orgledger.internal.key;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * Limits and rates of one replica's keys.
+ *
+ * @param checkpointPeriodNanos mean age of a key's oldest logged write at its checkpoint
+ * @param checkpointBytes size of one key's logged writes that starts its checkpoint
+ * @param maxLogBytes size of all logged writes above which the largest keys are checkpointed
+ * @param maxMemoryBytes heap of all keys' states above which the least recently used are unloaded
+ * @param maxPendingRequests number of unanswered requests above which new ones are refused
+ * @param settleNanos time without a join after which keys move in the background
+ * @param recoveryKeysPerSecond rate at which a recoverer offers the keys that are not due soon
+ * @param maxOfferBytes size of records above which a successor reads them from the store
+ * @param maxDirectlyReadLogs number of sealed logs above which a successor asks their recoverers
+ *     for byte ranges, and reads no indexes
+ * @param maxHeldKeys number of held keys at which keys that have never had a holder are refused
+ */
+public record OwnershipSettings(
+    long checkpointPeriodNanos,
+    long checkpointBytes,
+    long maxLogBytes,
+    long maxMemoryBytes,
+    int maxPendingRequests,
+    long settleNanos,
+    int recoveryKeysPerSecond,
+    int maxOfferBytes,
+    int maxDirectlyReadLogs,
+    int maxHeldKeys) {
+
+  /** Returns the defaults for a replica that may use {@code heapBytes}. */
+  public static OwnershipSettings forHeap(long heapBytes) {
+    return new OwnershipSettings(
+        MINUTES.toNanos(30),
+        512 << 10,
+        Math.min(heapBytes / 8, 128 << 20),
+        heapBytes / 3,
+        (int) Math.min(heapBytes >> 14, 200_000),
+        SECONDS.toNanos(1),
+        500,
+        4 << 20,
+        8,
+        (int) Math.min(heapBytes >> 12, Integer.MAX_VALUE));
+  }
+
+  public OwnershipSettings withCheckpointPeriodNanos(long nanos) {
+    return new OwnershipSettings(
+        nanos,
+        checkpointBytes,
+        maxLogBytes,
+        maxMemoryBytes,
+        maxPendingRequests,
+        settleNanos,
+        recoveryKeysPerSecond,
+        maxOfferBytes,
+        maxDirectlyReadLogs,
+        maxHeldKeys);
+  }
+}

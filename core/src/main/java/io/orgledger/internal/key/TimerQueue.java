@@ -1,0 +1,284 @@
+package io.orgledger.internal.key;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.base.Lifetime;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.execution.OperationRunner;
+import io.orgledger.internal.execution.OperationRunner.Completed;
+import io.orgledger.internal.execution.OperationRunner.Outcome;
+import io.orgledger.internal.proto.Response.Status;
+import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.state.PagePins;
+import io.orgledger.internal.store.ObjectNames;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Fires the timers of the held keys, at a pace that leaves live writes alone. Keys with overdue
+ * timers take turns, so a long catch-up of one key delays no other.
+ *
+ * <p>A due key fires within a few turns. If more keys are due than those turns can fire, the excess
+ * goes to a backlog, which drains slowly beside the keys that become due later.
+ */
+final class TimerQueue {
+  private static final long TURN_MILLIS = 10;
+  private static final int MAX_FIRINGS_PER_TURN = 20;
+  private static final int MAX_LOADING_KEYS = 48;
+
+  /** Due keys beyond this many go to the backlog. */
+  private static final int MAX_DUE_KEYS = 128;
+
+  /** The backlog's share of a turn. It grows only to drain within {@link #BACKLOG_NANOS}. */
+  private static final int MIN_BACKLOG_FIRINGS_PER_TURN = 3;
+
+  private static final int MAX_BACKLOG_FIRINGS_PER_TURN = 16;
+  private static final long BACKLOG_NANOS = SECONDS.toNanos(30);
+  private static final long SHORT_RETRY_MILLIS = 100;
+  private static final long RETRY_MILLIS = 1000;
+  private static final long CORRUPTION_RETRY_MILLIS = 30_000;
+
+  /** The longest sleep, which bounds the lateness that a jump of the wall clock causes. */
+  private static final long MAX_SLEEP_MILLIS = 500;
+
+  private final Scheduler scheduler;
+  private final Lifetime lifetime;
+  private final OperationRunner runner;
+  private final OutcomeCommitter committer;
+  private final StateLoader loader;
+  private final Checkpointer checkpointer;
+  private final CorruptionReporter corruption;
+
+  private final TreeSet<HeldKey> queue =
+      new TreeSet<>(
+          Comparator.comparingLong((HeldKey held) -> held.queuedDueMillis)
+              .thenComparing(HeldKey::getKey));
+
+  /** Keys that are out of the queue until a load or a pause ends. */
+  private final Set<HeldKey> suspendedKeys = new HashSet<>();
+
+  /** Due keys that are out of the queue, oldest first, with the monotonic time of their entry. */
+  private final Map<HeldKey, Long> backlog = new LinkedHashMap<>();
+
+  private int loadingCount;
+
+  /** The latest wall time that an overdue key got as its position in the queue. */
+  private long latestOverdueMillis;
+
+  private long wakeNumber;
+  private long wakeMillis = Long.MAX_VALUE;
+
+  TimerQueue(
+      Scheduler scheduler,
+      Lifetime lifetime,
+      OperationRunner runner,
+      OutcomeCommitter committer,
+      StateLoader loader,
+      Checkpointer checkpointer,
+      CorruptionReporter corruption,
+      Metrics metrics) {
+    this.scheduler = scheduler;
+    this.lifetime = lifetime;
+    this.runner = runner;
+    this.committer = committer;
+    this.loader = loader;
+    this.checkpointer = checkpointer;
+    this.corruption = corruption;
+    metrics.setGauge(
+        "keys_with_timers", () -> queue.size() + suspendedKeys.size() + backlog.size());
+    metrics.setGauge("timer_backlog_keys", backlog::size);
+  }
+
+  /** Brings the key's position in line with its earliest timer. */
+  void updateKey(HeldKey held) {
+    long dueMillis = held.getListing().isServing() ? held.getListing().getNextDueMillis() : 0;
+    if (!backlog.isEmpty() && backlog.containsKey(held)) {
+      if (dueMillis != 0 && dueMillis <= getWallMillis()) {
+        return;
+      }
+      backlog.remove(held);
+    }
+    if (dueMillis == held.queuedDueMillis || suspendedKeys.contains(held)) {
+      return;
+    }
+    long nowMillis = getWallMillis();
+    if (dueMillis == 0 || dueMillis > nowMillis) {
+      moveKey(held, dueMillis);
+    } else if (held.queuedDueMillis == 0 || held.queuedDueMillis > nowMillis) {
+      latestOverdueMillis = Math.max(latestOverdueMillis, nowMillis);
+      moveKey(held, nowMillis);
+    }
+  }
+
+  private void moveKey(HeldKey held, long dueMillis) {
+    if (held.queuedDueMillis != 0) {
+      queue.remove(held);
+    }
+    held.queuedDueMillis = dueMillis;
+    if (dueMillis != 0) {
+      queue.add(held);
+      scheduleWake();
+    }
+  }
+
+  private void scheduleWake() {
+    if (queue.isEmpty() && backlog.isEmpty()) {
+      return;
+    }
+    long nowMillis = getWallMillis();
+    long dueMillis = backlog.isEmpty() ? queue.first().queuedDueMillis : nowMillis;
+    long sleepMillis = Math.max(TURN_MILLIS, Math.min(MAX_SLEEP_MILLIS, dueMillis - nowMillis));
+    if (nowMillis + sleepMillis < wakeMillis) {
+      wakeMillis = nowMillis + sleepMillis;
+      long expectedWakeNumber = ++wakeNumber;
+      scheduleTask(
+          sleepMillis,
+          () -> {
+            if (wakeNumber == expectedWakeNumber) {
+              runTurn();
+            }
+          });
+    }
+  }
+
+  private void runTurn() {
+    long nowMillis = getWallMillis();
+    if (nowMillis < latestOverdueMillis) {
+      // The wall clock has moved back, and would delay the overdue keys by as much.
+      latestOverdueMillis = nowMillis;
+      List.copyOf(queue).forEach(this::updateKey);
+    }
+    for (int count = fireBacklog();
+        count < MAX_FIRINGS_PER_TURN
+            && loadingCount < MAX_LOADING_KEYS
+            && !queue.isEmpty()
+            && queue.first().queuedDueMillis <= nowMillis;
+        count++) {
+      HeldKey held = queue.first();
+      moveKey(held, 0);
+      fireTimer(held, new PagePins());
+    }
+    moveExcessToBacklog(nowMillis);
+    wakeMillis = Long.MAX_VALUE;
+    scheduleWake();
+  }
+
+  /** Returns the number of firings. A late turn gets no more, so a busy thread slows the pace. */
+  private int fireBacklog() {
+    if (backlog.isEmpty()) {
+      return 0;
+    }
+    long remainingNanos = backlog.values().iterator().next() + BACKLOG_NANOS - scheduler.getNanos();
+    long remainingTurns = Math.max(1, NANOSECONDS.toMillis(remainingNanos) / TURN_MILLIS);
+    long limit =
+        Math.min(
+            MAX_BACKLOG_FIRINGS_PER_TURN,
+            Math.max(
+                MIN_BACKLOG_FIRINGS_PER_TURN,
+                (backlog.size() + remainingTurns - 1) / remainingTurns));
+    int count = 0;
+    // Half of the loads stay free for the keys in the queue.
+    for (; count < limit && loadingCount < MAX_LOADING_KEYS / 2 && !backlog.isEmpty(); count++) {
+      HeldKey held = backlog.keySet().iterator().next();
+      backlog.remove(held);
+      fireTimer(held, new PagePins());
+    }
+    return count;
+  }
+
+  private void moveExcessToBacklog(long nowMillis) {
+    long nowNanos = scheduler.getNanos();
+    int dueCount = 0;
+    for (Iterator<HeldKey> keys = queue.iterator(); keys.hasNext(); ) {
+      HeldKey held = keys.next();
+      if (held.queuedDueMillis > nowMillis) {
+        return;
+      }
+      if (++dueCount > MAX_DUE_KEYS) {
+        keys.remove();
+        held.queuedDueMillis = 0;
+        backlog.put(held, nowNanos);
+      }
+    }
+  }
+
+  private void fireTimer(HeldKey held, PagePins pins) {
+    KeyState state = held.getListing().getState();
+    long dueMillis = held.getListing().getNextDueMillis();
+    if (!held.getListing().isServing() || dueMillis == 0 || dueMillis > getWallMillis()) {
+      updateKey(held);
+      return;
+    }
+    if (state == null) {
+      startLoad(held);
+      loader.loadState(held, () -> finishLoad(held, pins, held.getListing().getState() != null));
+      return;
+    }
+    if (checkpointer.isLogFull(state)) {
+      suspendKey(held, RETRY_MILLIS);
+      return;
+    }
+    Outcome outcome = runner.fireTimer(held.getKey(), held.getRound(), state, pins);
+    if (!(outcome instanceof Completed completed)) {
+      loadPages(held, state, pins);
+    } else if (completed.response().getStatus() == Status.STATUS_SAVED) {
+      committer.commitOutcome(held, completed, null, scheduler.getNanos());
+    } else if (completed.response().getStatus() == Status.STATUS_REJECTED) {
+      corruption.reportCorruption(
+          "object "
+              + ObjectNames.getHeadName(held.getKey())
+              + ": "
+              + completed.response().getErrorMessage());
+      suspendKey(held, CORRUPTION_RETRY_MILLIS);
+    } else {
+      suspendKey(held, SHORT_RETRY_MILLIS);
+    }
+  }
+
+  private void loadPages(HeldKey held, KeyState state, PagePins pins) {
+    startLoad(held);
+    loader.loadPages(held, state, pins, failure -> finishLoad(held, pins, failure == null));
+  }
+
+  private void startLoad(HeldKey held) {
+    suspendedKeys.add(held);
+    loadingCount++;
+  }
+
+  private void finishLoad(HeldKey held, PagePins pins, boolean loaded) {
+    suspendedKeys.remove(held);
+    loadingCount--;
+    if (loaded) {
+      fireTimer(held, pins);
+    } else {
+      suspendKey(held, RETRY_MILLIS);
+    }
+  }
+
+  private void suspendKey(HeldKey held, long millis) {
+    suspendedKeys.add(held);
+    scheduleTask(
+        millis,
+        () -> {
+          suspendedKeys.remove(held);
+          updateKey(held);
+        });
+  }
+
+  private void scheduleTask(long delayMillis, Runnable task) {
+    scheduler.schedule(MILLISECONDS.toNanos(delayMillis), lifetime.bindTask(task));
+  }
+
+  private long getWallMillis() {
+    return scheduler.getWallMillis();
+  }
+}

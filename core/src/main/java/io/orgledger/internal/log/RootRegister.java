@@ -1,0 +1,111 @@
+package io.orgledger.internal.log;
+
+import static io.orgledger.internal.base.Invariants.checkInvariant;
+
+import io.orgledger.internal.proto.LogState;
+import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.store.StoreClient.PendingSwap;
+import io.orgledger.internal.store.StoreClient.SwapResult;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The only code that puts a root. Each put is conditional on the root that it replaces, and is
+ * checked against it: a log goes from open to sealed to retired, and never back (safety rules 2 and
+ * 11).
+ */
+public final class RootRegister {
+  private final StoreClient store;
+
+  /**
+   * A root with the ETag under which it was read or written.
+   *
+   * @param etag null if the root has not been created
+   */
+  public record StoredRoot(Root root, @Nullable String etag) {
+    /** Returns what a log has before its first commit, which can already be sealed. */
+    public static StoredRoot ofAbsent(long logId) {
+      return new StoredRoot(Root.newBuilder().setLogId(logId).build(), null);
+    }
+  }
+
+  public RootRegister(StoreClient store) {
+    this.store = store;
+  }
+
+  /**
+   * Replaces the open root {@code previous} by {@code next}, which has the next sequence number.
+   */
+  PendingSwap commitRoot(
+      StoredRoot previous, Root next, long hedgeDelayNanos, Consumer<SwapResult> callback) {
+    return putRoot(previous, next, hedgeDelayNanos, callback);
+  }
+
+  /**
+   * Ends the rounds of all keys of the log, if its root is still the open root {@code previous}.
+   */
+  public void sealRoot(
+      StoredRoot previous, String sealedBy, long hedgeDelayNanos, Consumer<SwapResult> callback) {
+    Root sealed =
+        previous.root().toBuilder()
+            .setState(LogState.LOG_STATE_SEALED)
+            .setSealedBy(sealedBy)
+            .build();
+    putRoot(previous, sealed, hedgeDelayNanos, callback);
+  }
+
+  /** Drops the records of the sealed root {@code previous}. Every caller puts the same bytes. */
+  public void retireRoot(StoredRoot previous, Consumer<SwapResult> callback) {
+    Root tombstone =
+        Root.newBuilder()
+            .setLogId(previous.root().getLogId())
+            .setSequence(previous.root().getSequence() + 1)
+            .setState(LogState.LOG_STATE_RETIRED)
+            .build();
+    putRoot(previous, tombstone, 0, callback);
+  }
+
+  private PendingSwap putRoot(
+      StoredRoot previous, Root next, long hedgeDelayNanos, Consumer<SwapResult> callback) {
+    checkTransition(previous.root(), next);
+    return store.compareAndSwap(
+        ObjectNames.getRootName(next.getLogId()),
+        ObjectFormat.ROOT.encode(next),
+        previous.etag(),
+        hedgeDelayNanos,
+        callback);
+  }
+
+  private static void checkTransition(Root previous, Root next) {
+    boolean wasOpen = previous.getState() == LogState.LOG_STATE_OPEN;
+    boolean advances = next.getSequence() == previous.getSequence() + 1;
+    boolean isLegal =
+        switch (next.getState()) {
+          case LOG_STATE_OPEN -> wasOpen && advances;
+          case LOG_STATE_SEALED ->
+              wasOpen
+                  && next.getSequence() == previous.getSequence()
+                  && next.getRunsList().equals(previous.getRunsList())
+                  && next.getBatchesList().equals(previous.getBatchesList());
+          case LOG_STATE_RETIRED -> previous.getState() == LogState.LOG_STATE_SEALED && advances;
+          case UNRECOGNIZED -> false;
+        };
+    if (!isLegal || next.getLogId() != previous.getLogId()) {
+      checkInvariant(
+          false, "rule 2: root %s cannot follow %s", describeRoot(next), describeRoot(previous));
+    }
+  }
+
+  private static String describeRoot(Root root) {
+    return "(log=%s state=%s sequence=%d runCount=%d batchCount=%d)"
+        .formatted(
+            ObjectNames.formatLogId(root.getLogId()),
+            root.getState(),
+            root.getSequence(),
+            root.getRunsCount(),
+            root.getBatchesCount());
+  }
+}

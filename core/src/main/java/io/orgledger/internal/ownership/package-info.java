@@ -1,2 +1,0 @@
-/** Routing of requests, and the life of a round: takeover, serving, checkpoints and handoff. */
-package io.orgledger.internal.ownership;

@@ -1,0 +1,109 @@
+package io.orgledger.internal.routing;
+
+import io.orgledger.internal.base.Text;
+import io.orgledger.internal.log.EarlyConfirmation;
+import io.orgledger.internal.proto.Forward;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.state.PagePins;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One unanswered request at this replica, from a local caller or from a peer. */
+public final class Call {
+  /** Where the call waits. It has one location, although earlier attempts may still be answered. */
+  enum Location {
+    /** In the router, until its group of new calls is routed. */
+    ARRIVED,
+    /** In the {@link LocalKeys}: for a takeover, a page or a commit. */
+    LOCAL,
+    FORWARDED,
+    /** In the router, until its next attempt. */
+    DELAYED,
+    /** Answered by its timeout, but still in a queue of the owner, so it keeps its capacity. */
+    EXPIRED,
+    ANSWERED
+  }
+
+  public final Request request;
+  public final long keyHash;
+  final long deadlineNanos;
+
+  /** The local caller, or null if the answer goes to {@link #senderLogId}. */
+  final @Nullable Consumer<Response> callback;
+
+  final long senderLogId;
+
+  // The fields of the message that brought the call, which is not retained; 0 for a local call.
+  final long senderForwardId;
+  final int senderAttempt;
+  final int hopCount;
+  final boolean toHolder;
+
+  Location location = Location.ARRIVED;
+
+  /** Attempts that may have applied the write, or still may (safety rule 5). */
+  int unresolvedCount;
+
+  long forwardId;
+  int attempt;
+  long targetLogId;
+  long sentNanos;
+
+  /** Its key's successor has been told to prefetch the key. */
+  boolean hinted;
+
+  /** The capacity of {@link PendingCalls} that the call uses. */
+  int unitCount;
+
+  // What the holder has done for the call so far, which a reroute keeps.
+  public int absentPageCount;
+  public @Nullable PagePins pins;
+  public @Nullable EarlyConfirmation confirmation;
+
+  @Nullable Call previous;
+  @Nullable Call next;
+
+  Call(
+      Request request,
+      long deadlineNanos,
+      @Nullable Consumer<Response> callback,
+      long senderLogId,
+      Forward origin) {
+    this.request = request;
+    this.deadlineNanos = deadlineNanos;
+    this.callback = callback;
+    this.senderLogId = senderLogId;
+    senderForwardId = origin.getForwardId();
+    senderAttempt = origin.getAttempt();
+    hopCount = origin.getHopCount();
+    toHolder = origin.getToHolder();
+    keyHash = Text.computeHash(request.getKey());
+  }
+
+  public String getKey() {
+    return request.getKey();
+  }
+
+  public boolean isWrite() {
+    return request.getKind() == Request.Kind.KIND_WRITE;
+  }
+
+  public boolean isNoTakeoverRead() {
+    return request.getNoTakeover() && request.getKind() == Request.Kind.KIND_QUERY;
+  }
+
+  /** Returns whether this replica has forwarded the call before. */
+  public boolean wasForwarded() {
+    return attempt > 0;
+  }
+
+  /** Notes that the write is in this replica's state, and so may be saved (safety rule 5). */
+  public void markPossiblyApplied() {
+    unresolvedCount++;
+  }
+
+  public boolean isAnswered() {
+    return location == Location.ANSWERED || location == Location.EXPIRED;
+  }
+}

@@ -1,0 +1,84 @@
+package io.orgledger.internal.routing;
+
+import io.orgledger.api.ErrorCodes;
+import io.orgledger.internal.proto.Answer;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.proto.Response.Status;
+import io.orgledger.internal.routing.Call.Location;
+
+/** Answers each call once, to its local caller or its peer, and frees what the call occupies. */
+final class CallResponder {
+  private final PendingCalls pending;
+  private final ForwardTable forwardedCalls;
+  private final PeerOutbox outbox;
+
+  CallResponder(PendingCalls pending, ForwardTable forwardedCalls, PeerOutbox outbox) {
+    this.pending = pending;
+    this.forwardedCalls = forwardedCalls;
+    this.outbox = outbox;
+  }
+
+  static boolean isRefusal(Status status) {
+    return status == Status.STATUS_REJECTED || status == Status.STATUS_UNAVAILABLE;
+  }
+
+  void finishCall(Call call, Response response, boolean retry) {
+    if (releaseIfAnswered(call)) {
+      return;
+    }
+    call.location = Location.ANSWERED;
+    pending.remove(call);
+    answerCall(call, response, retry);
+  }
+
+  /**
+   * Answers a call without its outcome. One that waits for the store keeps its capacity until the
+   * owner returns it, or an outage would fill the owner's queues without bound.
+   */
+  void expireCall(Call call, Response refusal, boolean retry) {
+    if (call.location == Location.LOCAL) {
+      call.location = Location.EXPIRED;
+      answerCall(call, refusal, retry);
+    } else {
+      finishCall(call, refusal, retry);
+    }
+  }
+
+  /** Returns whether {@code call} is answered, and frees the capacity of an expired one. */
+  boolean releaseIfAnswered(Call call) {
+    if (call.location == Location.EXPIRED) {
+      call.location = Location.ANSWERED;
+      pending.remove(call);
+    }
+    return call.isAnswered();
+  }
+
+  private void answerCall(Call call, Response response, boolean retry) {
+    if (call.forwardId != 0) {
+      forwardedCalls.removeCall(call);
+    }
+    // A conflict is permanent. Any other refusal says nothing about the unresolved attempts.
+    boolean uncertain =
+        isRefusal(response.getStatus())
+            && call.unresolvedCount > 0
+            && call.isWrite()
+            && !response.getErrorCode().equals(ErrorCodes.ID_CONFLICT);
+    sendAnswer(call, uncertain ? Refusals.toUnknown(response) : response, retry);
+  }
+
+  /** Sends an answer without any bookkeeping, which suffices for a call that was not admitted. */
+  void sendAnswer(Call call, Response response, boolean retry) {
+    if (call.callback != null) {
+      call.callback.accept(response);
+      return;
+    }
+    outbox
+        .getMessage(call.senderLogId, response.getResult().size())
+        .addAnswers(
+            Answer.newBuilder()
+                .setForwardId(call.senderForwardId)
+                .setAttempt(call.senderAttempt)
+                .setRetry(retry)
+                .setResponse(response));
+  }
+}

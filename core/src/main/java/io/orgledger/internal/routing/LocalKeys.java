@@ -1,0 +1,36 @@
+package io.orgledger.internal.routing;
+
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.proto.OwnershipMessage;
+import io.orgledger.internal.proto.PrefetchHint;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the router needs from the keys of this replica's open log. */
+public interface LocalKeys {
+  long getLogId();
+
+  boolean isDraining();
+
+  /** Handles the parts of {@code message} that move keys. */
+  void onMessage(long senderLogId, OwnershipMessage message);
+
+  void receivePrefetchHint(PrefetchHint hint);
+
+  /** Loads the states of a group of calls into the CPU cache. */
+  void prefetchStates(List<Call> calls);
+
+  /** Takes {@code call} if this replica holds its key, or will unless a head put is rejected. */
+  boolean acceptIfHolding(Call call);
+
+  /** Takes over the key of {@code call}, or forwards the call if the key has a live holder. */
+  void resolveHolder(Call call);
+
+  /**
+   * Notes that {@code logId} refused a call; returns whether a takeover now looks for the holder.
+   */
+  boolean onHolderRefusal(String key, long logId);
+
+  /** Returns the likely holder if {@code preferred} has just joined, and otherwise null. */
+  @Nullable Member findPreviousOwner(long keyHash, Member preferred);
+}

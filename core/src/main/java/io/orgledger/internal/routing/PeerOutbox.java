@@ -1,0 +1,82 @@
+package io.orgledger.internal.routing;
+
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.proto.OwnershipMessage;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+
+/**
+ * Collects what one turn of the event loop sends to each peer into one message. Messages to a slow
+ * peer are collected for longer, since a packet for each forward and resend would keep it slow.
+ */
+public final class PeerOutbox {
+  private static final int MAX_MESSAGE_BYTES = 256 << 10;
+
+  /** An upper estimate of an item's size without its variable-length payload. */
+  private static final int ITEM_BYTES = 128;
+
+  private static final long SLOW_PEER_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final Scheduler scheduler;
+  private final BiConsumer<Long, OwnershipMessage> sender;
+  private final Map<Long, Draft> drafts = new LinkedHashMap<>();
+
+  /** The peers in their linger, each with its next message. */
+  private final Map<Long, Draft> lingeringDrafts = new LinkedHashMap<>();
+
+  private static final class Draft {
+    OwnershipMessage.Builder message = OwnershipMessage.newBuilder();
+    long sizeBytes;
+  }
+
+  PeerOutbox(Scheduler scheduler, BiConsumer<Long, OwnershipMessage> sender) {
+    this.scheduler = scheduler;
+    this.sender = sender;
+  }
+
+  /** Returns the message for {@code logId}, to add one item with {@code payloadBytes} to. */
+  public OwnershipMessage.Builder getMessage(long logId, int payloadBytes) {
+    Draft draft = lingeringDrafts.isEmpty() ? null : lingeringDrafts.get(logId);
+    if (draft == null) {
+      if (drafts.isEmpty()) {
+        scheduler.execute(this::flushTurn);
+      }
+      draft = drafts.computeIfAbsent(logId, unused -> new Draft());
+    }
+    if (draft.sizeBytes > MAX_MESSAGE_BYTES) {
+      sender.accept(logId, draft.message.build());
+      draft.message = OwnershipMessage.newBuilder();
+      draft.sizeBytes = 0;
+    }
+    draft.sizeBytes += ITEM_BYTES + payloadBytes;
+    return draft.message;
+  }
+
+  /** Delays the messages to {@code logId} by up to one linger period from now. */
+  void reportSlowPeer(long logId) {
+    if (lingeringDrafts.putIfAbsent(logId, new Draft()) == null) {
+      scheduler.schedule(SLOW_PEER_LINGER_NANOS, () -> endLinger(logId));
+    }
+  }
+
+  private void endLinger(long logId) {
+    Draft draft = lingeringDrafts.remove(logId);
+    if (draft != null && draft.sizeBytes > 0) {
+      sender.accept(logId, draft.message.build());
+    }
+  }
+
+  /** Sends all messages now. */
+  void flush() {
+    flushTurn();
+    List.copyOf(lingeringDrafts.keySet()).forEach(this::endLinger);
+  }
+
+  private void flushTurn() {
+    drafts.forEach((logId, draft) -> sender.accept(logId, draft.message.build()));
+    drafts.clear();
+  }
+}

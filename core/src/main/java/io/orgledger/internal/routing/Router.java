@@ -1,0 +1,356 @@
+package io.orgledger.internal.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Prefetcher;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.key.OwnershipSettings;
+import io.orgledger.internal.membership.Connectivity;
+import io.orgledger.internal.membership.Membership;
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.proto.Answer;
+import io.orgledger.internal.proto.Forward;
+import io.orgledger.internal.proto.OwnershipMessage;
+import io.orgledger.internal.proto.PrefetchHint;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.proto.Response.Status;
+import io.orgledger.internal.routing.Call.Location;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings each request to its key's holder and answers it exactly once. It outlives the replica's
+ * logs, so the requests of a fenced log are routed again. Resending is always safe, since every
+ * write has a request id.
+ */
+public final class Router {
+  /** At this many hops a replica looks up the holder itself, whatever its view says. */
+  private static final int MAX_HOPS = 3;
+
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
+
+  /** Deadlines are compared by their difference, which must not overflow. */
+  private static final long MAX_TIMEOUT_MILLIS = Integer.MAX_VALUE;
+
+  private final Scheduler scheduler;
+  private final LongSupplier clock;
+  private final Membership membership;
+  private final PeerOutbox outbox;
+  private final PendingCalls pending;
+  private final ForwardTable forwardedCalls = new ForwardTable();
+  private final CallResponder responder;
+  private final CallSweeper sweeper;
+  private final Metrics.Counter forwardCount;
+  private final Metrics.Counter forwardNanos;
+  private final Metrics.Counter overloadCount;
+  private final Metrics.Counter cutOffCount;
+  private final Metrics.Counter tooManyKeysCount;
+  private List<Call> arrivedCalls = new ArrayList<>();
+  private boolean routingScheduled;
+
+  private List<Call> delayedCalls = new ArrayList<>();
+  private @Nullable LocalKeys localKeys;
+
+  private boolean accepting = true;
+  private boolean hasAdmittedCall;
+
+  public Router(
+      Scheduler scheduler, Membership membership, OwnershipSettings settings, Metrics metrics) {
+    this.scheduler = scheduler;
+    clock = scheduler::getEventNanos;
+    this.membership = membership;
+    outbox = new PeerOutbox(scheduler, this::sendMessage);
+    pending = new PendingCalls(settings.maxPendingRequests());
+    forwardCount = metrics.getCounter("forwards_total");
+    forwardNanos = metrics.getCounter("forward_nanoseconds_total");
+    overloadCount = metrics.getCounter("refused_requests_total{reason=\"overloaded\"}");
+    tooManyKeysCount = metrics.getCounter("refused_requests_total{reason=\"too_many_keys\"}");
+    cutOffCount = metrics.getCounter(CallSweeper.CUT_OFF_COUNTER);
+    responder = new CallResponder(pending, forwardedCalls, outbox);
+
+    sweeper =
+        new CallSweeper(scheduler, membership, pending, responder, outbox, this::route, metrics);
+    metrics.setGauge("pending_requests", pending::getCount);
+  }
+
+  public void submit(Request request, long timeoutNanos, Consumer<Response> callback) {
+    long deadlineNanos = scheduler.getEventNanos() + timeoutNanos;
+    admitCall(new Call(request, deadlineNanos, callback, 0, Forward.getDefaultInstance()));
+  }
+
+  /** Handles the offers of a message first: the calls beside them may be for the same keys. */
+  public void onMessage(long senderLogId, OwnershipMessage message) {
+    if (localKeys != null) {
+      localKeys.onMessage(senderLogId, message);
+    }
+    long nowNanos = scheduler.getNanos();
+    if (message.getAnswersCount() > 0) {
+      sweeper.recordAnswer(senderLogId);
+    }
+    prefetchCalls(message.getAnswersList());
+    for (Answer answer : message.getAnswersList()) {
+      handleAnswer(answer, nowNanos);
+    }
+    for (Forward forward : message.getForwardsList()) {
+      long timeoutMillis = Math.max(0, Math.min(MAX_TIMEOUT_MILLIS, forward.getTimeoutMillis()));
+      long deadlineNanos = nowNanos + MILLISECONDS.toNanos(timeoutMillis);
+      admitCall(new Call(forward.getRequest(), deadlineNanos, null, senderLogId, forward));
+    }
+  }
+
+  public void receivePrefetchHint(PrefetchHint hint) {
+    if (localKeys != null) {
+      localKeys.receivePrefetchHint(hint);
+    }
+  }
+
+  /** Replaces the local keys, whose calls start over; null while the replica has no open log. */
+  public void setLocalKeys(@Nullable LocalKeys newKeys) {
+    localKeys = newKeys;
+    // The view may have named the new log before it could serve.
+    long logId = newKeys == null ? 0 : newKeys.getLogId();
+    pending
+        .selectCalls(
+            call ->
+                call.location == Location.LOCAL
+                    || call.location == Location.EXPIRED
+                    || (call.location == Location.FORWARDED && call.targetLogId == logId))
+        .forEach(this::route);
+  }
+
+  /** Routes again the calls that were sent to a log that has since been sealed. */
+  public void onViewChanged() {
+    pending
+        .selectCalls(
+            call ->
+                call.location == Location.FORWARDED
+                    && !membership.getView().isLive(call.targetLogId))
+        .forEach(this::route);
+    retryDelayedCalls();
+  }
+
+  public void onMessagesLost(long logId) {
+    List<Call> calls =
+        pending.selectCalls(
+            call -> call.location == Location.FORWARDED && call.targetLogId == logId);
+    if (!calls.isEmpty()) {
+      // Each retry restarts a call's wait, so the sweep would never report a log that has left.
+      membership.reportUnresponsive(logId);
+    }
+    calls.forEach(this::delayCall);
+  }
+
+  public int getPendingCount() {
+    return pending.getCount();
+  }
+
+  public boolean hasAdmittedCall() {
+    return hasAdmittedCall;
+  }
+
+  /** Refuses all later calls; peers try another replica. */
+  public void stopAccepting() {
+    accepting = false;
+  }
+
+  /** Answers every pending call, without waiting for its outcome. */
+  public void close() {
+    stopAccepting();
+    localKeys = null;
+    pending
+        .selectCalls(call -> true)
+        .forEach(call -> responder.finishCall(call, Refusals.STOPPED, true));
+    outbox.flush();
+  }
+
+  public PeerOutbox getOutbox() {
+    return outbox;
+  }
+
+  private void admitCall(Call call) {
+    if (!accepting) {
+      responder.sendAnswer(call, Refusals.STOPPED, true);
+    } else if (membership.getConnectivity() == Connectivity.CUT_OFF) {
+      cutOffCount.increment();
+      responder.sendAnswer(call, Refusals.CUT_OFF, true);
+    } else if (!pending.tryAdd(call, clock)) {
+      overloadCount.increment();
+      responder.sendAnswer(call, Refusals.OVERLOADED, false);
+    } else {
+      hasAdmittedCall = true;
+      sweeper.watchDeadline(call);
+      arrivedCalls.add(call);
+      if (arrivedCalls.size() == Prefetcher.GROUP_SIZE) {
+        routeArrivedCalls();
+      } else if (!routingScheduled) {
+        routingScheduled = true;
+        scheduler.execute(
+            () -> {
+              routingScheduled = false;
+              routeArrivedCalls();
+            });
+      }
+    }
+  }
+
+  private void routeArrivedCalls() {
+    List<Call> calls = arrivedCalls;
+    arrivedCalls = new ArrayList<>();
+    if (localKeys != null) {
+      localKeys.prefetchStates(calls);
+    }
+    calls.forEach(this::route);
+  }
+
+  /** Gives {@code call} its next location, from this replica's keys and view. */
+  public void route(Call call) {
+    if (responder.releaseIfAnswered(call)) {
+      return;
+    }
+    call.location = Location.LOCAL;
+    LocalKeys current = localKeys;
+    if (current != null && current.acceptIfHolding(call)) {
+      return;
+    }
+    Member preferred = membership.getView().getPlacement().findPreferredOwner(call.keyHash);
+    Member previousOwner =
+        current != null && preferred != null && call.attempt == 0 && call.hopCount == 0
+            ? current.findPreviousOwner(call.keyHash, preferred)
+            : null;
+    if (call.toHolder) {
+      postponeCall(call);
+    } else if (current != null
+        && previousOwner != null
+        && previousOwner.logId() != current.getLogId()) {
+      forwardCall(call, previousOwner.logId(), false);
+    } else if (current != null
+        && !current.isDraining()
+        && (preferred == null
+            || preferred.logId() == current.getLogId()
+            || call.hopCount >= MAX_HOPS)) {
+      current.resolveHolder(call);
+    } else if (preferred == null || call.hopCount >= MAX_HOPS) {
+      postponeCall(call);
+    } else {
+      forwardCall(call, preferred.logId(), false);
+    }
+  }
+
+  /** Returns a peer's call to it, and retries a local one shortly. */
+  private void postponeCall(Call call) {
+    if (call.callback == null) {
+      responder.finishCall(call, Refusals.NO_OWNER, true);
+    } else {
+      delayCall(call);
+    }
+  }
+
+  private void delayCall(Call call) {
+    call.location = Location.DELAYED;
+    if (delayedCalls.isEmpty()) {
+      scheduler.schedule(RETRY_DELAY_NANOS, this::retryDelayedCalls);
+    }
+    delayedCalls.add(call);
+  }
+
+  private void retryDelayedCalls() {
+    List<Call> calls = delayedCalls;
+    delayedCalls = new ArrayList<>();
+    calls.forEach(this::route);
+  }
+
+  public void forwardCall(Call call, long logId, boolean toHolder) {
+    if (responder.releaseIfAnswered(call)) {
+      return;
+    }
+    if (call.forwardId == 0) {
+      forwardedCalls.addCall(call);
+    }
+    call.location = Location.FORWARDED;
+    call.targetLogId = logId;
+    call.sentNanos = scheduler.getEventNanos();
+    sweeper.watchForward(call);
+    call.unresolvedCount++;
+    forwardCount.increment();
+    long timeoutMillis = NANOSECONDS.toMillis(Math.max(0, call.deadlineNanos - call.sentNanos));
+    outbox
+        .getMessage(logId, call.request.getInput().size())
+        .addForwards(
+            Forward.newBuilder()
+                .setForwardId(call.forwardId)
+                .setAttempt(++call.attempt)
+                .setHopCount(call.hopCount + 1)
+                .setToHolder(toHolder)
+                .setTimeoutMillis(timeoutMillis)
+                .setRequest(call.request));
+  }
+
+  private void prefetchCalls(List<Answer> answers) {
+    int sum = 0;
+    for (int index = 0; index < answers.size(); index++) {
+      Answer answer = answers.get(index);
+      Call call = forwardedCalls.findCall(answer.getForwardId());
+      sum +=
+          answer.getResponse().getStatusValue() + (call == null || call.callback == null ? 0 : 1);
+    }
+    Prefetcher.consumeValue(sum);
+  }
+
+  private void handleAnswer(Answer answer, long nowNanos) {
+    Call call = forwardedCalls.findCall(answer.getForwardId());
+    if (call == null) {
+      return;
+    }
+    Status status = answer.getResponse().getStatus();
+    if (CallResponder.isRefusal(status)) {
+      call.unresolvedCount--;
+    }
+    boolean latest = call.location == Location.FORWARDED && call.attempt == answer.getAttempt();
+    if (latest && answer.getRetry()) {
+      if (localKeys != null && localKeys.onHolderRefusal(call.getKey(), call.targetLogId)) {
+        route(call);
+      } else {
+        delayCall(call);
+      }
+    } else if (latest || !(CallResponder.isRefusal(status) || status == Status.STATUS_UNKNOWN)) {
+      forwardNanos.add(nowNanos - call.sentNanos);
+      if (nowNanos - call.sentNanos > CallSweeper.UNRESPONSIVE_NANOS
+          || (status == Status.STATUS_UNAVAILABLE
+              && answer.getResponse().getErrorCode().equals(Refusals.OVERLOADED.getErrorCode()))) {
+        pending.throttleKey(call, membership.getView().getCandidates().size(), nowNanos);
+      }
+      completeCall(call, answer.getResponse());
+    }
+  }
+
+  /** Returns whether there is capacity to keep a read's result until the log is confirmed open. */
+  public boolean tryRetainResult(Call call, Response response) {
+    boolean retained = pending.tryAddResult(call, response.getResult().size());
+    overloadCount.add(retained ? 0 : 1);
+    return retained;
+  }
+
+  /** Counts and sends a refusal for lack of memory. */
+  public void refuseCall(Call call, Response refusal) {
+    (refusal.equals(Refusals.TOO_MANY_KEYS) ? tooManyKeysCount : overloadCount).increment();
+    completeCall(call, refusal);
+  }
+
+  public void completeCall(Call call, Response response) {
+    responder.finishCall(call, response, false);
+  }
+
+  private void sendMessage(long logId, OwnershipMessage message) {
+    if (localKeys != null && logId == localKeys.getLogId()) {
+      scheduler.execute(() -> onMessage(logId, message));
+    } else {
+      membership.send(logId, message);
+    }
+  }
+}

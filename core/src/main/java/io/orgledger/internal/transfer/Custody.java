@@ -1,0 +1,110 @@
+package io.orgledger.internal.transfer;
+
+import static io.orgledger.internal.base.Invariants.checkInvariant;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.log.ListedKey;
+import io.orgledger.internal.proto.Head;
+import io.orgledger.internal.proto.Offer;
+import io.orgledger.internal.state.KeyState;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The released rounds of this log. Each stays listed with its records, and is offered again and
+ * again, until a log has saved an acquire of a higher round (safety rule 9).
+ */
+final class Custody {
+  private static final long OFFER_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  private final Owner owner;
+  private final Map<String, Entry> entries = new LinkedHashMap<>();
+
+  private static final class Entry {
+    final ListedKey listing;
+    long offeredNanos;
+
+    Entry(ListedKey listing, long offeredNanos) {
+      this.listing = listing;
+      this.offeredNanos = offeredNanos;
+    }
+  }
+
+  Custody(Owner owner) {
+    this.owner = owner;
+  }
+
+  int getKeyCount() {
+    return entries.size();
+  }
+
+  /** Returns the key's released round, or null if it is not in custody. */
+  @Nullable ListedKey findListing(String key) {
+    Entry entry = entries.get(key);
+    return entry == null ? null : entry.listing;
+  }
+
+  /** Adds a round whose release is saved. */
+  void addKey(ListedKey listing) {
+    onAcquired(listing.getKey(), listing.getRound());
+    entries.put(listing.getKey(), new Entry(listing, owner.getNanos()));
+  }
+
+  /** Lists and releases the round of {@code head}, which has never served. */
+  void releaseRound(Head head, KeyState state, Runnable onSaved) {
+    ListedKey listing = owner.log.acquireKey(head, state);
+    owner.log.releaseKey(
+        listing,
+        () -> {
+          addKey(listing);
+          onSaved.run();
+        });
+  }
+
+  /** Notes that some log has saved an acquire of {@code round}. */
+  void onAcquired(String key, long round) {
+    Entry entry = entries.get(key);
+    if (entry != null && round > entry.listing.getRound()) {
+      entries.remove(key);
+      owner.log.dropKey(entry.listing, round);
+    }
+  }
+
+  Offer.Builder createOffer(ListedKey listing) {
+    checkInvariant(
+        listing.isReleaseSaved(),
+        "rule 3: key=%s round=%d is offered before its release is saved",
+        listing.getKey(),
+        listing.getRound());
+    return Offer.newBuilder()
+        .setKey(listing.getKey())
+        .setRound(listing.getRound())
+        .setLogId(owner.getLogId())
+        .setCustodianLogId(owner.getLogId());
+  }
+
+  void runTick() {
+    long nowNanos = owner.getNanos();
+    for (Entry entry : entries.values()) {
+      if (nowNanos - entry.offeredNanos >= OFFER_INTERVAL_NANOS) {
+        entry.offeredNanos = nowNanos;
+        offerAgain(entry.listing);
+      }
+    }
+  }
+
+  private void offerAgain(ListedKey listing) {
+    long successorLogId = owner.getPreferredLogId(listing.getKeyHash());
+    if (successorLogId == 0) {
+      return;
+    }
+    Offer.Builder builder = createOffer(listing).setUrgent(true);
+    KeyState state = listing.getState();
+    if (state == null || state.getLogBytes() <= owner.context.settings().maxOfferBytes()) {
+      builder.setHasRecords(true).addDeltas(listing.encodeLoggedWrites());
+    }
+    Offer offer = builder.build();
+    owner.outbox.getMessage(successorLogId, offer.getSerializedSize()).addOffers(offer);
+  }
+}
