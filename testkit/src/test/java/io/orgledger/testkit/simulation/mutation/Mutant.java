@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,9 +25,12 @@ record Mutant(String name, Pattern expectedFailure, @Nullable String scenario, L
   private static final Path LEDGER_ROOT = Path.of("../ledger/src/main/java/io/orgledger");
   private static final String LEDGER_PREFIX = "ledger/";
   private static final Pattern HEADER =
-      Pattern.compile("(\\S+)\\nexpect: (.+)\\n(?:scenario: (.+)\\n)?");
+      Pattern.compile("(\\S+)\\nexpect: (.+)\\n(?:invariant: (.+)\\n)?(?:scenario: (.+)\\n)?");
   private static final Pattern EDIT =
       Pattern.compile("file: (.+)\\n((?:- .*\\n)+)((?:\\+ .*\\n)*)");
+
+  private static final Edit DISABLE_INVARIANTS =
+      new Edit("base/Invariants.java", "if (!condition)", "if (false)");
 
   record Edit(String file, String search, String replacement) {}
 
@@ -41,8 +45,14 @@ record Mutant(String name, Pattern expectedFailure, @Nullable String scenario, L
                 .results()
                 .map(e -> new Edit(e.group(1), stripMarks(e.group(2)), stripMarks(e.group(3))))
                 .toList();
-        mutants.add(
-            new Mutant(header.group(1), Pattern.compile(header.group(2)), header.group(3), edits));
+        String name = header.group(1);
+        if (header.group(3) != null) {
+          mutants.add(
+              new Mutant(
+                  name + " (invariant)", Pattern.compile(header.group(3)), header.group(4), edits));
+          edits = Stream.concat(edits.stream(), Stream.of(DISABLE_INVARIANTS)).toList();
+        }
+        mutants.add(new Mutant(name, Pattern.compile(header.group(2)), header.group(4), edits));
       } else if (!section.isEmpty()) {
         throw new IOException(DEFINITIONS + " has a malformed section: " + section);
       }
