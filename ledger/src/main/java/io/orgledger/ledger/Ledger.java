@@ -26,6 +26,7 @@ public final class Ledger {
         .addCommand(Invoices.CREATE)
         .addCommand(Invoices.PAY)
         .addCommand(Invoices.VOID)
+        .addCommand(Invoices.WRITE_OFF)
         .addCommand(Invoices.COLLECT)
         .addCommand(Invoices.SETTLE)
         .addQuery(Invoices.GET)

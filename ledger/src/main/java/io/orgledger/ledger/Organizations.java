@@ -9,7 +9,10 @@ import io.orgledger.ledger.storage.EntryNames;
 
 /** The operations on an organization as a whole. */
 public final class Organizations {
-  /** Removes everything but the round, the version, the request ids and the invoice number. */
+  /**
+   * Removes everything but the round, the version, the request ids, the invoice number and the
+   * erasure count.
+   */
   public static final Command<Empty, Empty> ERASE =
       Command.of(
               "org.erase",
@@ -37,7 +40,9 @@ public final class Organizations {
 
   private static Empty eraseState(Transaction transaction) {
     long lastNumber = transaction.getLong(EntryNames.LAST_INVOICE_NUMBER);
+    long erasureCount = transaction.getLong(EntryNames.ERASURE_COUNT);
     transaction.clear();
+    transaction.put(EntryNames.ERASURE_COUNT, Codec.LONG, erasureCount + 1);
     if (lastNumber != 0) {
       transaction.put(EntryNames.LAST_INVOICE_NUMBER, Codec.LONG, lastNumber);
     }

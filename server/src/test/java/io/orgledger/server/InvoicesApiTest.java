@@ -150,7 +150,9 @@ class InvoicesApiTest {
     String path = "/v1/orgs/failing";
     FLEET.getProvider().setBehavior("failing", call -> Reply.ERROR);
     String webhookId =
-        createInvoice("failing", "a", "'collect':true").at("/collection/webhook_id").asText();
+        createInvoice("failing", "a", "'lines':[{'amount':5}],'collect':true")
+            .at("/collection/webhook_id")
+            .asText();
     waitUntil(
         () ->
             api.listItems("/v1/deliveries?status=failed,parked", "deliveries").stream()

@@ -7,18 +7,16 @@ import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceLine;
 import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.UnitPrice;
-import io.orgledger.ledger.usage.UnbilledUsage;
 import io.orgledger.ledger.value.Decimals;
 import io.orgledger.ledger.value.Identifiers;
 import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.ledger.value.JsonTexts;
 import io.orgledger.ledger.value.Rejections;
-import io.orgledger.ledger.value.Timestamps;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.Currency;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 
 /** Validates an invoice request, and computes its lines and total. */
 public final class InvoiceDraft {
@@ -53,6 +51,18 @@ public final class InvoiceDraft {
     return request;
   }
 
+  /**
+   * Refuses a currency that no provider can charge. Only new input is checked: a stored job or an
+   * imported invoice keeps any code that {@link #checkRequest} accepts.
+   */
+  public static void checkCurrency(String currency) {
+    try {
+      Currency.getInstance(currency);
+    } catch (IllegalArgumentException e) {
+      throw new InvalidInputException("currency", "be an ISO 4217 code such as USD", currency);
+    }
+  }
+
   /** Returns the invoice without a number, and marks the usage on its lines as billed. */
   static Invoice.Builder buildInvoice(Transaction transaction, InvoiceRequest request) {
     Invoice.Builder invoice =
@@ -63,7 +73,8 @@ public final class InvoiceDraft {
             .setMetadataJson(request.getMetadataJson())
             .setCreatedAtMillis(transaction.getTime().toEpochMilli());
     if (request.hasUsageBeforeMillis()) {
-      addUsageLines(transaction, request, invoice);
+      InvoiceUsage.addLines(
+          transaction, parsePrices(request), request.getUsageBeforeMillis(), invoice);
     }
     BigDecimal total = BigDecimal.ZERO;
     for (InvoiceLine line : invoice.getLinesList()) {
@@ -73,29 +84,6 @@ public final class InvoiceDraft {
     Rejections.checkLimit(
         "an invoice", invoice.build().getSerializedSize(), MAX_INVOICE_BYTES, "bytes");
     return invoice;
-  }
-
-  private static void addUsageLines(
-      Transaction transaction, InvoiceRequest request, Invoice.Builder invoice) {
-    Map<String, BigDecimal> prices = parsePrices(request);
-    int quarterHour = Timestamps.toQuarterHour(request.getUsageBeforeMillis());
-    UnbilledUsage usage = UnbilledUsage.takeUsage(transaction, prices.keySet(), quarterHour);
-    invoice
-        .setUsageBeforeMillis(quarterHour * Timestamps.QUARTER_HOUR_MILLIS)
-        .addAllUnpricedMeters(usage.unpricedMeters());
-    usage
-        .quantities()
-        .forEach(
-            (meter, quantity) -> {
-              BigDecimal price = Objects.requireNonNull(prices.get(meter));
-              invoice.addLines(
-                  InvoiceLine.newBuilder()
-                      .setDescription(meter)
-                      .setMeter(meter)
-                      .setQuantity(Decimals.formatDecimal(quantity))
-                      .setUnitPrice(Decimals.formatDecimal(price))
-                      .setAmount(toAmount("the amount of " + meter, quantity.multiply(price))));
-            });
   }
 
   private static Map<String, BigDecimal> parsePrices(InvoiceRequest request) {
@@ -112,7 +100,7 @@ public final class InvoiceDraft {
     return prices;
   }
 
-  private static long toAmount(String description, BigDecimal value) {
+  static long toAmount(String description, BigDecimal value) {
     try {
       return value.setScale(0, RoundingMode.HALF_EVEN).longValueExact();
     } catch (ArithmeticException e) {

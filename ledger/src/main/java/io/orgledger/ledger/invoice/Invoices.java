@@ -1,5 +1,8 @@
 package io.orgledger.ledger.invoice;
 
+import static io.orgledger.ledger.invoice.InvoiceStore.editInvoice;
+import static io.orgledger.ledger.invoice.InvoiceStore.putInvoice;
+
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
 import io.orgledger.api.Entry;
@@ -9,7 +12,7 @@ import io.orgledger.api.Query;
 import io.orgledger.api.RejectedException;
 import io.orgledger.api.StateView;
 import io.orgledger.api.Transaction;
-import io.orgledger.ledger.proto.CollectionResult;
+import io.orgledger.ledger.proto.CollectionAnswer;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.Invoice.Status;
 import io.orgledger.ledger.proto.InvoiceRequest;
@@ -22,27 +25,20 @@ import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.storage.PagedScan;
 import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.ledger.value.Rejections;
-import io.orgledger.ledger.webhook.Deliveries;
-import java.util.Locale;
+import java.util.function.BiFunction;
 
 /**
  * The operations on invoices. A {@code String} input is the invoice's id.
  *
- * <p>An invoice starts {@code OPEN}. {@link #PAY} makes it {@code PAID}, {@link #VOID} makes it
- * {@code VOID}, and {@link #COLLECT} makes it {@code COLLECTING}. Only the provider's answer, or
- * {@link #SETTLE}, leaves {@code COLLECTING}: to {@code PAID}, or back to {@code OPEN} if declined.
+ * <p>An invoice starts {@code OPEN}. {@link #PAY} makes it {@code PAID}, {@link #VOID} and {@link
+ * #WRITE_OFF} make it {@code VOID}, and {@link #COLLECT} makes it {@code COLLECTING}. Only the
+ * provider's answer, or {@link #SETTLE}, leaves {@code COLLECTING}: to {@code PAID}, or back to
+ * {@code OPEN} if declined.
  */
 public final class Invoices {
   /** Delivers the collection of an invoice to the payment provider. */
-  public static final Outbox<Webhook, CollectionResult> COLLECTION_OUTBOX =
-      Outbox.of(
-          "collect",
-          Deliveries.WEBHOOK_CODEC,
-          Codec.of(
-              result -> new byte[] {(byte) result.getNumber()},
-              bytes -> CollectionResult.forNumber(bytes[0])),
-          (transaction, id, webhook, result) ->
-              applyAnswer(transaction, webhook.getInvoice().getId(), result));
+  public static final Outbox<Webhook, CollectionAnswer> COLLECTION_OUTBOX =
+      InvoiceCollection.OUTBOX;
 
   public static final Command<InvoiceRequest, Invoice> CREATE =
       Command.of(
@@ -53,19 +49,26 @@ public final class Invoices {
           Invoices::createInvoice);
 
   public static final Command<String, Invoice> PAY =
-      newClosingCommand("invoice.pay", Status.STATUS_PAID);
+      newOpenInvoiceCommand(
+          "invoice.pay",
+          (transaction, invoice) -> putInvoice(transaction, invoice.setStatus(Status.STATUS_PAID)));
 
+  /** Voids the invoice, and makes the usage on its lines unbilled again. */
   public static final Command<String, Invoice> VOID =
-      newClosingCommand("invoice.void", Status.STATUS_VOID);
+      newOpenInvoiceCommand(
+          "invoice.void",
+          (transaction, invoice) -> {
+            InvoiceUsage.returnLines(transaction, invoice);
+            return voidInvoice(transaction, invoice);
+          });
 
+  /** Voids the invoice, and leaves its usage billed, so that no later invoice has it. */
+  public static final Command<String, Invoice> WRITE_OFF =
+      newOpenInvoiceCommand("invoice.write_off", Invoices::voidInvoice);
+
+  /** Starts a collection. The total must be positive. */
   public static final Command<String, Invoice> COLLECT =
-      Command.of(
-          "invoice.collect",
-          1,
-          Codec.STRING,
-          Codecs.INVOICE,
-          (transaction, id) ->
-              startCollection(transaction, editInvoice(transaction, id, Status.STATUS_OPEN)));
+      newOpenInvoiceCommand("invoice.collect", InvoiceCollection::startCollection);
 
   /** Records the outcome of a collection that an operator has looked up at the provider. */
   public static final Command<Settlement, Invoice> SETTLE =
@@ -74,10 +77,10 @@ public final class Invoices {
           1,
           Codecs.of(Settlement::parseFrom),
           Codecs.INVOICE,
-          Invoices::settleInvoice);
+          InvoiceCollection::settleInvoice);
 
   public static final Query<String, Invoice> GET =
-      Query.of("invoice.get", 1, Codec.STRING, Codecs.INVOICE, Invoices::getInvoice);
+      Query.of("invoice.get", 1, Codec.STRING, Codecs.INVOICE, InvoiceStore::getInvoice);
 
   /** Lists invoices, newest first. */
   public static final Query<PageRequest, Page> LIST =
@@ -135,19 +138,22 @@ public final class Invoices {
 
   /** Returns the name of {@code status} in the HTTP API and in messages. */
   public static String formatStatus(Status status) {
-    return status.name().substring("STATUS_".length()).toLowerCase(Locale.ROOT);
+    return InvoiceStore.formatStatus(status);
   }
 
-  private static Command<String, Invoice> newClosingCommand(String name, Status newStatus) {
+  private static Command<String, Invoice> newOpenInvoiceCommand(
+      String name, BiFunction<Transaction, Invoice.Builder, Invoice> function) {
     return Command.of(
         name,
         1,
         Codec.STRING,
         Codecs.INVOICE,
         (transaction, id) ->
-            putInvoice(
-                transaction,
-                editInvoice(transaction, id, Status.STATUS_OPEN).setStatus(newStatus)));
+            function.apply(transaction, editInvoice(transaction, id, Status.STATUS_OPEN)));
+  }
+
+  private static Invoice voidInvoice(Transaction transaction, Invoice.Builder invoice) {
+    return putInvoice(transaction, invoice.setStatus(Status.STATUS_VOID));
   }
 
   private static Invoice createInvoice(Transaction transaction, InvoiceRequest request) {
@@ -157,85 +163,15 @@ public final class Invoices {
           Rejections.ALREADY_EXISTS,
           "invoice " + InvalidInputException.quoteText(request.getId()) + " already exists");
     }
+    if (transaction.getFiredTimer() == null) {
+      InvoiceDraft.checkCurrency(request.getCurrency());
+    }
     long number = transaction.add(EntryNames.LAST_INVOICE_NUMBER, 1);
     transaction.put(EntryNames.ofInvoiceId(request.getId()), Codec.LONG, number);
     Invoice.Builder invoice = InvoiceDraft.buildInvoice(transaction, request).setNumber(number);
-    return request.getCollect()
-        ? startCollection(transaction, invoice)
+    return request.getCollect() && InvoiceCollection.isCollectable(invoice)
+        ? InvoiceCollection.startCollection(transaction, invoice)
         : putInvoice(transaction, invoice);
-  }
-
-  private static Invoice startCollection(Transaction transaction, Invoice.Builder invoice) {
-    int count = invoice.getCollectionCount() + 1;
-    // A new id for each collection, or the provider would repeat its earlier "declined".
-    String webhookId =
-        Deliveries.deriveId(
-            transaction.getKey(),
-            "invoice " + invoice.getNumber() + " " + count + " " + invoice.getId());
-    invoice
-        .setStatus(Status.STATUS_COLLECTING)
-        .setCollectionCount(count)
-        .setCollectionId(webhookId)
-        .clearCollectionResult();
-    transaction.enqueue(
-        COLLECTION_OUTBOX,
-        webhookId,
-        Webhook.newBuilder()
-            .setTimeMillis(transaction.getTime().toEpochMilli())
-            .setInvoice(invoice.clone().clearLines().clearUnpricedMeters())
-            .build());
-    return putInvoice(transaction, invoice);
-  }
-
-  private static Invoice settleInvoice(Transaction transaction, Settlement settlement) {
-    Invoice invoice = applyAnswer(transaction, settlement.getInvoiceId(), settlement.getResult());
-    transaction.cancelOutboxEntry(invoice.getCollectionId());
-    return invoice;
-  }
-
-  private static Invoice applyAnswer(Transaction transaction, String id, CollectionResult result) {
-    Status status =
-        switch (result) {
-          case COLLECTION_RESULT_PAID -> Status.STATUS_PAID;
-          case COLLECTION_RESULT_DECLINED -> Status.STATUS_OPEN;
-          default ->
-              throw new InvalidInputException("result", "be paid or declined", result.name());
-        };
-    return putInvoice(
-        transaction,
-        editInvoice(transaction, id, Status.STATUS_COLLECTING)
-            .setStatus(status)
-            .setCollectionResult(result));
-  }
-
-  private static Invoice.Builder editInvoice(StateView view, String id, Status expectedStatus) {
-    Invoice invoice = getInvoice(view, id);
-    if (invoice.getStatus() != expectedStatus) {
-      throw new RejectedException(
-          Rejections.INVALID_STATUS,
-          "invoice "
-              + InvalidInputException.quoteText(id)
-              + " must be "
-              + formatStatus(expectedStatus)
-              + ", but is "
-              + formatStatus(invoice.getStatus()));
-    }
-    return invoice.toBuilder();
-  }
-
-  private static Invoice getInvoice(StateView view, String id) {
-    long number = view.getLong(EntryNames.ofInvoiceId(id));
-    Invoice invoice = number == 0 ? null : view.get(EntryNames.ofInvoice(number), Codecs.INVOICE);
-    if (invoice == null) {
-      throw Rejections.newNotFound("invoice", id);
-    }
-    return invoice;
-  }
-
-  private static Invoice putInvoice(Transaction transaction, Invoice.Builder builder) {
-    Invoice invoice = builder.build();
-    transaction.put(EntryNames.ofInvoice(invoice.getNumber()), Codecs.INVOICE, invoice);
-    return invoice;
   }
 
   private static Page listInvoices(StateView view, PageRequest request) {

@@ -33,6 +33,7 @@ final class JobActions {
       case INVOICE -> {
         Identifiers.checkText("the id of an invoice job", job.getId(), MAX_INVOICE_JOB_ID_BYTES);
         InvoiceDraft.checkRequest(toInvoiceRequest(job, Instant.EPOCH));
+        InvoiceDraft.checkCurrency(job.getInvoice().getCurrency());
       }
       case WEBHOOK_PAYLOAD_JSON -> {
         Rejections.checkLimit(
@@ -60,10 +61,10 @@ final class JobActions {
   private static void enqueueWebhook(
       Transaction transaction, JobDefinition job, Instant scheduledTime) {
     String payload = job.getWebhookPayloadJson();
-    String cause = "job " + scheduledTime + " " + payload.length() + " " + payload + job.getId();
+    String cause = "job " + scheduledTime + " " + job.getId();
     transaction.enqueue(
         Jobs.WEBHOOK_OUTBOX,
-        Deliveries.deriveId(transaction.getKey(), cause),
+        Deliveries.deriveId(transaction, cause),
         Webhook.newBuilder()
             .setTimeMillis(scheduledTime.toEpochMilli())
             .setJobId(job.getId())

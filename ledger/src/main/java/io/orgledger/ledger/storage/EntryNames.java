@@ -13,6 +13,12 @@ public final class EntryNames {
   /** Counter: the number of the newest invoice. It survives erasure. */
   public static final String LAST_INVOICE_NUMBER = "N";
 
+  /** Counter: how often the organization was erased. It survives erasure. */
+  public static final String ERASURE_COUNT = "E";
+
+  /** Followed by the meter. The value is its {@code ReturnedUsage}. */
+  public static final String RETURNED_USAGE_PREFIX = "r";
+
   /** Followed by the meter. The value is a {@code MeterEntry}. */
   public static final String METER_PREFIX = "m";
 

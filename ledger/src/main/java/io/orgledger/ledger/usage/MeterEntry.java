@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a quarter hour is in the {@link MeterHistory} only if both slots are in use and it
  * is older than both. An evicted slot is therefore never there yet, and is written without a read
- * that could miss a page. Billing sets a slot to zero instead of removing it, to keep this true.
+ * that could miss a page. Billing empties a slot instead of removing it, to keep this true.
  */
 final class MeterEntry {
   /** Two, so that events which straddle the start of a quarter hour stay on the short path. */
@@ -70,13 +70,14 @@ final class MeterEntry {
     return slots.size() > SLOT_COUNT ? slots.remove(0) : null;
   }
 
-  /** Records that {@code quantity}, all the usage before {@code quarterHour}, is on an invoice. */
-  void markBilled(int quarterHour, BigDecimal quantity) {
-    billed = billed.add(quantity);
-    slots.replaceAll(
-        slot ->
-            slot.quarterHour() < quarterHour
-                ? new Slot(slot.quarterHour(), BigDecimal.ZERO)
-                : slot);
+  /** Adds the slots to {@code split}, and records that all its billable usage is on an invoice. */
+  void markBilled(UsageSplit split) {
+    slots.replaceAll(slot -> split.addSlot(slot) ? slot.toEmpty() : slot);
+    billed = billed.add(split.getBillable().quantity());
+  }
+
+  /** Records that {@code quantity} has moved from an invoice to the {@link ReturnedUsage}. */
+  void markUnbilled(BigDecimal quantity) {
+    billed = billed.subtract(quantity);
   }
 }

@@ -8,7 +8,7 @@ import io.orgledger.api.Transaction;
 import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.value.BinaryReader;
 import io.orgledger.ledger.value.BinaryWriter;
-import java.math.BigDecimal;
+import io.orgledger.ledger.value.Timestamps;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -61,28 +61,26 @@ final class MeterHistory {
     putSlots(name, slots);
   }
 
-  /** Removes the usage before {@code quarterHour}, and returns its sum. */
-  BigDecimal removeBefore(String meter, int quarterHour) {
-    BigDecimal sum = BigDecimal.ZERO;
-    for (Entry entry : scanEntries(meter, Integer.MIN_VALUE, quarterHour)) {
+  /** Adds the slots that start in the period to {@code split}, and removes the billable ones. */
+  void removeBillable(String meter, UsageSplit split) {
+    int endQuarterHour = Timestamps.toQuarterHour(split.beforeMillis - 1) + 1;
+    for (Entry entry : scanEntries(meter, Integer.MIN_VALUE, endQuarterHour)) {
       List<Slot> slots = decodeSlots(entry.value());
-      sum = sum.add(Slot.sumBefore(slots, quarterHour));
-      slots.removeIf(slot -> slot.quarterHour() < quarterHour);
+      slots.removeIf(split::addSlot);
       if (slots.isEmpty()) {
         transaction.delete(entry.name());
       } else {
         putSlots(entry.name(), slots);
       }
     }
-    return sum;
   }
 
-  BigDecimal sumFrom(String meter, int quarterHour) {
-    BigDecimal sum = BigDecimal.ZERO;
-    for (Entry entry : scanEntries(meter, getDayStart(quarterHour), Integer.MAX_VALUE)) {
-      sum = sum.add(Slot.sumFrom(decodeSlots(entry.value()), quarterHour));
+  /** Adds to {@code split} all slots that are not billable, and some that are. */
+  void readRemainder(String meter, UsageSplit split) {
+    int dayStart = getDayStart(Timestamps.toQuarterHour(split.beforeMillis));
+    for (Entry entry : scanEntries(meter, dayStart, Integer.MAX_VALUE)) {
+      decodeSlots(entry.value()).forEach(split::addSlot);
     }
-    return sum;
   }
 
   /** Days start at a time that depends on the key, so the fleet does not merge all at midnight. */

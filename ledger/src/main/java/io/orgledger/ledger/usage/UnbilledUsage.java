@@ -4,8 +4,6 @@ import io.orgledger.api.Entry;
 import io.orgledger.api.NameRange;
 import io.orgledger.api.Transaction;
 import io.orgledger.ledger.storage.EntryNames;
-import io.orgledger.ledger.value.Decimals;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,39 +11,70 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The usage that one invoice has taken.
+ * The usage that one invoice has taken. Meters are in code point order.
  *
- * @param quantities the net quantity of each priced meter that had any, in code point order
+ * @param sums the usage of each priced meter whose net quantity is not zero
+ * @param deferredFromMillis for each priced meter whose last events of the period are summed with
+ *     later ones and stay unbilled, the time from which they do
  * @param unpricedMeters the meters that have usage in the period and stay unbilled
  */
-public record UnbilledUsage(Map<String, BigDecimal> quantities, List<String> unpricedMeters) {
-  /** Marks all usage of {@code pricedMeters} before {@code quarterHour} as billed. */
+public record UnbilledUsage(
+    Map<String, UsageSum> sums, Map<String, Long> deferredFromMillis, List<String> unpricedMeters) {
+  /** Marks the usage of {@code pricedMeters} before {@code beforeMillis} as billed. */
   public static UnbilledUsage takeUsage(
-      Transaction transaction, Set<String> pricedMeters, int quarterHour) {
-    UnbilledUsage usage = new UnbilledUsage(new LinkedHashMap<>(), new ArrayList<>());
+      Transaction transaction, Set<String> pricedMeters, long beforeMillis) {
+    var usage = new UnbilledUsage(new LinkedHashMap<>(), new LinkedHashMap<>(), new ArrayList<>());
     MeterHistory history = new MeterHistory(transaction);
+    ReturnedUsage returned = new ReturnedUsage(transaction);
     for (Entry stored :
         transaction.scan(NameRange.ofPrefix(EntryNames.METER_PREFIX), Usage.MAX_METER_COUNT)) {
       String meter = stored.name().substring(EntryNames.METER_PREFIX.length());
       MeterEntry entry = MeterEntry.decode(stored.value());
+      UsageSplit split = new UsageSplit(beforeMillis);
       if (pricedMeters.contains(meter)) {
-        BigDecimal quantity =
-            Slot.sumBefore(entry.getSlots(), quarterHour)
-                .add(history.removeBefore(meter, quarterHour));
-        entry.markBilled(quarterHour, quantity);
+        history.removeBillable(meter, split);
+        returned.removeBillable(meter, split);
+        entry.markBilled(split);
         transaction.put(stored.name(), entry.encode());
-        if (quantity.signum() != 0) {
-          usage.quantities.put(meter, Decimals.normalizeDecimal(quantity));
-        }
+        usage.addPricedMeter(meter, split);
       } else {
         // Reads the newer usage, because a meter that is never priced has years of older entries.
-        BigDecimal newer =
-            Slot.sumFrom(entry.getSlots(), quarterHour).add(history.sumFrom(meter, quarterHour));
-        if (entry.getUnbilled().compareTo(newer) != 0) {
+        history.readRemainder(meter, split);
+        returned.getSums(meter).forEach(split::addSum);
+        entry.getSlots().forEach(split::addSlot);
+        if (split.hasDeferredUsage()
+            || entry.getUnbilled().compareTo(split.getRemainder().quantity()) != 0) {
           usage.unpricedMeters.add(meter);
         }
       }
     }
     return usage;
+  }
+
+  /** Makes {@code sums}, which {@link #takeUsage} has taken, unbilled again. */
+  public static void returnUsage(Transaction transaction, Map<String, UsageSum> sums) {
+    transaction.prefetch(sums.keySet().stream().map(EntryNames::ofMeter).toList());
+    ReturnedUsage returned = new ReturnedUsage(transaction);
+    sums.forEach(
+        (meter, sum) -> {
+          String name = EntryNames.ofMeter(meter);
+          byte[] stored = transaction.get(name);
+          // In format 1, a line that the caller wrote can look like usage of an absent meter.
+          if (stored != null) {
+            MeterEntry entry = MeterEntry.decode(stored);
+            entry.markUnbilled(sum.quantity());
+            transaction.put(name, entry.encode());
+            returned.addSum(meter, sum);
+          }
+        });
+  }
+
+  private void addPricedMeter(String meter, UsageSplit split) {
+    if (split.getBillable().quantity().signum() != 0) {
+      sums.put(meter, split.getBillable());
+    }
+    if (split.hasDeferredUsage()) {
+      deferredFromMillis.put(meter, split.getRemainder().fromMillis());
+    }
   }
 }

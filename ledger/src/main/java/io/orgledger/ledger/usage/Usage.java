@@ -16,7 +16,6 @@ import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.usage.UsageReport.MeterUsage;
 import io.orgledger.ledger.value.Identifiers;
 import io.orgledger.ledger.value.Rejections;
-import io.orgledger.ledger.value.Timestamps;
 import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -78,8 +77,7 @@ public final class Usage {
       countNewMeter(transaction);
     }
     MeterEntry entry = stored == null ? new MeterEntry() : MeterEntry.decode(stored);
-    Slot usage =
-        new Slot(Timestamps.toQuarterHour(event.timestamp().toEpochMilli()), event.quantity());
+    Slot usage = Slot.ofEvent(event);
     Slot overflow = entry.addUsage(usage);
     if (overflow == usage) {
       new MeterHistory(transaction).addLateUsage(meter, usage, entry.getSlots().get(0));

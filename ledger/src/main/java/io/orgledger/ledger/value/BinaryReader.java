@@ -37,6 +37,11 @@ public final class BinaryReader {
     return decodeZigZag(readUnsigned());
   }
 
+  /** Returns whether there is more input, and {@link #readSigned} would be negative. */
+  public boolean isNextNegative() {
+    return hasRemaining() && (bytes[offset] & 1) != 0;
+  }
+
   public String readText() {
     int length = skipField();
     return new String(bytes, offset - length, length, UTF_8);

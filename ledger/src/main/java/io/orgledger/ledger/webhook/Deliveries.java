@@ -16,6 +16,7 @@ import io.orgledger.ledger.proto.PageRequest;
 import io.orgledger.ledger.proto.Webhook;
 import io.orgledger.ledger.proto.WorkStatus;
 import io.orgledger.ledger.storage.Codecs;
+import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.storage.PagedScan;
 import io.orgledger.ledger.value.Rejections;
 import io.orgledger.ledger.value.WorkStatuses;
@@ -44,15 +45,18 @@ public final class Deliveries {
   private Deliveries() {}
 
   /**
-   * Returns the webhook id of {@code cause} in {@code org}. It depends on nothing else, so a bucket
-   * restored from a backup repeats the id. It is a cryptographic hash because clients choose both
-   * texts, and a collision would give one organization another's payment result.
+   * Returns the webhook id of {@code cause}. It depends only on that, the organization and its
+   * erasure count, so a bucket restored from a backup repeats the id, and an id that is reused
+   * after an erasure does not. It is a cryptographic hash because clients choose both texts, and a
+   * collision would give one organization another's payment result.
    */
-  public static String deriveId(String org, String cause) {
+  public static String deriveId(StateView view, String cause) {
+    String org = view.getKey();
+    long erasureCount = view.getLong(EntryNames.ERASURE_COUNT);
     try {
       byte[] digest =
           MessageDigest.getInstance("SHA-256")
-              .digest((org.length() + " " + org + cause).getBytes(UTF_8));
+              .digest((org.length() + " " + org + erasureCount + " " + cause).getBytes(UTF_8));
       return "msg_" + HexFormat.of().formatHex(digest, 0, 16);
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("every JVM has SHA-256", e);

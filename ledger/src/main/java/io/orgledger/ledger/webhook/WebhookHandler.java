@@ -2,7 +2,7 @@ package io.orgledger.ledger.webhook;
 
 import io.orgledger.api.Empty;
 import io.orgledger.api.Outbox.Delivery;
-import io.orgledger.ledger.proto.CollectionResult;
+import io.orgledger.ledger.proto.CollectionAnswer;
 import io.orgledger.ledger.proto.Webhook;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -13,7 +13,7 @@ public interface WebhookHandler {
   WebhookHandler UNCONFIGURED =
       new WebhookHandler() {
         @Override
-        public CompletionStage<CollectionResult> collectInvoice(Delivery<Webhook> delivery) {
+        public CompletionStage<CollectionAnswer> collectInvoice(Delivery<Webhook> delivery) {
           return failAttempt();
         }
 
@@ -28,8 +28,11 @@ public interface WebhookHandler {
         }
       };
 
-  /** Asks the payment provider to charge the message's invoice, and returns its answer. */
-  CompletionStage<CollectionResult> collectInvoice(Delivery<Webhook> delivery);
+  /**
+   * Asks the payment provider to charge the message's invoice, and returns its answer. An answer of
+   * "paid" should have the amount that was charged under this delivery's id.
+   */
+  CompletionStage<CollectionAnswer> collectInvoice(Delivery<Webhook> delivery);
 
   CompletionStage<Empty> sendJobWebhook(Delivery<Webhook> delivery);
 }

@@ -27,10 +27,7 @@ record InvoiceEndpoints(OwnerCalls owner) {
         "POST",
         INVOICE + "/pay",
         exchange -> owner.writeById(exchange, Invoices.PAY, InvoiceJson::putInvoice));
-    router.addRoute(
-        "POST",
-        INVOICE + "/void",
-        exchange -> owner.writeById(exchange, Invoices.VOID, InvoiceJson::putInvoice));
+    router.addRoute("POST", INVOICE + "/void", this::voidInvoice).allowBody();
     router.addRoute("POST", INVOICE + "/collect", this::collectInvoice);
     router.addRoute("POST", INVOICE + "/settle", this::settleInvoice).allowBody();
   }
@@ -51,6 +48,16 @@ record InvoiceEndpoints(OwnerCalls owner) {
   private void listInvoices(Exchange exchange) {
     new Listing<>("invoices", Invoices.LIST, Page::getInvoicesList, InvoiceJson::putInvoice)
         .sendPage(owner, exchange);
+  }
+
+  private void voidInvoice(Exchange exchange) {
+    boolean writesOff = false;
+    if (exchange.hasArguments()) {
+      JsonFields body = JsonFields.parseObject(exchange.takeBody()).allowOnly("write_off");
+      writesOff = body.has("write_off") && body.getBoolean("write_off");
+    }
+    owner.writeById(
+        exchange, writesOff ? Invoices.WRITE_OFF : Invoices.VOID, InvoiceJson::putInvoice);
   }
 
   private void collectInvoice(Exchange exchange) {

@@ -2,10 +2,12 @@ package io.orgledger.server.json;
 
 import io.orgledger.ledger.invoice.InvoiceDraft;
 import io.orgledger.ledger.invoice.Invoices;
+import io.orgledger.ledger.proto.CollectionAnswer;
 import io.orgledger.ledger.proto.CollectionResult;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceLine;
 import io.orgledger.ledger.proto.InvoiceRequest;
+import io.orgledger.ledger.proto.Payment;
 import io.orgledger.ledger.proto.UnitPrice;
 import io.orgledger.ledger.value.Identifiers;
 import io.orgledger.server.http.JsonWriter;
@@ -30,7 +32,7 @@ public final class InvoiceJson {
   public static InvoiceRequest.Builder parseTemplate(JsonFields fields) {
     InvoiceRequest.Builder request =
         InvoiceRequest.newBuilder()
-            .setCurrency(fields.getText("currency").strip().toUpperCase(Locale.ROOT))
+            .setCurrency(parseCurrency(fields))
             .setCollect(fields.has("collect") && fields.getBoolean("collect"));
     for (JsonFields line : fields.getObjects("lines")) {
       line.allowOnly("description", "amount");
@@ -55,7 +57,26 @@ public final class InvoiceJson {
     return request;
   }
 
-  /** Parses the answer of a payment provider, or of an operator in its place. */
+  /** Parses the answer of a payment provider, which may have other members. */
+  public static CollectionAnswer parseCollectionAnswer(JsonFields body) {
+    CollectionAnswer.Builder answer =
+        CollectionAnswer.newBuilder().setResult(parseCollectionResult(body));
+    if (answer.getResult() == CollectionResult.COLLECTION_RESULT_PAID) {
+      if (body.has("amount")) {
+        answer.setAmount(body.getInteger("amount"));
+      }
+      if (body.has("currency")) {
+        answer.setCurrency(parseCurrency(body));
+      }
+    }
+    return answer.build();
+  }
+
+  private static String parseCurrency(JsonFields fields) {
+    return fields.getIdentifier("currency").strip().toUpperCase(Locale.ROOT);
+  }
+
+  /** Parses the status that a payment provider gives, or an operator in its place. */
   public static CollectionResult parseCollectionResult(JsonFields body) {
     return switch (body.getText("status")) {
       case "paid" -> CollectionResult.COLLECTION_RESULT_PAID;
@@ -70,7 +91,7 @@ public final class InvoiceJson {
         .putTime("created_at", invoice.getCreatedAtMillis());
     putLines(json, invoice.getLinesList());
     if (invoice.hasUsageBeforeMillis()) {
-      json.beginObject("usage").putTime("before", invoice.getUsageBeforeMillis()).endObject();
+      putUsage(json, invoice);
     }
     json.beginArray("unpriced_meters");
     invoice.getUnpricedMetersList().forEach(json::addText);
@@ -86,7 +107,33 @@ public final class InvoiceJson {
           .putText("webhook_id", invoice.getCollectionId())
           .putNumber("count", invoice.getCollectionCount())
           .putText("result", result)
+          .putObjects("payments", invoice.getPaymentsList(), InvoiceJson::putPayment)
           .endObject();
+    }
+  }
+
+  private static void putUsage(JsonWriter json, Invoice invoice) {
+    json.beginObject("usage")
+        .putTime("before", invoice.getUsageBeforeMillis())
+        .putObjects(
+            "deferred",
+            invoice.getDeferredUsageList(),
+            (element, usage) ->
+                element.putText("meter", usage.getMeter()).putTime("from", usage.getFromMillis()));
+    if (invoice.getStatus() == Invoice.Status.STATUS_VOID) {
+      json.putBoolean("written_off", !invoice.getIsUsageReturned());
+    }
+    json.endObject();
+  }
+
+  private static void putPayment(JsonWriter json, Payment payment) {
+    json.putText("webhook_id", payment.getWebhookId()).putBoolean("late", payment.getIsLate());
+    CollectionAnswer answer = payment.getAnswer();
+    if (answer.hasAmount()) {
+      json.putNumber("amount", answer.getAmount());
+    }
+    if (answer.hasCurrency()) {
+      json.putText("currency", answer.getCurrency());
     }
   }
 

@@ -2,7 +2,7 @@ package io.orgledger.server.webhook;
 
 import io.orgledger.api.Empty;
 import io.orgledger.api.Outbox.Delivery;
-import io.orgledger.ledger.proto.CollectionResult;
+import io.orgledger.ledger.proto.CollectionAnswer;
 import io.orgledger.ledger.proto.Webhook;
 import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.ledger.webhook.WebhookHandler;
@@ -78,7 +78,7 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
   }
 
   @Override
-  public CompletionStage<CollectionResult> collectInvoice(Delivery<Webhook> delivery) {
+  public CompletionStage<CollectionAnswer> collectInvoice(Delivery<Webhook> delivery) {
     JsonWriter body = beginBody("invoice.collect", delivery).beginObject("invoice");
     InvoiceJson.putSummary(body, delivery.message().getInvoice()).endObject();
     return postBody(delivery, body).compose(WebhookSender::parseResult).toCompletionStage();
@@ -113,16 +113,19 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
         .putText("org", delivery.key());
   }
 
-  private static Future<CollectionResult> parseResult(Answer answer) {
+  private static Future<CollectionAnswer> parseResult(Answer answer) {
     if (answer.status() / 100 != 2) {
       return failAttempt("answered " + answer.status());
     }
     try {
       return Future.succeededFuture(
-          InvoiceJson.parseCollectionResult(JsonFields.parseObject(answer.body().getBytes())));
+          InvoiceJson.parseCollectionAnswer(JsonFields.parseObject(answer.body().getBytes())));
     } catch (InvalidInputException | Problem e) {
       return failAttempt(
-          "answered " + answer.status() + " without {\"status\": \"paid\" or \"declined\"}");
+          "answered "
+              + answer.status()
+              + " without {\"status\": \"paid\" or \"declined\"}: "
+              + e.getMessage());
     }
   }
 

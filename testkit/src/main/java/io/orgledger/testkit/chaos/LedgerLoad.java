@@ -24,6 +24,9 @@ final class LedgerLoad {
   private static final int MAX_AMOUNT = 400;
   private static final int MAX_JOB_DELAY_MILLIS = 40_000;
 
+  /** Below the ledger's limit of one minute, with room for the clocks of other machines. */
+  private static final Duration PERIOD_END_LEAD = Duration.ofSeconds(50);
+
   private final LedgerClient client;
   private final KeySpace keys;
   private final RunNames names;
@@ -62,12 +65,13 @@ final class LedgerLoad {
   /** Sends one invoice from two overlapping billing runs, each with its own idempotency key. */
   CompletableFuture<?> sendInvoiceTwice(int keyIndex, boolean collects) {
     String id = names.getInvoiceId(invoiceCount++);
-    // A future period end bills every event that precedes the invoice in the key's history.
+    // Until its period ends, an invoice bills every event that precedes it in the key's history.
+    Instant periodEnd = Instant.now().plus(PERIOD_END_LEAD);
     String body =
         """
         {"id": "%s", "currency": "USD", "collect": %b,
          "usage": {"before": "%s", "unit_prices": {"%s": 1}}}"""
-            .formatted(id, collects, Instant.now().plus(Duration.ofDays(1)), names.meter());
+            .formatted(id, collects, periodEnd, names.meter());
     if (collects) {
       asynchronousKeyIndexes.add(keyIndex);
     }
@@ -75,7 +79,10 @@ final class LedgerLoad {
         () ->
             client.sendWrite(
                 new Request(
-                    createTemplate(Kind.INVOICE, keyIndex).setInvoiceId(id).build(),
+                    createTemplate(Kind.INVOICE, keyIndex)
+                        .setInvoiceId(id)
+                        .setTimeMillis(periodEnd.toEpochMilli())
+                        .build(),
                     "POST",
                     "invoices",
                     body,
@@ -117,7 +124,9 @@ final class LedgerLoad {
           case 0 ->
               "\"type\": \"event\", \"meter\": \"%s\", \"quantity\": %d"
                   .formatted(names.getJobMeter(), quantity);
-          case 1 -> "\"type\": \"invoice\", \"currency\": \"USD\", \"collect\": " + usesWebhooks;
+          case 1 ->
+              "\"type\": \"invoice\", \"currency\": \"USD\", \"lines\": [{\"amount\": 1}], \"collect\": "
+                  + usesWebhooks;
           default -> "\"type\": \"webhook\"";
         };
     return client.sendWrite(

@@ -1,5 +1,6 @@
 package io.orgledger.testkit.check;
 
+import io.orgledger.api.ErrorCodes;
 import io.orgledger.ledger.value.Rejections;
 import io.orgledger.testkit.history.HistoryReader;
 import io.orgledger.testkit.history.RunNames;
@@ -164,6 +165,16 @@ public final class HistoryChecker {
     return recordsByKey;
   }
 
+  private static boolean isExpectedRejection(Header header, Attempt attempt) {
+    // To a holder whose clock is days behind, the end of a billing period is in the future.
+    boolean isFuturePeriod =
+        header.getHasLargeClockJumps()
+            && attempt.getKind() == Kind.INVOICE
+            && attempt.getErrorCode().equals(ErrorCodes.INVALID);
+    return isFuturePeriod
+        || attempt.getErrorCode().equals(EXPECTED_REJECTIONS.get(attempt.getKind()));
+  }
+
   private void checkKey(HistorySummary recorder, int keyIndex, KeyRecords records) {
     if (records.finalStates.isEmpty()) {
       records.addViolation(Property.DURABILITY, "the history has no final store read");
@@ -172,7 +183,7 @@ public final class HistoryChecker {
     uncertainWriteCount += records.getWrites().stream().filter(RecordedWrite::isUncertain).count();
     for (Attempt attempt : records.attempts) {
       if (attempt.getOutcome() == Outcome.REJECTED
-          && !attempt.getErrorCode().equals(EXPECTED_REJECTIONS.get(attempt.getKind()))) {
+          && !isExpectedRejection(recorder.header, attempt)) {
         records.addViolation(Property.RUN_HEALTH, "a valid request got %s", attempt);
       }
     }

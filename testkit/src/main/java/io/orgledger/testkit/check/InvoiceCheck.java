@@ -2,13 +2,13 @@ package io.orgledger.testkit.check;
 
 import static java.util.Objects.requireNonNull;
 
+import io.orgledger.ledger.value.Rejections;
 import io.orgledger.testkit.history.RunNames;
 import io.orgledger.testkit.history.proto.Attempt;
 import io.orgledger.testkit.history.proto.FinalInvoice;
 import io.orgledger.testkit.history.proto.FinalState;
 import io.orgledger.testkit.history.proto.Header;
 import io.orgledger.testkit.history.proto.Kind;
-import io.orgledger.testkit.history.proto.Outcome;
 import io.orgledger.testkit.history.proto.WebhookDelivery;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +19,9 @@ import java.util.TreeSet;
 
 /** Checks a key's invoices against its billing requests, its usage and the provider's charges. */
 final class InvoiceCheck {
+  /** Between the recorder's monotonic clock and the wall clock that timestamps its events. */
+  private static final long CLOCK_TOLERANCE_MILLIS = 1_000;
+
   private final KeyRecords records;
   private final Map<String, FinalInvoice> invoicesById = new HashMap<>();
 
@@ -62,7 +65,7 @@ final class InvoiceCheck {
         }
         billedQuantity += invoice.getBilledQuantity();
         cumulativeQuantitiesById.put(id, billedQuantity);
-        if (invoice.getTotal() != invoice.getBilledQuantity()) {
+        if (invoice.getTotal() != invoice.getBilledQuantity() + invoice.getFixedAmount()) {
           records.addViolation(
               Property.BILLING,
               "invoice %s has total=%d for quantity=%d at a unit price of 1",
@@ -100,7 +103,8 @@ final class InvoiceCheck {
         }
       }
       for (Attempt attempt : write.attempts) {
-        if (attempt.getOutcome() == Outcome.REJECTED && !invoicesById.containsKey(id)) {
+        if (attempt.getErrorCode().equals(Rejections.ALREADY_EXISTS)
+            && !invoicesById.containsKey(id)) {
           records.addViolation(Property.INVOICE_NUMBERS, "%s, but %s is absent", attempt, id);
         }
       }
@@ -122,6 +126,12 @@ final class InvoiceCheck {
           saved.getInvoiceNumber(),
           saved.getResult(),
           saved);
+      return;
+    }
+    // An invoice that was delayed past its period end leaves the later events to the next one.
+    if (saved.getTimeMillis() != 0
+        && KeyRecords.getEndMicros(saved) / 1_000 + CLOCK_TOLERANCE_MILLIS
+            > saved.getTimeMillis()) {
       return;
     }
     long billed = requireNonNull(cumulativeQuantitiesById.get(invoice.getId()));

@@ -9,6 +9,7 @@ import io.orgledger.ledger.entry.Entries;
 import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.job.Jobs;
 import io.orgledger.ledger.proto.Invoice;
+import io.orgledger.ledger.proto.InvoiceLine;
 import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.proto.Page;
 import io.orgledger.ledger.proto.PageRequest;
@@ -89,6 +90,11 @@ public final class FinalStateQuery {
         .setId(invoice.getId())
         .setNumber(invoice.getNumber())
         .setTotal(invoice.getTotal())
+        .setFixedAmount(
+            invoice.getLinesList().stream()
+                .filter(line -> line.getMeter().isEmpty())
+                .mapToLong(InvoiceLine::getAmount)
+                .sum())
         .setBilledQuantity(
             invoice.getLinesList().stream()
                 .filter(line -> line.getMeter().equals(names.meter()))

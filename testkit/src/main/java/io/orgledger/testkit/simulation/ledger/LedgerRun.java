@@ -111,7 +111,8 @@ public final class LedgerRun {
             .setMeter(NAMES.meter())
             .setKeyCount(workload.getBusyKeyCount())
             .setPartitionCount(1)
-            .setIsQuiescent(true);
+            .setIsQuiescent(true)
+            .setHasLargeClockJumps(hasLargeClockJumps);
     history.add(HistoryRecord.newBuilder().setHeader(header).build());
     history.add(HistoryRecord.newBuilder().setSettledMicros(settledMillis * 1_000).build());
     Findings findings = HistoryChecker.checkRecords(history);

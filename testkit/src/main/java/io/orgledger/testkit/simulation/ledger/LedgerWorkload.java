@@ -35,8 +35,7 @@ final class LedgerWorkload {
   private static final int MAX_EVENT_AGE_MILLIS = 48 * 3_600_000;
 
   /** After every event, so that an invoice bills all that precede it in its key's history. */
-  private static final long PERIOD_END_MILLIS =
-      SimulatedWorld.START_WALL_MILLIS + Duration.ofDays(2).toMillis();
+  private static final long PERIOD_END_MILLIS = SimulatedWorld.START_WALL_MILLIS;
 
   /**
    * Every minute, but not in the months before the run. A holder whose clock is 80 days behind
@@ -114,7 +113,7 @@ final class LedgerWorkload {
   private void sendEvent(int keyIndex) {
     int quantity = sampler.random().nextInt(-MAX_AMOUNT / 10, MAX_AMOUNT);
     Instant timestamp =
-        Instant.ofEpochMilli(world.getWallMillis())
+        Instant.ofEpochMilli(PERIOD_END_MILLIS)
             .minus(sampler.sampleMillis(1_000, MAX_EVENT_AGE_MILLIS));
     Attempt template = createTemplate(Kind.EVENT, keyIndex).setAmount(quantity).build();
     client.sendWrite(
@@ -199,7 +198,7 @@ final class LedgerWorkload {
     Attempt.Builder template = createTemplate(Kind.JOB, keyIndex);
     switch (sampler.random().nextInt(3)) {
       case 0 -> job.setWebhookPayloadJson("{}");
-      // Each run bills up to its own quarter hour, in competition with the billing runs.
+      // Each run bills usage in competition with the billing runs.
       case 1 -> job.setInvoice(createInvoiceRequest());
       default -> {
         template.setAmount(sampler.random().nextInt(1, MAX_AMOUNT));

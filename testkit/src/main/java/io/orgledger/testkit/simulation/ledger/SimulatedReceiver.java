@@ -4,6 +4,7 @@ import io.orgledger.api.Empty;
 import io.orgledger.api.Outbox.Delivery;
 import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.job.Jobs;
+import io.orgledger.ledger.proto.CollectionAnswer;
 import io.orgledger.ledger.proto.CollectionResult;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.Job;
@@ -53,7 +54,7 @@ final class SimulatedReceiver implements WebhookHandler {
   }
 
   @Override
-  public CompletionStage<CollectionResult> collectInvoice(Delivery<Webhook> delivery) {
+  public CompletionStage<CollectionAnswer> collectInvoice(Delivery<Webhook> delivery) {
     Invoice invoice = delivery.message().getInvoice();
     boolean isCharged =
         chargesByWebhookId.computeIfAbsent(
@@ -65,9 +66,13 @@ final class SimulatedReceiver implements WebhookHandler {
             .setInvoiceNumber(invoice.getNumber())
             .setInvoiceTotal(invoice.getTotal())
             .setIsCharged(isCharged),
-        isCharged
-            ? CollectionResult.COLLECTION_RESULT_PAID
-            : CollectionResult.COLLECTION_RESULT_DECLINED);
+        CollectionAnswer.newBuilder()
+            .setResult(
+                isCharged
+                    ? CollectionResult.COLLECTION_RESULT_PAID
+                    : CollectionResult.COLLECTION_RESULT_DECLINED)
+            .setAmount(invoice.getTotal())
+            .build());
   }
 
   @Override

@@ -1,0 +1,54 @@
+package io.orgledger.ledger.invoice;
+
+import io.orgledger.api.RejectedException;
+import io.orgledger.api.StateView;
+import io.orgledger.api.Transaction;
+import io.orgledger.ledger.proto.Invoice;
+import io.orgledger.ledger.proto.Invoice.Status;
+import io.orgledger.ledger.storage.Codecs;
+import io.orgledger.ledger.storage.EntryNames;
+import io.orgledger.ledger.value.InvalidInputException;
+import io.orgledger.ledger.value.Rejections;
+import java.util.Locale;
+
+/** Reads and writes the entry of one invoice. */
+final class InvoiceStore {
+  private InvoiceStore() {}
+
+  static Invoice getInvoice(StateView view, String id) {
+    long number = view.getLong(EntryNames.ofInvoiceId(id));
+    Invoice invoice = number == 0 ? null : view.get(EntryNames.ofInvoice(number), Codecs.INVOICE);
+    if (invoice == null) {
+      throw Rejections.newNotFound("invoice", id);
+    }
+    return invoice;
+  }
+
+  static Invoice.Builder editInvoice(StateView view, String id, Status expectedStatus) {
+    Invoice invoice = getInvoice(view, id);
+    if (invoice.getStatus() != expectedStatus) {
+      throw newStatusError(
+          id,
+          "must be "
+              + formatStatus(expectedStatus)
+              + ", but is "
+              + formatStatus(invoice.getStatus()));
+    }
+    return invoice.toBuilder();
+  }
+
+  static Invoice putInvoice(Transaction transaction, Invoice.Builder builder) {
+    Invoice invoice = builder.build();
+    transaction.put(EntryNames.ofInvoice(invoice.getNumber()), Codecs.INVOICE, invoice);
+    return invoice;
+  }
+
+  static RejectedException newStatusError(String id, String reason) {
+    return new RejectedException(
+        Rejections.INVALID_STATUS, "invoice " + InvalidInputException.quoteText(id) + " " + reason);
+  }
+
+  static String formatStatus(Status status) {
+    return status.name().substring("STATUS_".length()).toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,44 @@
+package io.orgledger.ledger.usage;
+
+import java.math.BigDecimal;
+
+/** Divides the stored sums of one meter at the end of a billing period. */
+final class UsageSplit {
+  final long beforeMillis;
+
+  private UsageSum billable = new UsageSum(BigDecimal.ZERO, Long.MAX_VALUE, Long.MIN_VALUE);
+  private UsageSum remainder = billable;
+
+  UsageSplit(long beforeMillis) {
+    this.beforeMillis = beforeMillis;
+  }
+
+  /** Adds {@code sum}, and returns whether it is billable: all its events are in the period. */
+  boolean addSum(UsageSum sum) {
+    boolean isBillable = sum.latestMillis() < beforeMillis;
+    if (isBillable) {
+      billable = billable.add(sum);
+    } else {
+      remainder = remainder.add(sum);
+    }
+    return isBillable;
+  }
+
+  /** Like {@link #addSum}. An empty slot counts as billable, so that it is removed. */
+  boolean addSlot(Slot slot) {
+    return slot.isEmpty() || addSum(slot.toSum());
+  }
+
+  UsageSum getBillable() {
+    return billable;
+  }
+
+  UsageSum getRemainder() {
+    return remainder;
+  }
+
+  /** Returns whether the remainder may have events of the period, summed with later ones. */
+  boolean hasDeferredUsage() {
+    return remainder.fromMillis() < beforeMillis;
+  }
+}

@@ -1,0 +1,19 @@
+package io.orgledger.ledger.usage;
+
+import java.math.BigDecimal;
+
+/**
+ * Events of one meter that are stored only as their sum, and so are billed together or not at all.
+ *
+ * @param quantity their net quantity
+ * @param fromMillis a time at or before the earliest one
+ * @param latestMillis the time of the latest one, or a later time if that is not known
+ */
+public record UsageSum(BigDecimal quantity, long fromMillis, long latestMillis) {
+  UsageSum add(UsageSum other) {
+    return new UsageSum(
+        quantity.add(other.quantity),
+        Math.min(fromMillis, other.fromMillis),
+        Math.max(latestMillis, other.latestMillis));
+  }
+}
