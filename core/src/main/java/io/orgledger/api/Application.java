@@ -70,7 +70,10 @@ public final class Application {
       return this;
     }
 
-    /** Registers an outbox with the handler that performs its effect. */
+    /**
+     * Registers an outbox with the handler that performs its effect. Several versions may share a
+     * name.
+     */
     public <M, A> Builder addOutbox(Outbox<M, A> outbox, Outbox.Handler<M, A> handler) {
       return addBinding(new OutboxBinding<>(outbox, handler));
     }
@@ -90,9 +93,11 @@ public final class Application {
 
     private Builder addBinding(OutboxBinding<?, ?> binding) {
       String name = binding.outbox().name();
+      int version = binding.outbox().version();
       for (OutboxBinding<?, ?> other : outboxes) {
-        if (other.outbox().name().equals(name)) {
-          throw new IllegalArgumentException("outbox " + name + " is already registered");
+        if (other.outbox().name().equals(name) && other.outbox().version() == version) {
+          throw new IllegalArgumentException(
+              "outbox " + name + " version " + version + " is already registered");
         }
       }
       outboxes.add(binding);

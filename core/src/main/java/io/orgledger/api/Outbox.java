@@ -11,8 +11,12 @@ import java.util.concurrent.CompletionStage;
  * handler's answer is saved by one write that removes the entry and runs the {@link Completion}, so
  * the completion takes effect once.
  *
+ * <p>Each outbox has its own ids. A message is stored with the version of the definition that
+ * enqueued it, and waits while the key's holder has not registered that version.
+ *
  * @param name identifies the outbox in the stored state; same syntax as a command name
- * @param messageCodec the codec of messages, which must keep decoding those already stored
+ * @param version the version of the encodings of messages and answers, from 1
+ * @param messageCodec the codec of messages, which must keep decoding those of this version
  * @param answerCodec the codec of answers
  * @param completion applies an answer to the key's state
  * @param retryPolicy timeouts, backoff and maximum age
@@ -21,24 +25,49 @@ import java.util.concurrent.CompletionStage;
  */
 public record Outbox<M, A>(
     String name,
+    int version,
     Codec<M> messageCodec,
     Codec<A> answerCodec,
     Completion<M, A> completion,
     RetryPolicy retryPolicy) {
-  /** Validates {@code name}. */
+  /** Validates {@code name} and {@code version}. */
   public Outbox {
     Operation.checkName(name);
+    Arguments.checkPositive("version", version);
   }
 
-  /** Defines an outbox with {@link RetryPolicy#DEFAULT}. */
+  /** Defines version 1 of an outbox. */
+  public Outbox(
+      String name,
+      Codec<M> messageCodec,
+      Codec<A> answerCodec,
+      Completion<M, A> completion,
+      RetryPolicy retryPolicy) {
+    this(name, 1, messageCodec, answerCodec, completion, retryPolicy);
+  }
+
+  /** Defines version 1 of an outbox, with {@link RetryPolicy#DEFAULT}. */
   public static <M, A> Outbox<M, A> of(
       String name, Codec<M> messageCodec, Codec<A> answerCodec, Completion<M, A> completion) {
-    return new Outbox<>(name, messageCodec, answerCodec, completion, RetryPolicy.DEFAULT);
+    return of(name, 1, messageCodec, answerCodec, completion);
+  }
+
+  /**
+   * Defines an outbox with {@link RetryPolicy#DEFAULT}. Give it a new {@code version} when the
+   * encoding or the meaning of its messages or answers changes.
+   */
+  public static <M, A> Outbox<M, A> of(
+      String name,
+      int version,
+      Codec<M> messageCodec,
+      Codec<A> answerCodec,
+      Completion<M, A> completion) {
+    return new Outbox<>(name, version, messageCodec, answerCodec, completion, RetryPolicy.DEFAULT);
   }
 
   /** Returns a copy with {@code policy}. The policy of the registered definition applies. */
   public Outbox<M, A> withRetryPolicy(RetryPolicy policy) {
-    return new Outbox<>(name, messageCodec, answerCodec, completion, policy);
+    return new Outbox<>(name, version, messageCodec, answerCodec, completion, policy);
   }
 
   /**
@@ -52,7 +81,8 @@ public record Outbox<M, A>(
     /**
      * Starts one attempt, on the callback executor, and should return without blocking. Throwing,
      * completing exceptionally or exceeding the attempt timeout leads to another attempt. Attempts
-     * can overlap, so the receiver must deduplicate by key and id.
+     * can overlap, so the receiver must deduplicate by key and id, and also by outbox if it serves
+     * several.
      */
     CompletionStage<A> deliver(Delivery<M> delivery);
   }

@@ -55,10 +55,16 @@ public interface StateView {
   /** Returns the first {@code limit} pending timers whose ids are in {@code range}. */
   List<Timer> listTimers(NameRange range, int limit);
 
-  /** Returns the unanswered outbox entry {@code id}, or null. */
+  /** Returns the unanswered entry {@code id} of any version of {@code outbox}, or null. */
+  @Nullable OutboxEntry findOutboxEntry(Outbox<?, ?> outbox, String id);
+
+  /** Returns the oldest unanswered entry with {@code id} of any outbox, or null. */
   @Nullable OutboxEntry findOutboxEntry(String id);
 
-  /** Returns the first {@code limit} unanswered outbox entries whose ids are in {@code range}. */
+  /**
+   * Returns the first {@code limit} unanswered outbox entries whose ids are in {@code range}, and
+   * those of other outboxes that have the last one's id, so that paging by id misses none.
+   */
   List<OutboxEntry> listOutboxEntries(NameRange range, int limit);
 
   /** Returns whether the key's timers and outbox entries are paused. */

@@ -1,5 +1,6 @@
 package io.orgledger.api;
 
+import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,13 @@ public interface Transaction extends StateView {
    */
   <I> void setTimer(String id, Instant dueTime, Command<I, ?> command, I input);
 
+  /**
+   * Like {@link #setTimer}, for {@code delay} after {@link #getTime}. If the clock steps back to
+   * before that time, the delay starts again, so a clock that was ahead does not postpone the
+   * timer.
+   */
+  <I> void setTimerAfter(String id, Duration delay, Command<I, ?> command, I input);
+
   /** Removes the timer {@code id}, and returns whether there was one. */
   boolean cancelTimer(String id);
 
@@ -66,20 +74,27 @@ public interface Transaction extends StateView {
    * Adds an outbox entry. Once this write is saved, {@code message} is delivered to the outbox's
    * handler at least once.
    *
-   * @return false, with nothing changed, if an unanswered entry of any outbox has this {@code id}
+   * @return false, with nothing changed, if an unanswered entry of any version of {@code outbox}
+   *     has this {@code id}
    */
   <M> boolean enqueue(Outbox<M, ?> outbox, String id, M message);
 
   /**
-   * Removes the outbox entry {@code id}, and returns whether there was one. An attempt that is in
-   * flight continues, and its answer is ignored.
+   * Removes the entry {@code id} of {@code outbox}, and returns whether there was one. An attempt
+   * that is in flight continues, and its answer is ignored.
    */
+  boolean cancelOutboxEntry(Outbox<?, ?> outbox, String id);
+
+  /** Like {@link #cancelOutboxEntry(Outbox, String)}, for every outbox. */
   boolean cancelOutboxEntry(String id);
 
   /**
-   * Makes the outbox entry {@code id} due now, and returns whether there is such an entry. A parked
-   * entry starts a new maximum age.
+   * Makes the entry {@code id} of {@code outbox} due now, and returns whether there is such an
+   * entry. A parked entry starts a new maximum age.
    */
+  boolean retryOutboxEntry(Outbox<?, ?> outbox, String id);
+
+  /** Like {@link #retryOutboxEntry(Outbox, String)}, for every outbox. */
   boolean retryOutboxEntry(String id);
 
   /**

@@ -10,7 +10,7 @@ import io.orgledger.api.RejectedException;
 import io.orgledger.api.SavedRequest;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.execution.DueTable.Due;
+import io.orgledger.internal.execution.TimeIndex.Position;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;
@@ -173,20 +173,23 @@ public final class ApplicationRunner implements OperationRunner {
   private Outcome fireEarliest(String key, long round, KeyState state, PagePins pins) {
     long nowMillis = scheduler.getWallMillis();
     var transaction = new StateTransaction(key, state, pins, nowMillis);
+    if (Delays.restartLatestDelay(transaction)) {
+      return createAnswer(Status.STATUS_SAVED, round, state.getVersion(), ByteString.EMPTY);
+    }
     boolean paused = transaction.isPaused();
-    Due timer = paused ? null : DueTable.TIMERS.findEarliest(transaction.overlay);
+    Position timer = paused ? null : DueTable.TIMERS.findEarliest(transaction.overlay);
     // Timers have their own queue, so that they fire while deliveries wait for capacity.
-    Due entry =
+    Position entry =
         paused || !dispatcher.hasCapacity()
             ? null
             : DueTable.OUTBOX.findEarliest(transaction.overlay);
     Runnable afterSave = null;
     if (entry != null
-        && entry.dueMillis() <= nowMillis
-        && (timer == null || entry.dueMillis() < timer.dueMillis())) {
+        && entry.millis() <= nowMillis
+        && (timer == null || entry.millis() < timer.millis())) {
       OutboxTransitions.Attempt attempt = outboxes.startAttempt(transaction, entry, round);
       afterSave = attempt == null ? null : dispatcher.reserve(attempt);
-    } else if (timer == null || timer.dueMillis() > nowMillis) {
+    } else if (timer == null || timer.millis() > nowMillis) {
       return createError(
           Status.STATUS_UNAVAILABLE, round, state, ErrorCodes.UNAVAILABLE, "no timer can fire now");
     } else if (!timers.fire(transaction, timer, pins)) {

@@ -50,6 +50,7 @@ final class DueRecords {
     return new OutboxEntry(
         id,
         entry.getOutbox(),
+        getMessageVersion(entry),
         entry.getMessage().toByteArray(),
         Instant.ofEpochMilli(entry.getEnqueueMillis()),
         entry.getAttemptCount(),
@@ -61,6 +62,7 @@ final class DueRecords {
   static StoredOutboxEntry encodeOutboxEntry(OutboxEntry entry, long enqueueVersion) {
     return StoredOutboxEntry.newBuilder()
         .setOutbox(entry.outboxName())
+        .setMessageVersion(entry.messageVersion() == 1 ? 0 : entry.messageVersion())
         .setMessage(Messages.wrapBytes(entry.message()))
         .setEnqueueVersion(enqueueVersion)
         .setEnqueueMillis(entry.enqueueTime().toEpochMilli())
@@ -69,6 +71,10 @@ final class DueRecords {
         .setNextAttemptMillis(encodeOptionalTime(entry.nextAttemptTime()))
         .setLastError(entry.lastError())
         .build();
+  }
+
+  static int getMessageVersion(StoredOutboxEntry entry) {
+    return Math.max(1, entry.getMessageVersion());
   }
 
   private static long encodeOptionalTime(@Nullable Instant time) {

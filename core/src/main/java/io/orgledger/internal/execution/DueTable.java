@@ -7,61 +7,54 @@ import com.google.protobuf.Parser;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.NameRange;
 import io.orgledger.api.RejectedException;
+import io.orgledger.internal.execution.TimeIndex.Position;
 import io.orgledger.internal.proto.StoredOutboxEntry;
 import io.orgledger.internal.proto.StoredTimer;
 import io.orgledger.internal.state.KeyState.Direction;
 import io.orgledger.internal.state.StateEntry;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.function.BiFunction;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Timers or outbox entries in a key's state. Each has one entry named by its id and, unless it is
- * parked, one empty entry named by its due time and id. The second kind is the due queue.
+ * Timers or outbox entries in a key's state: one entry for each id, and two indexes. The due queue
+ * has those that are not parked, and the other index has those that wait for a delay to end.
  */
 final class DueTable<T extends MessageLite> {
   static final DueTable<StoredTimer> TIMERS =
       new DueTable<>(
           "timer id",
           StoredNames.TIMER_PREFIX,
-          StoredNames.TIMER_QUEUE_PREFIX,
           StoredTimer.parser(),
-          StoredTimer::getNextAttemptMillis);
+          new TimeIndex<>(StoredNames.TIMER_QUEUE_PREFIX, StoredTimer::getNextAttemptMillis),
+          new TimeIndex<>(StoredNames.TIMER_DELAY_PREFIX, StoredTimer::getDelayStartMillis));
 
   static final DueTable<StoredOutboxEntry> OUTBOX =
       new DueTable<>(
           "outbox entry id",
           StoredNames.OUTBOX_PREFIX,
-          StoredNames.OUTBOX_QUEUE_PREFIX,
           StoredOutboxEntry.parser(),
-          StoredOutboxEntry::getNextAttemptMillis);
-
-  private static final HexFormat HEX = HexFormat.of();
-  private static final int TIME_DIGITS = 16;
+          new TimeIndex<>(StoredNames.OUTBOX_QUEUE_PREFIX, OutboxRecords::getNextAttemptMillis),
+          new TimeIndex<>(StoredNames.OUTBOX_DELAY_PREFIX, OutboxRecords::getDelayStartMillis));
 
   private final String idDescription;
   private final String recordPrefix;
-  private final String queuePrefix;
   private final Parser<T> parser;
-  private final ToLongFunction<T> dueMillisGetter;
-
-  /** The head of a due queue. */
-  record Due(long dueMillis, String id) {}
+  private final TimeIndex<T> dueQueue;
+  private final TimeIndex<T> delayIndex;
 
   private DueTable(
       String idDescription,
       String recordPrefix,
-      String queuePrefix,
       Parser<T> parser,
-      ToLongFunction<T> dueMillisGetter) {
+      TimeIndex<T> dueQueue,
+      TimeIndex<T> delayIndex) {
     this.idDescription = idDescription;
     this.recordPrefix = recordPrefix;
-    this.queuePrefix = queuePrefix;
     this.parser = parser;
-    this.dueMillisGetter = dueMillisGetter;
+    this.dueQueue = dueQueue;
+    this.delayIndex = delayIndex;
   }
 
   @Nullable T find(EntryOverlay overlay, String id) {
@@ -72,12 +65,8 @@ final class DueTable<T extends MessageLite> {
   /** Replaces the record {@code id}, or removes it if {@code record} is null. */
   void set(EntryOverlay overlay, String id, @Nullable T record) {
     T previous = find(overlay, id);
-    if (previous != null) {
-      setQueueEntry(overlay, id, previous, null);
-    }
-    if (record != null) {
-      setQueueEntry(overlay, id, record, ByteString.EMPTY);
-    }
+    dueQueue.update(overlay, id, previous, record);
+    delayIndex.update(overlay, id, previous, record);
     overlay.set(recordPrefix + id, record == null ? null : record.toByteString());
   }
 
@@ -96,28 +85,28 @@ final class DueTable<T extends MessageLite> {
     return values;
   }
 
-  @Nullable Due findEarliest(EntryOverlay overlay) {
-    List<StateEntry> entries =
-        overlay.scan(queuePrefix, StoredNames.getPrefixEnd(queuePrefix), Direction.ASCENDING, 1);
-    if (entries.isEmpty()) {
-      return null;
-    }
-    String name = entries.get(0).name();
-    int idIndex = queuePrefix.length() + TIME_DIGITS;
-    try {
-      return new Due(
-          HexFormat.fromHexDigitsToLong(name, queuePrefix.length(), idIndex),
-          name.substring(idIndex));
-    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
-      throw createCorruption("has a malformed due time");
-    }
+  @Nullable Position findEarliest(EntryOverlay overlay) {
+    return dueQueue.findFirst(overlay, Direction.ASCENDING);
   }
 
-  /** Returns the record that {@code due} has queued. */
-  T getQueued(EntryOverlay overlay, Due due) {
-    T record = find(overlay, due.id());
-    if (record == null || dueMillisGetter.applyAsLong(record) != due.dueMillis()) {
-      throw createCorruption("is queued for " + due.dueMillis() + " ms, but has no such record");
+  @Nullable Position findLatestDelayStart(EntryOverlay overlay) {
+    return delayIndex.findFirst(overlay, Direction.DESCENDING);
+  }
+
+  /** Returns the record at a result of {@link #findEarliest}. */
+  T getQueued(EntryOverlay overlay, Position position) {
+    return getIndexed(overlay, dueQueue, position);
+  }
+
+  /** Returns the record at a result of {@link #findLatestDelayStart}. */
+  T getDelayed(EntryOverlay overlay, Position position) {
+    return getIndexed(overlay, delayIndex, position);
+  }
+
+  private T getIndexed(EntryOverlay overlay, TimeIndex<T> index, Position position) {
+    T record = find(overlay, position.id());
+    if (record == null || index.getMillis(record) != position.millis()) {
+      throw createCorruption("is indexed at " + position.millis() + " ms, but has no such record");
     }
     return record;
   }
@@ -126,14 +115,6 @@ final class DueTable<T extends MessageLite> {
   private RejectedException createCorruption(String problem) {
     return new RejectedException(
         ErrorCodes.CORRUPT_STATE, "a stored " + idDescription + " " + problem);
-  }
-
-  private void setQueueEntry(
-      EntryOverlay overlay, String id, T record, @Nullable ByteString value) {
-    long dueMillis = dueMillisGetter.applyAsLong(record);
-    if (dueMillis != 0) {
-      overlay.set(queuePrefix + HEX.toHexDigits(dueMillis) + id, value);
-    }
   }
 
   private T parseRecord(ByteString value) {

@@ -159,6 +159,7 @@ final class OutboxDispatcher {
 
     private AttemptReport.Builder newReport() {
       return AttemptReport.newBuilder()
+          .setOutbox(attempt.entry().getOutbox())
           .setId(attempt.id())
           .setEnqueueVersion(attempt.entry().getEnqueueVersion())
           .setAttempt(attempt.entry().getAttemptCount());

@@ -44,67 +44,90 @@ final class OutboxTransitions {
           Codec.EMPTY,
           this::applyReport);
 
-  private final Map<String, OutboxBinding<?, ?>> bindings = new HashMap<>();
+  private final Map<OutboxVersion, OutboxBinding<?, ?>> bindings = new HashMap<>();
   private final Metrics.Counter parkedCount;
 
   /** A delivery that may start once the write that counted it is saved. */
   record Attempt(
       OutboxBinding<?, ?> binding, String key, long round, String id, StoredOutboxEntry entry) {}
 
+  private record OutboxVersion(String name, int version) {
+    OutboxVersion(StoredOutboxEntry entry) {
+      this(entry.getOutbox(), DueRecords.getMessageVersion(entry));
+    }
+  }
+
   OutboxTransitions(List<OutboxBinding<?, ?>> outboxes, Metrics metrics) {
-    outboxes.forEach(binding -> bindings.put(binding.outbox().name(), binding));
+    for (OutboxBinding<?, ?> binding : outboxes) {
+      bindings.put(new OutboxVersion(binding.outbox().name(), binding.outbox().version()), binding);
+    }
     parkedCount = metrics.getCounter("outbox_parked_total");
   }
 
+  /** Returns {@code entry} due at {@code nowMillis}, with a new maximum age if it was parked. */
+  static StoredOutboxEntry retryEntry(StoredOutboxEntry entry, long nowMillis) {
+    StoredOutboxEntry.Builder retried = Delays.adjustToClock(entry, nowMillis);
+    if (entry.getNextAttemptMillis() == 0) {
+      retried.clearFirstAttemptMillis().clearClockStepMillis();
+    }
+    return Delays.startDelay(retried, nowMillis, 0).build();
+  }
+
   /** Applies one write for the entry {@code due}. Returns null if that starts no attempt. */
-  @Nullable Attempt startAttempt(StateTransaction transaction, DueTable.Due due, long round) {
+  @Nullable Attempt startAttempt(StateTransaction transaction, TimeIndex.Position due, long round) {
     String id = due.id();
-    StoredOutboxEntry.Builder entry =
-        DueTable.OUTBOX.getQueued(transaction.overlay, due).toBuilder();
-    OutboxBinding<?, ?> binding = bindings.get(entry.getOutbox());
     long nowMillis = transaction.nowMillis;
+    StoredOutboxEntry stored =
+        OutboxRecords.getEarliestEntry(DueTable.OUTBOX.getQueued(transaction.overlay, due));
+    StoredOutboxEntry.Builder entry = Delays.adjustToClock(stored, nowMillis);
+    OutboxBinding<?, ?> binding = bindings.get(new OutboxVersion(stored));
     if (binding == null) {
-      entry
-          .setLastError(ErrorCodes.UNSUPPORTED_COMMAND + ": " + describeUnsupported(entry.build()))
-          .setNextAttemptMillis(nowMillis + UNSUPPORTED_DELAY_MILLIS);
-      applyEntry(transaction, id, entry);
+      entry.setLastError(ErrorCodes.UNSUPPORTED_COMMAND + ": " + describeUnsupported(stored));
+      applyEntry(transaction, id, Delays.startDelay(entry, nowMillis, UNSUPPORTED_DELAY_MILLIS));
       return null;
     }
     RetryPolicy policy = binding.outbox().retryPolicy();
+    long maxAgeMillis = policy.maxAge().toMillis();
     if (entry.getFirstAttemptMillis() == 0) {
       entry.setFirstAttemptMillis(nowMillis);
-    } else if (nowMillis - entry.getFirstAttemptMillis() >= policy.maxAge().toMillis()) {
-      applyEntry(transaction, id, entry.clearNextAttemptMillis());
+    } else if (Delays.getAgeMillis(entry, nowMillis) >= maxAgeMillis) {
+      // If only lateness makes the entry too old, the clock may be ahead, and its return unparks
+      // the entry. One that is parked on schedule must stay so, even if a clock falls behind.
+      boolean reversible = Delays.getAgeMillis(entry, due.millis()) < maxAgeMillis;
+      entry.clearNextAttemptMillis().setDelayStartMillis(reversible ? nowMillis : 0);
+      applyEntry(transaction, id, entry);
       parkedCount.increment();
       return null;
     }
     entry.setAttemptCount(entry.getAttemptCount() + 1);
-    queueAfterBackoff(entry, policy, nowMillis + policy.attemptTimeout().toMillis());
+    queueAfterBackoff(entry, policy, nowMillis, policy.attemptTimeout().toMillis());
     applyEntry(transaction, id, entry);
     return new Attempt(binding, transaction.getKey(), round, id, entry.build());
   }
 
   private Empty applyReport(Transaction publicTransaction, AttemptReport report) {
     var transaction = (StateTransaction) publicTransaction;
-    StoredOutboxEntry entry = DueTable.OUTBOX.find(transaction.overlay, report.getId());
+    StoredOutboxEntry entry =
+        OutboxRecords.findEntry(transaction.overlay, report.getOutbox(), report.getId());
     if (entry == null
         || entry.getEnqueueVersion() != report.getEnqueueVersion()
         || (report.hasError() && entry.getAttemptCount() != report.getAttempt())) {
       throw new RejectedException(STALE_REPORT, "the entry is removed or in a later attempt");
     }
-    OutboxBinding<?, ?> binding = bindings.get(entry.getOutbox());
+    OutboxBinding<?, ?> binding = bindings.get(new OutboxVersion(entry));
     if (binding == null) {
       throw new RejectedException(ErrorCodes.UNSUPPORTED_COMMAND, describeUnsupported(entry));
     }
     if (report.hasError()) {
-      StoredOutboxEntry.Builder failed = entry.toBuilder().setLastError(report.getError());
+      StoredOutboxEntry.Builder failed =
+          Delays.adjustToClock(entry, transaction.nowMillis).setLastError(report.getError());
       // Without these two times the entry is parked, or an operator has just retried it.
       if (entry.getNextAttemptMillis() != 0 && entry.getFirstAttemptMillis() != 0) {
-        queueAfterBackoff(failed, binding.outbox().retryPolicy(), transaction.nowMillis);
+        queueAfterBackoff(failed, binding.outbox().retryPolicy(), transaction.nowMillis, 0);
       }
-      transaction.setStoredOutboxEntry(report.getId(), failed.build());
+      transaction.putStoredOutboxEntry(report.getId(), failed.build());
     } else {
-      transaction.setStoredOutboxEntry(report.getId(), null);
+      transaction.removeStoredOutboxEntry(entry.getOutbox(), report.getId());
       runCompletion(binding.outbox(), transaction, entry, report);
     }
     return Empty.INSTANCE;
@@ -117,28 +140,34 @@ final class OutboxTransitions {
     outbox.completion().complete(transaction, report.getId(), message, answer);
   }
 
-  /** The backoff ends early at the maximum age, so that the entry is parked on time. */
+  /**
+   * Queues {@code entry} for after {@code attemptMillis} and the backoff. The backoff ends early at
+   * the maximum age, so that the entry is parked on time.
+   */
   private static void queueAfterBackoff(
-      StoredOutboxEntry.Builder entry, RetryPolicy policy, long attemptEndMillis) {
+      StoredOutboxEntry.Builder entry, RetryPolicy policy, long nowMillis, long attemptMillis) {
     long backoffMillis =
         DueRecords.computeBackoffMillis(
             entry.getAttemptCount(),
             policy.initialBackoff().toMillis(),
             policy.maxBackoff().toMillis());
     long remainingMillis =
-        policy.maxAge().toMillis() - (attemptEndMillis - entry.getFirstAttemptMillis());
-    entry.setNextAttemptMillis(
-        attemptEndMillis + Math.max(1, Math.min(backoffMillis, remainingMillis)));
+        policy.maxAge().toMillis() - Delays.getAgeMillis(entry, nowMillis + attemptMillis);
+    Delays.startDelay(
+        entry, nowMillis, attemptMillis + Math.max(1, Math.min(backoffMillis, remainingMillis)));
   }
 
   private static void applyEntry(
       StateTransaction transaction, String id, StoredOutboxEntry.Builder entry) {
-    transaction.setStoredOutboxEntry(id, entry.build());
+    transaction.putStoredOutboxEntry(id, entry.build());
     Writes.applyBookkeeping(transaction);
   }
 
   private static String describeUnsupported(StoredOutboxEntry entry) {
-    return "the key's holder has not registered the outbox " + entry.getOutbox();
+    return "the key's holder has not registered the outbox "
+        + entry.getOutbox()
+        + " version "
+        + DueRecords.getMessageVersion(entry);
   }
 
   private static AttemptReport parseReport(byte[] bytes) {

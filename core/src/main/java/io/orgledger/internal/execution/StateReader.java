@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Entry;
 import io.orgledger.api.NameRange;
+import io.orgledger.api.Outbox;
 import io.orgledger.api.OutboxEntry;
 import io.orgledger.api.StateView;
 import io.orgledger.api.Timer;
@@ -16,6 +17,7 @@ import io.orgledger.internal.state.StateEntry;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -85,14 +87,27 @@ public class StateReader implements StateView {
   }
 
   @Override
-  public @Nullable OutboxEntry findOutboxEntry(String id) {
-    StoredOutboxEntry entry = DueTable.OUTBOX.find(overlay, id);
+  public @Nullable OutboxEntry findOutboxEntry(Outbox<?, ?> outbox, String id) {
+    StoredOutboxEntry entry = OutboxRecords.findEntry(overlay, outbox.name(), id);
     return entry == null ? null : DueRecords.decodeOutboxEntry(id, entry);
   }
 
   @Override
+  public @Nullable OutboxEntry findOutboxEntry(String id) {
+    List<StoredOutboxEntry> entries = OutboxRecords.findEntries(overlay, id);
+    return entries.isEmpty() ? null : DueRecords.decodeOutboxEntry(id, entries.get(0));
+  }
+
+  @Override
   public List<OutboxEntry> listOutboxEntries(NameRange range, int limit) {
-    return DueTable.OUTBOX.list(overlay, range, checkLimit(limit), DueRecords::decodeOutboxEntry);
+    List<OutboxEntry> entries = new ArrayList<>();
+    for (var record : DueTable.OUTBOX.list(overlay, range, checkLimit(limit), Map::entry)) {
+      if (entries.size() < limit) {
+        OutboxRecords.getEntries(record.getValue())
+            .forEach(entry -> entries.add(DueRecords.decodeOutboxEntry(record.getKey(), entry)));
+      }
+    }
+    return entries;
   }
 
   @Override

@@ -9,12 +9,14 @@ import io.orgledger.api.OutboxEntry;
 import io.orgledger.api.RejectedException;
 import io.orgledger.api.Timer;
 import io.orgledger.api.Transaction;
-import io.orgledger.internal.execution.DueTable.Due;
+import io.orgledger.internal.execution.TimeIndex.Position;
 import io.orgledger.internal.proto.StoredOutboxEntry;
 import io.orgledger.internal.proto.StoredTimer;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.PagePins;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a command. Its changes stay in the overlay until the caller applies them. */
@@ -55,10 +57,24 @@ class StateTransaction extends StateReader implements Transaction {
 
   @Override
   public <I> void setTimer(String id, Instant dueTime, Command<I, ?> command, I input) {
-    byte[] encodedInput = command.getInputCodec().encode(input);
+    putTimer(createTimer(id, dueTime, command, input));
+  }
+
+  @Override
+  public <I> void setTimerAfter(String id, Duration delay, Command<I, ?> command, I input) {
+    Timer timer = createTimer(id, getTime().plus(delay), command, input);
     putTimer(
-        new Timer(
-            id, dueTime, command.getName(), command.getVersion(), encodedInput, 0, "", dueTime));
+        id,
+        DueRecords.encodeTimer(timer).toBuilder()
+            .setRelative(true)
+            .setDelayStartMillis(DueRecords.toQueueMillis(nowMillis))
+            .build());
+  }
+
+  private static <I> Timer createTimer(String id, Instant dueTime, Command<I, ?> command, I input) {
+    byte[] encodedInput = command.getInputCodec().encode(input);
+    return new Timer(
+        id, dueTime, command.getName(), command.getVersion(), encodedInput, 0, "", dueTime);
   }
 
   @Override
@@ -87,37 +103,48 @@ class StateTransaction extends StateReader implements Transaction {
 
   @Override
   public <M> boolean enqueue(Outbox<M, ?> outbox, String id, M message) {
-    if (DueTable.OUTBOX.find(overlay, id) != null) {
+    if (OutboxRecords.findEntry(overlay, outbox.name(), id) != null) {
       return false;
     }
-    byte[] encodedMessage = outbox.messageCodec().encode(message);
+    byte[] encoded = outbox.messageCodec().encode(message);
     Instant now = getTime();
-    putOutboxEntry(new OutboxEntry(id, outbox.name(), encodedMessage, now, 0, null, now, ""));
+    var entry =
+        new OutboxEntry(id, outbox.name(), outbox.version(), encoded, now, 0, null, now, "");
+    putOutboxEntry(entry, DueRecords.toQueueMillis(nowMillis));
     return true;
   }
 
   @Override
-  public boolean cancelOutboxEntry(String id) {
-    boolean exists = DueTable.OUTBOX.find(overlay, id) != null;
+  public boolean cancelOutboxEntry(Outbox<?, ?> outbox, String id) {
+    boolean exists = OutboxRecords.findEntry(overlay, outbox.name(), id) != null;
     if (exists) {
-      setStoredOutboxEntry(id, null);
+      removeStoredOutboxEntry(outbox.name(), id);
     }
     return exists;
   }
 
   @Override
+  public boolean cancelOutboxEntry(String id) {
+    List<StoredOutboxEntry> entries = OutboxRecords.findEntries(overlay, id);
+    entries.forEach(entry -> removeStoredOutboxEntry(entry.getOutbox(), id));
+    return !entries.isEmpty();
+  }
+
+  @Override
+  public boolean retryOutboxEntry(Outbox<?, ?> outbox, String id) {
+    StoredOutboxEntry entry = OutboxRecords.findEntry(overlay, outbox.name(), id);
+    if (entry != null) {
+      putStoredOutboxEntry(id, OutboxTransitions.retryEntry(entry, nowMillis));
+    }
+    return entry != null;
+  }
+
+  @Override
   public boolean retryOutboxEntry(String id) {
-    StoredOutboxEntry entry = DueTable.OUTBOX.find(overlay, id);
-    if (entry == null) {
-      return false;
-    }
-    StoredOutboxEntry.Builder retried =
-        entry.toBuilder().setNextAttemptMillis(DueRecords.toQueueMillis(nowMillis));
-    if (entry.getNextAttemptMillis() == 0) {
-      retried.clearFirstAttemptMillis();
-    }
-    setStoredOutboxEntry(id, retried.build());
-    return true;
+    List<StoredOutboxEntry> entries = OutboxRecords.findEntries(overlay, id);
+    entries.forEach(
+        entry -> putStoredOutboxEntry(id, OutboxTransitions.retryEntry(entry, nowMillis)));
+    return !entries.isEmpty();
   }
 
   @Override
@@ -133,14 +160,26 @@ class StateTransaction extends StateReader implements Transaction {
   }
 
   final void putTimer(Timer timer) {
-    checkValueSize("timer input", timer.input());
-    setStoredTimer(timer.id(), DueRecords.encodeTimer(timer));
+    putTimer(timer.id(), DueRecords.encodeTimer(timer));
+  }
+
+  private void putTimer(String id, StoredTimer timer) {
+    checkSize("timer input", timer.getInput().size(), Limits.MAX_VALUE_BYTES);
+    setStoredTimer(id, timer);
     checkWriteSize();
   }
 
   final void putOutboxEntry(OutboxEntry entry) {
+    putOutboxEntry(entry, /* delayStartMillis= */ 0);
+  }
+
+  private void putOutboxEntry(OutboxEntry entry, long delayStartMillis) {
     checkValueSize("outbox message", entry.message());
-    setStoredOutboxEntry(entry.id(), DueRecords.encodeOutboxEntry(entry, getVersion()));
+    putStoredOutboxEntry(
+        entry.id(),
+        DueRecords.encodeOutboxEntry(entry, getVersion()).toBuilder()
+            .setDelayStartMillis(delayStartMillis)
+            .build());
     checkWriteSize();
   }
 
@@ -149,8 +188,13 @@ class StateTransaction extends StateReader implements Transaction {
     dueTimeChanged = true;
   }
 
-  final void setStoredOutboxEntry(String id, @Nullable StoredOutboxEntry entry) {
-    DueTable.OUTBOX.set(overlay, id, entry);
+  final void putStoredOutboxEntry(String id, StoredOutboxEntry entry) {
+    OutboxRecords.setEntry(overlay, entry.getOutbox(), id, entry);
+    dueTimeChanged = true;
+  }
+
+  final void removeStoredOutboxEntry(String outbox, String id) {
+    OutboxRecords.setEntry(overlay, outbox, id, null);
     dueTimeChanged = true;
   }
 
@@ -162,12 +206,25 @@ class StateTransaction extends StateReader implements Transaction {
     if (isPaused()) {
       return 0;
     }
-    Due timer = DueTable.TIMERS.findEarliest(overlay);
-    Due entry = DueTable.OUTBOX.findEarliest(overlay);
+    Position timer = DueTable.TIMERS.findEarliest(overlay);
+    Position entry = DueTable.OUTBOX.findEarliest(overlay);
     if (timer == null) {
-      return entry == null ? 0 : entry.dueMillis();
+      return entry == null ? 0 : entry.millis();
     }
-    return entry == null ? timer.dueMillis() : Math.min(timer.dueMillis(), entry.dueMillis());
+    return entry == null ? timer.millis() : Math.min(timer.millis(), entry.millis());
+  }
+
+  /** Returns the key's latest start of a delay after this transaction, or 0. May miss a page. */
+  final long computeDelayStartMillis() {
+    if (!dueTimeChanged) {
+      return state.getDelayStartMillis();
+    }
+    if (isPaused()) {
+      return 0;
+    }
+    Position timer = DueTable.TIMERS.findLatestDelayStart(overlay);
+    Position entry = DueTable.OUTBOX.findLatestDelayStart(overlay);
+    return Math.max(timer == null ? 0 : timer.millis(), entry == null ? 0 : entry.millis());
   }
 
   /**

@@ -19,6 +19,8 @@ final class StoredNames {
 
   static final String TIMER_QUEUE_PREFIX = "\0c";
   static final String OUTBOX_QUEUE_PREFIX = "\0d";
+  static final String TIMER_DELAY_PREFIX = "\0e";
+  static final String OUTBOX_DELAY_PREFIX = "\0f";
   static final String OUTBOX_PREFIX = "\0o";
   static final String TIMER_PREFIX = "\0t";
 

@@ -38,7 +38,7 @@ final class TimerRunner {
   }
 
   /** Applies one write for the timer {@code due}, or returns false after a page miss. */
-  boolean fire(StateTransaction transaction, DueTable.Due due, PagePins pins) {
+  boolean fire(StateTransaction transaction, TimeIndex.Position due, PagePins pins) {
     String id = due.id();
     StoredTimer timer = DueTable.TIMERS.getQueued(transaction.overlay, due);
     var command = commands.find(timer.getCommand(), timer.getCommandVersion());
@@ -73,6 +73,7 @@ final class TimerRunner {
         timer.toBuilder()
             .setFailureCount(timer.getFailureCount() + 1)
             .setLastError(Writes.truncateError(error))
+            .setDelayStartMillis(DueRecords.toQueueMillis(transaction.nowMillis))
             .setNextAttemptMillis(transaction.nowMillis + backoffMillis)
             .build());
     Writes.applyBookkeeping(postponement);

@@ -37,6 +37,7 @@ final class Writes {
         return null;
       }
       long nextDueMillis = transaction.computeNextDueMillis();
+      long delayStartMillis = transaction.computeDelayStartMillis();
       List<Mutation> mutations = transaction.overlay.getMutations();
       transaction.checkWriteSize();
       String violation = transaction.state.findLimitViolation(mutations, result, pins);
@@ -46,6 +47,7 @@ final class Writes {
       List<StoredRequest> requests =
           request == null ? List.of() : List.of(StoredRequest.of(request, result));
       transaction.state.applyWrite(mutations, requests, transaction.nowMillis, nextDueMillis);
+      transaction.state.setDelayStartMillis(delayStartMillis);
       return result;
     } finally {
       transaction.close();
@@ -55,8 +57,10 @@ final class Writes {
   /** Applies a change of a timer or outbox entry, which must succeed even on a full key. */
   static void applyBookkeeping(StateTransaction transaction) {
     long nextDueMillis = transaction.computeNextDueMillis();
+    long delayStartMillis = transaction.computeDelayStartMillis();
     transaction.state.applyWrite(
         transaction.overlay.getMutations(), List.of(), transaction.nowMillis, nextDueMillis);
+    transaction.state.setDelayStartMillis(delayStartMillis);
   }
 
   /** Bounds application text that is stored or sent. */

@@ -28,6 +28,15 @@ public interface KeyState {
   long getNextDueMillis();
 
   /**
+   * Returns the latest start of a pending delay in epoch milliseconds, or 0 if there is none. It
+   * tells the holder, without a page load, whether a step of the clock has prolonged a delay.
+   */
+  long getDelayStartMillis();
+
+  /** Sets {@link #getDelayStartMillis}, as part of the latest {@link #applyWrite}. */
+  void setDelayStartMillis(long delayStartMillis);
+
+  /**
    * Returns the merged writes after {@code afterVersion}, which is at least the base version, in
    * time proportional to the size of the result.
    */

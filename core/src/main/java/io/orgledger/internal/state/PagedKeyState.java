@@ -36,6 +36,7 @@ final class PagedKeyState implements KeyState {
   private long baseVersion;
   private long version;
   private long nextDueMillis;
+  private long delayStartMillis;
 
   /** The key's age at its latest write. Time between holders does not count. */
   private long ageSeconds;
@@ -74,6 +75,7 @@ final class PagedKeyState implements KeyState {
   private void advanceTo(Delta delta) {
     version = delta.getLastVersion();
     nextDueMillis = delta.getNextDueMillis();
+    delayStartMillis = delta.getDelayStartMillis();
     ageSeconds = delta.getAgeSeconds();
     ageOriginNanos = context.scheduler.getEventNanos() - ageSeconds * NANOS_PER_SECOND;
   }
@@ -86,6 +88,16 @@ final class PagedKeyState implements KeyState {
   @Override
   public long getNextDueMillis() {
     return nextDueMillis;
+  }
+
+  @Override
+  public long getDelayStartMillis() {
+    return delayStartMillis;
+  }
+
+  @Override
+  public void setDelayStartMillis(long delayStartMillis) {
+    this.delayStartMillis = delayStartMillis;
   }
 
   @Override
@@ -125,6 +137,7 @@ final class PagedKeyState implements KeyState {
     output.writeVarintField(Delta.AGE_SECONDS_FIELD_NUMBER, ageSeconds);
     output.writeVarintField(
         Delta.CLEARED_FIELD_NUMBER, entries.isClearedAfter(afterVersion) ? 1 : 0);
+    output.writeVarintField(Delta.DELAY_START_MILLIS_FIELD_NUMBER, delayStartMillis);
   }
 
   @Override
@@ -149,6 +162,7 @@ final class PagedKeyState implements KeyState {
     return Delta.newBuilder()
         .setLastVersion(version)
         .setNextDueMillis(nextDueMillis)
+        .setDelayStartMillis(delayStartMillis)
         .setAgeSeconds(ageSeconds);
   }
 

@@ -67,6 +67,7 @@ final class RunnerFixture implements Scheduler {
           });
   private ApplicationRunner runner;
   private long nanos;
+  private Duration clockOffset = Duration.ZERO;
   private long taskCount;
 
   private record Task(long dueNanos, long number, Runnable action) {}
@@ -120,7 +121,8 @@ final class RunnerFixture implements Scheduler {
   /** Fires and saves what is due, as the engine does, and returns the number of writes. */
   int fireDueTimers() {
     int count = 0;
-    while (state.getNextDueMillis() != 0 && state.getNextDueMillis() <= getWallMillis()) {
+    while (Delays.isInFuture(state.getDelayStartMillis(), getWallMillis())
+        || (state.getNextDueMillis() != 0 && state.getNextDueMillis() <= getWallMillis())) {
       Completed completed = fireTimer();
       if (completed.response().getStatus() != Response.Status.STATUS_SAVED) {
         break;
@@ -148,7 +150,12 @@ final class RunnerFixture implements Scheduler {
   }
 
   Instant getTime() {
-    return START_TIME.plusNanos(nanos);
+    return START_TIME.plusNanos(nanos).plus(clockOffset);
+  }
+
+  /** Moves the wall clock only. */
+  void stepClock(Duration step) {
+    clockOffset = clockOffset.plus(step);
   }
 
   private void open(Snapshot snapshot) {

@@ -73,6 +73,9 @@ final class SnapshotFormat {
         .putText("message", encodeBytes(entry.message()))
         .putNumber("attempt_count", entry.attemptCount())
         .putText("last_error", entry.lastError());
+    if (entry.messageVersion() != 1) {
+      json.putNumber("message_version", entry.messageVersion());
+    }
     putTime(json, "enqueue_ms", entry.enqueueTime());
     putTime(json, "first_attempt_ms", entry.firstAttemptTime());
     putTime(json, "next_attempt_ms", entry.nextAttemptTime());
@@ -160,6 +163,7 @@ final class SnapshotFormat {
     return new OutboxEntry(
         item.getText("outbox_entry"),
         item.getText("outbox"),
+        item.has("message_version") ? Math.toIntExact(item.getInteger("message_version")) : 1,
         decodeBytes(item, "message"),
         getTime(item, "enqueue_ms"),
         Math.toIntExact(item.getInteger("attempt_count")),

@@ -1,0 +1,171 @@
+package io.orgledger.internal.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.api.Application;
+import io.orgledger.api.Codec;
+import io.orgledger.api.Command;
+import io.orgledger.api.Empty;
+import io.orgledger.api.Outbox;
+import io.orgledger.api.OutboxEntry;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ClockStepTest {
+  private static final Duration DAY = Duration.ofDays(1);
+  private static final Duration SECOND = Duration.ofSeconds(1);
+  private static final Outbox<Empty, Empty> NOTICES =
+      Outbox.of("notices", Codec.EMPTY, Codec.EMPTY, (transaction, id, message, answer) -> {});
+  private static final Command<Empty, Long> COUNT =
+      Command.of(
+          "count",
+          1,
+          Codec.EMPTY,
+          Codec.LONG,
+          (transaction, none) -> {
+            if (transaction.get("broken") != null) {
+              throw new IllegalStateException("broken");
+            }
+            return transaction.add("runs", 1);
+          });
+
+  private int attemptCount;
+  private final RunnerFixture fixture =
+      new RunnerFixture(
+          Application.newBuilder()
+              .addCommand(COUNT)
+              .addOutbox(
+                  NOTICES,
+                  delivery -> {
+                    attemptCount++;
+                    return CompletableFuture.failedFuture(new IOException("refused"));
+                  }));
+
+  @Test
+  void deliversAnEntryThatWasEnqueuedWhileTheClockWasAhead() {
+    fixture.stepClock(DAY);
+    enqueueNotice();
+    fixture.reopenCold();
+    stepAndFire(DAY.negated());
+
+    assertThat(attemptCount).isEqualTo(1);
+  }
+
+  @Test
+  void endsABackoffOnTimeAfterTheClockWasAhead() {
+    enqueueNotice();
+    fixture.fireDueTimers();
+    stepAndFire(Duration.ofHours(5));
+    stepAndFire(Duration.ofHours(-5));
+    advanceAndFire(SECOND);
+    assertThat(attemptCount).isEqualTo(2);
+
+    advanceAndFire(SECOND);
+    assertThat(attemptCount).isEqualTo(3);
+  }
+
+  @Test
+  void unparksAnEntryThatAClockStepParked() {
+    enqueueNotice();
+    fixture.fireDueTimers();
+    stepAndFire(DAY);
+    assertThat(findNotice().isParked()).isTrue();
+
+    stepAndFire(DAY.negated());
+    assertThat(attemptCount).isEqualTo(2);
+  }
+
+  @Test
+  void goesOnDeliveringWhenTheClockStepsBackAndReturns() {
+    enqueueNotice();
+    fixture.fireDueTimers();
+    stepAndFire(DAY.negated());
+    advanceAndFire(SECOND);
+    assertThat(attemptCount).isEqualTo(2);
+
+    stepAndFire(DAY);
+    assertThat(attemptCount).isEqualTo(3);
+  }
+
+  @Test
+  void parksForGoodTwentyHoursAfterAFirstAttemptWhoseClockWasAhead() {
+    fixture.stepClock(DAY);
+    enqueueNotice();
+    fixture.fireDueTimers();
+    stepAndFire(DAY.negated());
+    Instant start = fixture.getTime();
+    while (!findNotice().isParked()) {
+      advanceAndFire(Duration.between(fixture.getTime(), findNotice().nextAttemptTime()));
+    }
+    assertThat(Duration.between(start, fixture.getTime())).isEqualTo(Duration.ofHours(20));
+
+    stepAndFire(Duration.ofHours(-10));
+    assertThat(findNotice().isParked()).isTrue();
+  }
+
+  @Test
+  void endsTheBackoffOfATimerOnTimeButNotBeforeItsDueTime() {
+    Instant start = fixture.getTime();
+    fixture.write(
+        transaction -> {
+          transaction.add("broken", 1);
+          transaction.setTimer("due", start, COUNT, Empty.INSTANCE);
+          transaction.setTimer("later", start.plusSeconds(60), COUNT, Empty.INSTANCE);
+        });
+    stepAndFire(DAY);
+    fixture.write(transaction -> transaction.delete("broken"));
+    stepAndFire(DAY.negated());
+
+    advanceAndFire(SECOND);
+    assertThat(readRunCount()).isEqualTo(1);
+    advanceAndFire(Duration.ofSeconds(59));
+    assertThat(readRunCount()).isEqualTo(2);
+  }
+
+  @Test
+  void keepsTheDelayOfARelativeTimerAndTheTimeOfAFixedOne() {
+    fixture.stepClock(DAY);
+    fixture.write(
+        transaction -> {
+          transaction.setTimerAfter("relative", Duration.ofSeconds(2), COUNT, Empty.INSTANCE);
+          transaction.setTimer("fixed", transaction.getTime(), COUNT, Empty.INSTANCE);
+          transaction.setPaused(true);
+        });
+    stepAndFire(DAY.negated());
+    fixture.write(transaction -> transaction.setPaused(false));
+    fixture.fireDueTimers();
+
+    advanceAndFire(SECOND);
+    assertThat(readRunCount()).isZero();
+    advanceAndFire(SECOND);
+    assertThat(readRunCount()).isEqualTo(1);
+    advanceAndFire(DAY);
+    assertThat(readRunCount()).isEqualTo(2);
+    assertThat(fixture.state.getDelayStartMillis()).isZero();
+  }
+
+  private void stepAndFire(Duration step) {
+    fixture.stepClock(step);
+    fixture.fireDueTimers();
+  }
+
+  private void advanceAndFire(Duration duration) {
+    fixture.advance(duration);
+    fixture.fireDueTimers();
+  }
+
+  private void enqueueNotice() {
+    fixture.write(transaction -> transaction.enqueue(NOTICES, "a", Empty.INSTANCE));
+  }
+
+  private OutboxEntry findNotice() {
+    return fixture.read(view -> view.findOutboxEntry("a"));
+  }
+
+  private long readRunCount() {
+    return fixture.read(view -> view.getLong("runs"));
+  }
+}
