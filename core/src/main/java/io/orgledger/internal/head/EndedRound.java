@@ -2,6 +2,7 @@ package io.orgledger.internal.head;
 
 import io.orgledger.internal.log.LogImage;
 import io.orgledger.internal.log.LogReader;
+import io.orgledger.internal.log.RecordQuery;
 import io.orgledger.internal.log.RecordReads;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Head;
@@ -102,7 +103,7 @@ public final class EndedRound {
       StoreClient store,
       Consumer<EndedRound> onEnded,
       Runnable onFailure) {
-    LogReader.RecordQuery query = stored.getRecordQuery();
+    RecordQuery query = stored.getRecordQuery();
     RecordReads reads = new RecordReads(stored.head().getLogId(), store);
     reads.addQuery(query, locations);
     reads.start(

@@ -1,6 +1,6 @@
 package io.orgledger.internal.head;
 
-import io.orgledger.internal.log.LogReader;
+import io.orgledger.internal.log.RecordQuery;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.Offer;
@@ -32,8 +32,8 @@ public record StoredHead(Head head, String etag) {
   }
 
   /** Returns the query for the records that follow this head's snapshot. */
-  public LogReader.RecordQuery getRecordQuery() {
-    return new LogReader.RecordQuery(head.getKey(), head.getRound(), getBaseVersion(head));
+  public RecordQuery getRecordQuery() {
+    return new RecordQuery(head.getKey(), head.getRound(), getBaseVersion(head));
   }
 
   static long getBaseVersion(Head head) {

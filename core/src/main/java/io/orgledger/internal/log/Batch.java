@@ -2,7 +2,7 @@ package io.orgledger.internal.log;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.WireBuffer;
-import io.orgledger.internal.proto.Listing;
+import io.orgledger.internal.log.ListedKey.EncodedRecord;
 import io.orgledger.internal.proto.RecordBatch;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,18 +14,6 @@ final class Batch {
 
   private final WireBuffer buffer;
   private final List<EncodedRecord> records;
-
-  /** The position of a record in {@code buffer}, and the fields that a run's index repeats. */
-  record EncodedRecord(
-      ListedKey key,
-      long keyHash,
-      Listing listing,
-      long afterVersion,
-      long lastVersion,
-      long nextDueMillis,
-      WireBuffer buffer,
-      int offset,
-      int length) {}
 
   Batch(int expectedKeyCount) {
     buffer = new WireBuffer(expectedKeyCount * TYPICAL_RECORD_BYTES);

@@ -7,7 +7,6 @@ import static java.util.Objects.requireNonNull;
 import io.orgledger.internal.base.Prefetcher;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.base.WireBuffer;
-import io.orgledger.internal.log.Batch.EncodedRecord;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Listing;
 import io.orgledger.internal.proto.LogRecord;
@@ -58,6 +57,18 @@ public final class ListedKey {
   private int draftOffset;
   private int draftLength;
   private long draftVersion;
+
+  /** The position of a record in {@code buffer}, and the fields that a run's index repeats. */
+  record EncodedRecord(
+      ListedKey key,
+      long keyHash,
+      Listing listing,
+      long afterVersion,
+      long lastVersion,
+      long nextDueMillis,
+      WireBuffer buffer,
+      int offset,
+      int length) {}
 
   private record Waiter(long version, Runnable callback) {}
 

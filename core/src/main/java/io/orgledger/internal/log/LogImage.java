@@ -27,29 +27,17 @@ import org.jspecify.annotations.Nullable;
 /** One version of a stored log: its root, and the indexes of that root's runs. */
 public final class LogImage {
   /** Records overlap and repeat, so the most advanced one tells a key's listing. */
-  private static final Comparator<Fragment> PROGRESS_ORDER =
-      Comparator.comparingLong(Fragment::round)
-          .thenComparingLong(Fragment::lastVersion)
-          .thenComparing(Fragment::listing);
+  private static final Comparator<RecordFragment> PROGRESS_ORDER =
+      Comparator.comparingLong(RecordFragment::round)
+          .thenComparingLong(RecordFragment::lastVersion)
+          .thenComparing(RecordFragment::listing);
 
   private static final int PARSED_BYTES_PER_BYTE = 3;
 
   private final Root root;
   private final String etag;
   private final List<RunDirectory> runs;
-  private final Map<String, List<Fragment>> rootFragments = new HashMap<>();
-
-  /** One record of a key: either {@code delta} from the root, or a byte range of a run. */
-  record Fragment(
-      String key,
-      long round,
-      Listing listing,
-      long lastVersion,
-      long nextDueMillis,
-      @Nullable Delta delta,
-      long runId,
-      long offset,
-      int length) {}
+  private final Map<String, List<RecordFragment>> rootFragments = new HashMap<>();
 
   /** The highest round of a key that the log has a record of. */
   public record KeyListing(
@@ -65,7 +53,7 @@ public final class LogImage {
         rootFragments
             .computeIfAbsent(record.getKey(), unused -> new ArrayList<>(1))
             .add(
-                new Fragment(
+                new RecordFragment(
                     record.getKey(),
                     record.getRound(),
                     record.getListing(),
@@ -147,9 +135,9 @@ public final class LogImage {
   }
 
   /** Returns the root's deltas and the ranges of runs that hold the writes of {@code query}. */
-  public RecordLocations.Builder locateRecords(LogReader.RecordQuery query) {
+  public RecordLocations.Builder locateRecords(RecordQuery query) {
     RecordLocations.Builder locations = RecordLocations.newBuilder();
-    for (Fragment fragment : getFragments(query.key())) {
+    for (RecordFragment fragment : getFragments(query.key())) {
       long version = fragment.lastVersion();
       if (fragment.round() != query.round() || version <= query.afterVersion()) {
         continue;
@@ -171,8 +159,8 @@ public final class LogImage {
     return locations;
   }
 
-  private List<Fragment> getFragments(String key) {
-    List<Fragment> fragments = new ArrayList<>(rootFragments.getOrDefault(key, List.of()));
+  private List<RecordFragment> getFragments(String key) {
+    List<RecordFragment> fragments = new ArrayList<>(rootFragments.getOrDefault(key, List.of()));
     long keyHash = Text.computeHash(key);
     runs.forEach(run -> run.collectFragments(key, keyHash, fragments));
     return fragments;

@@ -32,9 +32,6 @@ public final class LogReader {
   private @Nullable LogImage image;
   private boolean refreshing;
 
-  /** The writes of one round of one key after a version. */
-  public record RecordQuery(String key, long round, long afterVersion) {}
-
   /** The outcome of a read. */
   public sealed interface Result {}
 

@@ -1,7 +1,6 @@
 package io.orgledger.internal.log;
 
 import com.google.protobuf.ByteString;
-import io.orgledger.internal.log.LogReader.RecordQuery;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.LogRecord;
 import io.orgledger.internal.proto.RecordLocationsOrBuilder;

@@ -3,7 +3,7 @@ package io.orgledger.internal.log;
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Prefetcher;
 import io.orgledger.internal.base.WireBuffer;
-import io.orgledger.internal.log.Batch.EncodedRecord;
+import io.orgledger.internal.log.ListedKey.EncodedRecord;
 import io.orgledger.internal.proto.Listing;
 import io.orgledger.internal.proto.RunIndex;
 import io.orgledger.internal.store.ObjectFormat;

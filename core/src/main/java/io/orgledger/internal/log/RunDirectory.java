@@ -3,7 +3,6 @@ package io.orgledger.internal.log;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import io.orgledger.internal.log.LogImage.Fragment;
 import io.orgledger.internal.proto.Listing;
 import io.orgledger.internal.proto.RunIndex;
 import io.orgledger.internal.store.CorruptObjectException;
@@ -58,7 +57,7 @@ final class RunDirectory {
     return index.getKeys().substring(keyOffsets[entry], keyOffsets[entry + 1]).toStringUtf8();
   }
 
-  void collectFragments(String key, long keyHash, List<Fragment> fragments) {
+  void collectFragments(String key, long keyHash, List<RecordFragment> fragments) {
     int entry = Collections.binarySearch(index.getKeyHashesList(), keyHash);
     while (entry > 0 && index.getKeyHashes(entry - 1) == keyHash) {
       entry--;
@@ -68,7 +67,7 @@ final class RunDirectory {
         entry++) {
       if (getKey(entry).equals(key)) {
         fragments.add(
-            new Fragment(
+            new RecordFragment(
                 key,
                 index.getRounds(entry),
                 requireNonNull(Listing.forNumber(index.getListings(entry))),

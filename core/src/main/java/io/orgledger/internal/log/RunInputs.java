@@ -1,6 +1,6 @@
 package io.orgledger.internal.log;
 
-import io.orgledger.internal.log.Batch.EncodedRecord;
+import io.orgledger.internal.log.ListedKey.EncodedRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

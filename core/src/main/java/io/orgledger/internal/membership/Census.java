@@ -1,6 +1,6 @@
 package io.orgledger.internal.membership;
 
-import static io.orgledger.internal.membership.MembershipContext.NEVER;
+import static io.orgledger.internal.membership.TickClock.NEVER;
 
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Reachability;
@@ -15,7 +15,9 @@ final class Census {
   private static final int SETTLE_TICKS = 4;
   private static final int REACHED_TICKS = 25;
 
-  private final MembershipContext context;
+  private final TickClock clock;
+  private final LocalMember localMember;
+  private final MemberTable table;
   private final Overlay overlay;
   private final PeerLinks links;
   private final long startTick;
@@ -24,11 +26,18 @@ final class Census {
   private long lastPingTick = NEVER;
   private long lastGrowthTick;
 
-  Census(MembershipParts parts) {
-    context = parts.context();
-    overlay = parts.overlay();
-    links = parts.links();
-    startTick = context.tick;
+  Census(
+      TickClock clock,
+      LocalMember localMember,
+      MemberTable table,
+      Overlay overlay,
+      PeerLinks links) {
+    this.clock = clock;
+    this.localMember = localMember;
+    this.table = table;
+    this.overlay = overlay;
+    this.links = links;
+    startTick = clock.getTick();
   }
 
   Reachability getReachability() {
@@ -37,17 +46,17 @@ final class Census {
 
   /** Returns whether the first pings have had time to be answered. */
   boolean hasAnswers() {
-    return context.tick > startTick;
+    return clock.getTick() > startTick;
   }
 
   /** Returns whether all members were asked, and the count has stopped growing. */
   boolean isSettled() {
-    return isComplete() && context.getTicksSince(lastGrowthTick) >= SETTLE_TICKS;
+    return isComplete() && clock.getTicksSince(lastGrowthTick) >= SETTLE_TICKS;
   }
 
   /** Returns whether the count can be low only because members are unreachable, not by sampling. */
   boolean isUnbiased() {
-    return context.table.getRing().size() - 1 <= SAMPLE_SIZE || isSettled();
+    return table.getRing().size() - 1 <= SAMPLE_SIZE || isSettled();
   }
 
   /** Asks all members from the next update on. */
@@ -55,22 +64,22 @@ final class Census {
     if (!isComplete()) {
       memberLimit = Integer.MAX_VALUE;
       lastPingTick = NEVER;
-      lastGrowthTick = context.tick + 1;
+      lastGrowthTick = clock.getTick() + 1;
     }
   }
 
   /** Runs at most once per tick. */
   void updateCount(boolean reportsPartition) {
-    boolean isPingDue = context.getTicksSince(lastPingTick) >= PING_INTERVAL_TICKS;
+    boolean isPingDue = clock.getTicksSince(lastPingTick) >= PING_INTERVAL_TICKS;
     if (isPingDue) {
-      lastPingTick = context.tick;
+      lastPingTick = clock.getTick();
     }
-    long oldestAckTick = Math.max(startTick, context.tick - REACHED_TICKS);
-    long selfLogId = context.getSelf().logId();
+    long oldestAckTick = Math.max(startTick, clock.getTick() - REACHED_TICKS);
+    long selfLogId = localMember.getMember().logId();
     int memberCount = 1;
     long lowestLogId = selfLogId;
     Member member = overlay.findNextMember(selfLogId, /* ascending= */ true);
-    int askedCount = Math.min(memberLimit, context.table.getRing().size() - 1);
+    int askedCount = Math.min(memberLimit, table.getRing().size() - 1);
     for (int index = 0; index < askedCount && member != null; index++) {
       Link link = links.getLink(member);
       if (isPingDue) {
@@ -83,13 +92,13 @@ final class Census {
       member = overlay.findNextMember(member.logId(), /* ascending= */ true);
     }
     if (memberCount > reachability.getMemberCount()) {
-      lastGrowthTick = context.tick;
+      lastGrowthTick = clock.getTick();
     }
     reachability =
         Reachability.newBuilder().setMemberCount(memberCount).setLowestLogId(lowestLogId).build();
   }
 
   private boolean isComplete() {
-    return memberLimit >= context.table.getRing().size() - 1;
+    return memberLimit >= table.getRing().size() - 1;
   }
 }

@@ -1,9 +1,11 @@
 package io.orgledger.internal.membership;
 
-import static io.orgledger.internal.membership.MembershipContext.NEVER;
-import static io.orgledger.internal.membership.MembershipContext.PING_INTERVAL_TICKS;
+import static io.orgledger.internal.membership.TickClock.NEVER;
+import static io.orgledger.internal.membership.TickClock.PING_INTERVAL_TICKS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.placement.Member;
 import java.util.Collection;
 import java.util.HashMap;
@@ -37,10 +39,15 @@ final class FailureDetector {
   private static final int MUTUAL_PING_TICKS = 10;
   private static final int MAX_CONCURRENT_READ_COUNT = 64;
 
-  private final MembershipContext context;
+  private final Scheduler scheduler;
+  private final TickClock clock;
+  private final LocalMember localMember;
+  private final MemberTable table;
+  private final Metrics metrics;
+  private final LogSealer sealer;
+  private final LivenessChallenge challenge;
   private final Overlay overlay;
   private final PeerLinks links;
-  private final MembershipParts parts;
   private final StoreHealth health;
   private final Map<Long, RootWatch> watches = new LinkedHashMap<>();
 
@@ -50,17 +57,29 @@ final class FailureDetector {
   private final long nonMonitorDelayTicks;
   private long lastExtensionTick = NEVER;
 
-  FailureDetector(MembershipParts parts, StoreHealth health) {
-    this.parts = parts;
-    context = parts.context();
-    overlay = parts.overlay();
-    links = parts.links();
+  FailureDetector(
+      Scheduler scheduler,
+      TickClock clock,
+      LocalMember localMember,
+      MemberTable table,
+      Metrics metrics,
+      Overlay overlay,
+      PeerLinks links,
+      LogSealer sealer,
+      LivenessChallenge challenge,
+      StoreHealth health) {
+    this.scheduler = scheduler;
+    this.clock = clock;
+    this.localMember = localMember;
+    this.table = table;
+    this.metrics = metrics;
+    this.overlay = overlay;
+    this.links = links;
+    this.sealer = sealer;
+    this.challenge = challenge;
     this.health = health;
     nonMonitorDelayTicks =
-        context
-            .scheduler
-            .getRandom()
-            .nextLong(NON_MONITOR_DELAY_TICKS, 2 * NON_MONITOR_DELAY_TICKS);
+        scheduler.getRandom().nextLong(NON_MONITOR_DELAY_TICKS, 2 * NON_MONITOR_DELAY_TICKS);
   }
 
   Collection<RootWatch> getWatches() {
@@ -73,23 +92,23 @@ final class FailureDetector {
   }
 
   boolean isSilent(Link link) {
-    return link.refused || link.getSilentTicks(context.tick) >= context.suspicionTicks;
+    return link.refused || link.getSilentTicks(clock.getTick()) >= clock.suspicionTicks;
   }
 
   /** See {@link Membership#isSuspected}. A tick earlier than a watch, since it seals nothing. */
   boolean isSuspected(long logId) {
-    Member member = context.table.getRing().get(logId);
+    Member member = table.getRing().get(logId);
     if (member == null || health.isCommitStalled()) {
       return false;
     }
     Link link = links.getLink(member);
-    return link.getSilentTicks(context.tick) >= context.suspicionTicks - 1
+    return link.getSilentTicks(clock.getTick()) >= clock.suspicionTicks - 1
         || (link.commitStalled && !link.storeAnswering && !health.hasRecentFailure());
   }
 
   /** Monitors past the members of a losing side, so that all their seals are seen at once. */
   void extendMonitoring() {
-    lastExtensionTick = context.tick;
+    lastExtensionTick = clock.getTick();
   }
 
   Connectivity computeConnectivity() {
@@ -105,7 +124,7 @@ final class FailureDetector {
         silentCount++;
       } else if (link.commitStalled) {
         stalledCount++;
-      } else if (context.getTicksSince(link.lastAckTick) <= PING_INTERVAL_TICKS) {
+      } else if (clock.getTicksSince(link.lastAckTick) <= PING_INTERVAL_TICKS) {
         // An older ack, of a finger, may be from before an outage.
         committingCount++;
       }
@@ -129,7 +148,7 @@ final class FailureDetector {
     if (reportedWinner != null) {
       Link link = links.getLink(reportedWinner);
       links.monitor(link, PING_INTERVAL_TICKS, /* isNeighbor= */ false);
-      if (link.getSilentTicks(context.tick) > 0) {
+      if (link.getSilentTicks(clock.getTick()) > 0) {
         suspects.add(link);
       }
     }
@@ -152,7 +171,7 @@ final class FailureDetector {
     overlay
         .getPeers()
         .forEach(peer -> links.pingOnce(links.getLink(peer), /* reportsPartition= */ false));
-    context.schedule(
+    scheduler.schedule(
         (rank + 1) * REFUSAL_WAIT_NANOS,
         () -> {
           if (watch.equals(watches.get(logId)) && link.refused) {
@@ -164,10 +183,10 @@ final class FailureDetector {
 
   /** Pings the nearest members, and goes past dead ones, so that a mass failure takes one wave. */
   private void monitorRingSide(Set<Link> suspects, boolean ascending) {
-    long selfLogId = context.getSelf().logId();
+    long selfLogId = localMember.getMember().logId();
     long position = selfLogId;
     int aliveCount = 0;
-    boolean isExtended = context.getTicksSince(lastExtensionTick) <= PeerLinks.RECENT_ACK_TICKS;
+    boolean isExtended = clock.getTicksSince(lastExtensionTick) <= PeerLinks.RECENT_ACK_TICKS;
     int distanceLimit = isExtended ? PARTITION_DISTANCE_LIMIT : Overlay.NEIGHBORS_PER_SIDE;
     for (int distance = 0;
         distance < distanceLimit && aliveCount < Overlay.NEIGHBORS_PER_SIDE;
@@ -184,7 +203,7 @@ final class FailureDetector {
       }
       RootWatch watch = watches.get(position);
       if (isExtended) {
-        aliveCount += context.getTicksSince(link.lastAckTick) <= PeerLinks.RECENT_ACK_TICKS ? 1 : 0;
+        aliveCount += clock.getTicksSince(link.lastAckTick) <= PeerLinks.RECENT_ACK_TICKS ? 1 : 0;
       } else if (!isSilent(link) && link.commitStalled && !health.hasRecentFailure()) {
         // A member without the store cannot seal its own neighbors.
         distanceLimit++;
@@ -199,7 +218,7 @@ final class FailureDetector {
   }
 
   private void suspectAfterDelay(Set<Link> suspects, Link link) {
-    if (link.getSilentTicks(context.tick) >= nonMonitorDelayTicks) {
+    if (link.getSilentTicks(clock.getTick()) >= nonMonitorDelayTicks) {
       suspects.add(link);
     }
   }
@@ -233,13 +252,13 @@ final class FailureDetector {
   private RootWatch startWatch(Link link) {
     RootWatch watch = watches.get(link.logId);
     if (watch == null) {
-      long silenceStartTick = context.tick - link.getSilentTicks(context.tick);
+      long silenceStartTick = clock.getTick() - link.getSilentTicks(clock.getTick());
       boolean isMutual =
           (!isSilent(link) && link.commitStalled)
               || silenceStartTick - link.lastNeighborPingTick <= MUTUAL_PING_TICKS;
-      watch = new RootWatch(parts, health, this::findSealReason, link, isMutual);
+      watch = new RootWatch(clock, sealer, challenge, health, this::findSealReason, link, isMutual);
       watches.put(link.logId, watch);
-      context.metrics.getCounter("suspicions_total").increment();
+      metrics.getCounter("suspicions_total").increment();
     }
     return watch;
   }
@@ -260,12 +279,12 @@ final class FailureDetector {
             - link.sealWaitExtensionTicks
             - (rank < 0 ? 2 * Overlay.NEIGHBORS_PER_SIDE : rank);
     if (isSilent(link)) {
-      long waitTicks = watch.isMutual ? context.sealWaitTicks : parts.challenge().getAnswerTicks();
+      long waitTicks = watch.isMutual ? clock.sealWaitTicks : challenge.getAnswerTicks();
       return stalledTicks >= waitTicks ? LogSealer.Reason.SUSPECTED : null;
     }
     boolean isStoreImpaired = health.hasRecentFailure() || link.storeAnswering;
     return link.commitStalled
-            && stalledTicks >= (isStoreImpaired ? OUTAGE_SEAL_WAIT_TICKS : context.sealWaitTicks)
+            && stalledTicks >= (isStoreImpaired ? OUTAGE_SEAL_WAIT_TICKS : clock.sealWaitTicks)
         ? LogSealer.Reason.STORE_UNREACHABLE
         : null;
   }

@@ -1,9 +1,10 @@
 package io.orgledger.internal.membership;
 
-import static io.orgledger.internal.membership.MembershipContext.NEVER;
+import static io.orgledger.internal.membership.TickClock.NEVER;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.MemberRecord;
 import io.orgledger.internal.proto.MemberUpdates;
@@ -26,7 +27,9 @@ final class Gossip {
   private static final int MIN_SYNC_INTERVAL_TICKS = 10;
   private static final int MAX_MISMATCH_TICKS = 20;
 
-  private final MembershipContext context;
+  private final TickClock clock;
+  private final LocalMember localMember;
+  private final MemberTable table;
   private final Overlay overlay;
   private final PeerLinks links;
   private final Throttle flushThrottle;
@@ -40,18 +43,27 @@ final class Gossip {
   private long lastMatchTick = NEVER;
   private long lastSyncTick = NEVER;
 
-  Gossip(MembershipContext context, Overlay overlay, PeerLinks links) {
-    this.context = context;
+  Gossip(
+      Scheduler scheduler,
+      TickClock clock,
+      LocalMember localMember,
+      MemberTable table,
+      Metrics metrics,
+      Overlay overlay,
+      PeerLinks links) {
+    this.clock = clock;
+    this.localMember = localMember;
+    this.table = table;
     this.overlay = overlay;
     this.links = links;
-    flushThrottle = new Throttle(context, FLUSH_INTERVAL_NANOS, this::flushChanges);
-    syncCounter = context.metrics.getCounter("member_syncs_total");
-    context.table.addListener(this::onMemberChanged);
+    flushThrottle = new Throttle(scheduler, FLUSH_INTERVAL_NANOS, this::flushChanges);
+    syncCounter = metrics.getCounter("member_syncs_total");
+    table.addListener(this::onMemberChanged);
   }
 
   /** Announces this replica's new log, and asks the first peer that answers for the states. */
   void announceSelf() {
-    spreadChange(context.getSelf());
+    spreadChange(localMember.getMember());
     lastChangeTick = NEVER;
     lastSyncTick = NEVER;
     lastMatchTick = NEVER;
@@ -71,8 +83,8 @@ final class Gossip {
   /** Tells the process that wrote a sealed log about the seal, at most once per tick. */
   void notifySealedMember(Member member) {
     Link link = links.getLink(member);
-    if (link.lastCorrectionTick != context.tick) {
-      link.lastCorrectionTick = context.tick;
+    if (link.lastCorrectionTick != clock.getTick()) {
+      link.lastCorrectionTick = clock.getTick();
       sendUpdates(member, buildUpdates(MemberUpdates.Kind.GOSSIP, List.of(member)));
     }
   }
@@ -82,14 +94,14 @@ final class Gossip {
     if (overlay.getPeers().stream().noneMatch(member -> member.logId() == peer.logId())) {
       return;
     }
-    if (digest == context.table.getDigest()) {
-      lastMatchTick = context.tick;
-    } else if (context.getTicksSince(lastSyncTick) >= MIN_SYNC_INTERVAL_TICKS
-        && (context.getTicksSince(lastChangeTick) >= QUIET_TICKS
-            || context.getTicksSince(lastMatchTick) >= MAX_MISMATCH_TICKS)) {
-      lastSyncTick = context.tick;
+    if (digest == table.getDigest()) {
+      lastMatchTick = clock.getTick();
+    } else if (clock.getTicksSince(lastSyncTick) >= MIN_SYNC_INTERVAL_TICKS
+        && (clock.getTicksSince(lastChangeTick) >= QUIET_TICKS
+            || clock.getTicksSince(lastMatchTick) >= MAX_MISMATCH_TICKS)) {
+      lastSyncTick = clock.getTick();
       syncCounter.increment();
-      sendUpdates(peer, buildUpdates(MemberUpdates.Kind.SYNC_REQUEST, context.table.getMembers()));
+      sendUpdates(peer, buildUpdates(MemberUpdates.Kind.SYNC_REQUEST, table.getMembers()));
     }
   }
 
@@ -98,7 +110,7 @@ final class Gossip {
     for (MemberRecord record : updates.getMembersList()) {
       Member fact = MemberCodec.fromRecord(record);
       facts.add(fact);
-      context.table.merge(fact, MemberTable.Source.PEER);
+      table.merge(fact, MemberTable.Source.PEER);
       if (updates.getKind() == MemberUpdates.Kind.GOSSIP
           && unannouncedLogIds.contains(fact.logId())) {
         spreadChange(fact);
@@ -114,12 +126,12 @@ final class Gossip {
     Set<Long> mentionedLogIds = new HashSet<>();
     for (Member fact : facts) {
       mentionedLogIds.add(fact.logId());
-      Member known = context.table.findMember(fact.logId());
+      Member known = table.findMember(fact.logId());
       if (known != null && known.isLaterThan(fact)) {
         missing.add(known);
       }
     }
-    for (Member known : context.table.getMembers()) {
+    for (Member known : table.getMembers()) {
       if (!mentionedLogIds.contains(known.logId())) {
         missing.add(known);
       }
@@ -130,7 +142,7 @@ final class Gossip {
   }
 
   private void onMemberChanged(Member member, MemberTable.Source source) {
-    lastChangeTick = context.tick;
+    lastChangeTick = clock.getTick();
     if (source != MemberTable.Source.LISTING) {
       spreadChange(member);
     } else if (member.state() == Member.State.JOINED) {

@@ -1,16 +1,19 @@
 package io.orgledger.internal.membership;
 
-import static io.orgledger.internal.membership.MembershipContext.NEVER;
+import static io.orgledger.internal.membership.TickClock.NEVER;
 import static io.orgledger.internal.store.ObjectNames.formatLogId;
 import static java.util.Objects.requireNonNull;
 
+import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.base.ScopedScheduler;
 import io.orgledger.internal.network.Network;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.internal.store.StoreClient;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -53,7 +56,14 @@ public final class GossipMembership implements Membership {
 
   private record Fenced(RejoinGate gate) implements Phase {}
 
-  private final MembershipContext context;
+  private final Lifetime lifetime = new Lifetime();
+  private final Scheduler processScheduler;
+  private final Scheduler scheduler;
+  private final TickClock clock;
+  private final ObjectStore store;
+  private final Metrics metrics;
+  private final MembershipSettings settings;
+  private final LocalMember localMember;
   private final Network network;
   private final MemberTable table;
   private final ViewPublisher publisher;
@@ -61,7 +71,8 @@ public final class GossipMembership implements Membership {
   private final Gossip gossip;
   private final LogSealer sealer;
   private final MemberDirectory directory;
-  private final MembershipParts parts;
+  private final Overlay overlay;
+  private final LivenessChallenge challenge;
   private final MessageReceiver receiver;
   private final LocalHealth localHealth;
   private final List<Runnable> stopCallbacks = new ArrayList<>();
@@ -76,26 +87,45 @@ public final class GossipMembership implements Membership {
   private long lastFenceTick = NEVER;
 
   public GossipMembership(
-      Scheduler scheduler,
+      Scheduler processScheduler,
       Network network,
       ObjectStore store,
       Metrics metrics,
       MembershipSettings settings) {
     this.network = network;
-    context = new MembershipContext(scheduler, store, metrics, settings);
-    table = context.table;
-    publisher = new ViewPublisher(context, this::notifyViewChange);
-    Overlay overlay = new Overlay(context);
-    links = new PeerLinks(context, network, this::notifyMessageLoss, this::onRefused);
-    gossip = new Gossip(context, overlay, links);
-    sealer = new LogSealer(context, this::onLogSealed);
-    directory = new MemberDirectory(context, sealer, this::fail);
-    LivenessChallenge challenge = new LivenessChallenge(context, this::onChallenger);
-    parts = new MembershipParts(context, publisher, overlay, links, sealer, directory, challenge);
-    localHealth = new LocalHealth(context);
+    this.processScheduler = processScheduler;
+    this.store = store;
+    this.metrics = metrics;
+    this.settings = settings;
+    scheduler = new ScopedScheduler(processScheduler, lifetime);
+    clock = new TickClock(settings);
+    localMember = new LocalMember(settings.name(), settings.address());
+    table = new MemberTable();
+    StoreClient storeClient = new StoreClient(store, processScheduler, lifetime::isActive);
+    publisher = new ViewPublisher(scheduler, localMember, table, settings, this::notifyViewChange);
+    overlay = new Overlay(localMember, table);
+    links =
+        new PeerLinks(
+            clock, localMember, table, metrics, network, this::notifyMessageLoss, this::onRefused);
+    gossip = new Gossip(scheduler, clock, localMember, table, metrics, overlay, links);
+    sealer = new LogSealer(storeClient, table, settings, metrics, this::onLogSealed);
+    directory = new MemberDirectory(scheduler, storeClient, table, settings, sealer, this::fail);
+    challenge =
+        new LivenessChallenge(
+            scheduler,
+            lifetime,
+            clock,
+            store,
+            storeClient,
+            localMember,
+            metrics,
+            this::onChallenger);
+
+    localHealth = new LocalHealth(scheduler, clock);
     receiver =
         new MessageReceiver(
-            context,
+            lifetime,
+            table,
             links,
             gossip,
             publisher,
@@ -110,7 +140,7 @@ public final class GossipMembership implements Membership {
   public void start(Host host) {
     this.host = host;
     network.setListener(receiver);
-    context.schedule(context.tickNanos, this::runTick);
+    scheduler.schedule(clock.tickNanos, this::runTick);
     directory.scheduleListing();
     join();
   }
@@ -129,8 +159,8 @@ public final class GossipMembership implements Membership {
   public void send(long logId, OwnershipMessage message) {
     Member target = table.findMember(logId);
     if (receiver.isOwnLog(logId)) {
-      long senderLogId = context.getSelf().logId();
-      context.schedule(0, () -> getHost().onMessage(senderLogId, message));
+      long senderLogId = localMember.getMember().logId();
+      scheduler.schedule(0, () -> getHost().onMessage(senderLogId, message));
     } else if (target != null) {
       links.sendOwnershipMessage(target, message);
     } else {
@@ -141,7 +171,7 @@ public final class GossipMembership implements Membership {
 
   @Override
   public void reportUnresponsive(long logId) {
-    if (context.stopped) {
+    if (!lifetime.isActive()) {
       return;
     }
     Member member = table.findMember(logId);
@@ -173,7 +203,7 @@ public final class GossipMembership implements Membership {
 
   @Override
   public void reportFenced() {
-    reportSealed(context.getSelf().logId());
+    reportSealed(localMember.getMember().logId());
   }
 
   @Override
@@ -188,8 +218,8 @@ public final class GossipMembership implements Membership {
     draining = true;
     if (phase instanceof Fenced) {
       setPhase(new Inactive());
-    } else if (context.getSelf().isLive()) {
-      recordState(context.getSelf().logId(), Member.State.DRAINING);
+    } else if (localMember.getMember().isLive()) {
+      recordState(localMember.getMember().logId(), Member.State.DRAINING);
     }
   }
 
@@ -201,7 +231,7 @@ public final class GossipMembership implements Membership {
 
   /** Before its first log the replica cannot be answered, so it must forward nothing. */
   private boolean hasOwnLog() {
-    return context.getSelf().logId() != 0;
+    return localMember.getMember().logId() != 0;
   }
 
   private Host getHost() {
@@ -224,7 +254,7 @@ public final class GossipMembership implements Membership {
   }
 
   private void join() {
-    long logId = context.scheduler.getRandom().nextLong(1, Long.MAX_VALUE);
+    long logId = scheduler.getRandom().nextLong(1, Long.MAX_VALUE);
     receiver.addOwnLog(logId);
     setPhase(new Joining(logId));
     // Of two processes that each put their member object before listing, at least one lists the
@@ -261,12 +291,12 @@ public final class GossipMembership implements Membership {
       return;
     }
     table.merge(self, MemberTable.Source.LISTING);
-    context.setSelf(self);
+    localMember.setMember(self);
     table.getMembers().forEach(publisher::publish);
     // The log may have been sealed or the replica told to drain in the meantime.
     onMemberChanged(recordState(self.logId(), draining ? Member.State.DRAINING : self.state()));
     if (isJoining(self.logId())) {
-      getHost().openLog(context.getSelf(), () -> onLogOpened(self.logId()));
+      getHost().openLog(localMember.getMember(), () -> onLogOpened(self.logId()));
     }
   }
 
@@ -274,20 +304,35 @@ public final class GossipMembership implements Membership {
     if (!isJoining(logId)) {
       return;
     }
-    StoreHealth health = new StoreHealth(context, getHost());
-    FailureDetector detector = new FailureDetector(parts, health);
+    StoreHealth health = new StoreHealth(clock, store, settings, getHost());
+    FailureDetector detector =
+        new FailureDetector(
+            scheduler,
+            clock,
+            localMember,
+            table,
+            metrics,
+            overlay,
+            links,
+            sealer,
+            challenge,
+            health);
     setPhase(
-        new Serving(health, detector, new PartitionRule(parts, getHost(), detector, localHealth)));
+        new Serving(
+            health,
+            detector,
+            new PartitionRule(
+                clock, localMember, table, overlay, links, getHost(), detector, localHealth)));
     hasOpenedLog = true;
     LOGGER.info(
         "replica {} joined: log={} generation={} liveMemberCount={}",
-        context.settings.name(),
+        settings.name(),
         formatLogId(logId),
-        context.getSelf().generation(),
+        localMember.getMember().generation(),
         table.getRing().size());
     gossip.announceSelf();
     detector.onTick();
-    context.schedule(
+    scheduler.schedule(
         0,
         () -> {
           notifyViewChange();
@@ -296,15 +341,15 @@ public final class GossipMembership implements Membership {
   }
 
   private void runTick() {
-    context.schedule(context.tickNanos, this::runTick);
-    context.tick++;
+    scheduler.schedule(clock.tickNanos, this::runTick);
+    clock.advanceTick();
     localHealth.onTick();
     if (phase instanceof Serving serving) {
       if (getHost().hasReceivedRequest()) {
         localHealth.recordActivity();
       }
       serving.health().beginTick();
-      parts.challenge().pollIfDue(serving.health());
+      challenge.pollIfDue(serving.health());
       serving.detector().onTick();
       Link winner = serving.partitionRule().findWinner();
       if (winner != null) {
@@ -334,11 +379,11 @@ public final class GossipMembership implements Membership {
     setPhase(new SelfSealing(reason, winnerLogId));
     // Otherwise the seal would compete with this replica's own commits.
     getHost().closeLog();
-    sealer.seal(context.getSelf().logId(), reason, () -> {});
+    sealer.seal(localMember.getMember().logId(), reason, () -> {});
   }
 
   private void onMemberChanged(Member member) {
-    if (member.logId() == context.getSelf().logId()) {
+    if (member.logId() == localMember.getMember().logId()) {
       onOwnStateChanged(member);
     } else if (directory.isSuccessor(member) && !draining && !(phase instanceof Inactive)) {
       fail(directory.describeSupersession());
@@ -346,8 +391,8 @@ public final class GossipMembership implements Membership {
   }
 
   private void onOwnStateChanged(Member self) {
-    boolean wasLive = context.getSelf().isLive();
-    context.setSelf(self);
+    boolean wasLive = localMember.getMember().isLive();
+    localMember.setMember(self);
     if (phase instanceof Inactive || !wasLive) {
       return;
     }
@@ -359,31 +404,46 @@ public final class GossipMembership implements Membership {
     }
 
     backoffTicks =
-        context.getTicksSince(lastFenceTick) > BACKOFF_RESET_TICKS
+        clock.getTicksSince(lastFenceTick) > BACKOFF_RESET_TICKS
             ? MIN_BACKOFF_TICKS
             : Math.min(MAX_BACKOFF_TICKS, 2 * backoffTicks);
-    lastFenceTick = context.tick;
+    lastFenceTick = clock.getTick();
     long winnerLogId = phase instanceof SelfSealing sealing ? sealing.winnerLogId() : 0;
-    long delayTicks = context.scheduler.getRandom().nextLong(backoffTicks / 2, backoffTicks) + 1;
+    long delayTicks = scheduler.getRandom().nextLong(backoffTicks / 2, backoffTicks) + 1;
     // A large fleet recovers the keys in parallel and hands them back at a pace. A replica that was
     // sealed for being slow and rejoined at once would have to take them all on demand.
     delayTicks =
         Math.max(delayTicks, Math.min(MAX_RECOVERY_WAIT_TICKS, table.getRing().size() / 2));
     setPhase(
-        draining ? new Inactive() : new Fenced(new RejoinGate(parts, winnerLogId, delayTicks)));
+        draining
+            ? new Inactive()
+            : new Fenced(
+                new RejoinGate(
+                    scheduler,
+                    clock,
+                    table,
+                    publisher,
+                    overlay,
+                    links,
+                    sealer,
+                    directory,
+                    challenge,
+                    winnerLogId,
+                    delayTicks)));
   }
 
   private void fail(String reason) {
-    LOGGER.error("replica {} stops: {}", context.settings.name(), reason);
+    LOGGER.error("replica {} stops: {}", settings.name(), reason);
     stopAfterSeal(LogSealer.Reason.SUPERSEDED, () -> getHost().onFatalError(reason));
   }
 
   private void stopAfterSeal(LogSealer.Reason reason, Runnable onStopped) {
-    long logId = phase instanceof Joining joining ? joining.logId() : context.getSelf().logId();
+    long logId =
+        phase instanceof Joining joining ? joining.logId() : localMember.getMember().logId();
     setPhase(new Inactive());
     stopCallbacks.add(onStopped);
-    if (context.stopped || !table.isLive(logId)) {
-      context.scheduler.execute(this::stop);
+    if (!lifetime.isActive() || !table.isLive(logId)) {
+      processScheduler.execute(this::stop);
     } else {
       sealer.seal(logId, reason, this::stop);
     }
@@ -391,7 +451,7 @@ public final class GossipMembership implements Membership {
 
   private void stop() {
     gossip.flushChanges();
-    context.stopped = true;
+    lifetime.close();
     List<Runnable> callbacks = List.copyOf(stopCallbacks);
     stopCallbacks.clear();
     callbacks.forEach(Runnable::run);
@@ -423,6 +483,6 @@ public final class GossipMembership implements Membership {
   }
 
   private void notifyMessageLoss(long logId) {
-    context.schedule(0, () -> getHost().onMessagesLost(logId));
+    scheduler.schedule(0, () -> getHost().onMessagesLost(logId));
   }
 }

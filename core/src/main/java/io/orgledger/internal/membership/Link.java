@@ -1,6 +1,6 @@
 package io.orgledger.internal.membership;
 
-import static io.orgledger.internal.membership.MembershipContext.NEVER;
+import static io.orgledger.internal.membership.TickClock.NEVER;
 
 import org.jspecify.annotations.Nullable;
 

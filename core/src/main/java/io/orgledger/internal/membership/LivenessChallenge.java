@@ -1,17 +1,22 @@
 package io.orgledger.internal.membership;
 
-import static io.orgledger.internal.membership.MembershipContext.NEVER;
+import static io.orgledger.internal.membership.TickClock.NEVER;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.Lifetime;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Challenge;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.ObjectStore.Failed;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.StoreClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -33,7 +38,13 @@ final class LivenessChallenge {
 
   private static final long MIN_PUT_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
-  private final MembershipContext context;
+  private final Scheduler scheduler;
+  private final Lifetime lifetime;
+  private final TickClock clock;
+  private final ObjectStore store;
+  private final StoreClient storeClient;
+  private final LocalMember localMember;
+  private final Metrics metrics;
   private final Consumer<Member> onChallenger;
   private final Throttle putThrottle;
   private List<Runnable> waitingCallbacks = new ArrayList<>();
@@ -42,15 +53,29 @@ final class LivenessChallenge {
   private long lastPollTick = NEVER;
   private @Nullable String lastEtag;
 
-  LivenessChallenge(MembershipContext context, Consumer<Member> onChallenger) {
+  LivenessChallenge(
+      Scheduler scheduler,
+      Lifetime lifetime,
+      TickClock clock,
+      ObjectStore store,
+      StoreClient storeClient,
+      LocalMember localMember,
+      Metrics metrics,
+      Consumer<Member> onChallenger) {
+    this.scheduler = scheduler;
+    this.lifetime = lifetime;
+    this.clock = clock;
+    this.store = store;
+    this.storeClient = storeClient;
+    this.localMember = localMember;
+    this.metrics = metrics;
     this.onChallenger = onChallenger;
-    this.context = context;
-    putThrottle = new Throttle(context, MIN_PUT_INTERVAL_NANOS, this::putChallenge);
+    putThrottle = new Throttle(scheduler, MIN_PUT_INTERVAL_NANOS, this::putChallenge);
   }
 
   /** Returns the time after a challenge within which every working replica has committed. */
   long getAnswerTicks() {
-    return POLL_INTERVAL_TICKS + ANSWER_MARGIN_TICKS + context.sealWaitTicks;
+    return POLL_INTERVAL_TICKS + ANSWER_MARGIN_TICKS + clock.sealWaitTicks;
   }
 
   /** Runs {@code onStored} when the store has accepted a challenge put after this call. */
@@ -61,8 +86,8 @@ final class LivenessChallenge {
 
   /** Polls for a challenge, which also shows an idle replica that it has lost the store. */
   void pollIfDue(StoreHealth health) {
-    long ageTicks = context.getTicksSince(lastPollTick);
-    if (pollInFlight && ageTicks > context.suspicionTicks) {
+    long ageTicks = clock.getTicksSince(lastPollTick);
+    if (pollInFlight && ageTicks > clock.suspicionTicks) {
       health.recordFailure();
       health.requestCommit();
     }
@@ -70,8 +95,8 @@ final class LivenessChallenge {
       return;
     }
     pollInFlight = true;
-    lastPollTick = context.tick;
-    context.store.get(
+    lastPollTick = clock.getTick();
+    store.get(
         new GetRequest(ObjectNames.CHALLENGE, 0, 0, lastEtag),
         result -> {
           pollInFlight = false;
@@ -79,7 +104,7 @@ final class LivenessChallenge {
             // The poll may have missed a challenge.
             health.recordFailure();
             health.requestCommit();
-          } else if (result instanceof Found found && !context.stopped) {
+          } else if (result instanceof Found found && lifetime.isActive()) {
             lastEtag = found.etag();
             health.requestCommit();
             mergeChallenger(found.body());
@@ -104,13 +129,13 @@ final class LivenessChallenge {
     putInFlight = true;
     List<Runnable> callbacks = waitingCallbacks;
     waitingCallbacks = new ArrayList<>();
-    context.metrics.getCounter("liveness_challenges_total").increment();
+    metrics.getCounter("liveness_challenges_total").increment();
     Challenge challenge =
         Challenge.newBuilder()
-            .setChallenger(context.getSelfRecord())
-            .setNonce(context.scheduler.getRandom().nextLong())
+            .setChallenger(localMember.getRecord())
+            .setNonce(scheduler.getRandom().nextLong())
             .build();
-    context.storeClient.put(
+    storeClient.put(
         ObjectNames.CHALLENGE,
         ObjectFormat.CHALLENGE.encode(challenge),
         () -> {

@@ -1,9 +1,11 @@
 package io.orgledger.internal.membership;
 
-import static io.orgledger.internal.membership.MembershipContext.NEVER;
+import static io.orgledger.internal.membership.TickClock.NEVER;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.base.Scheduler;
 
 /**
  * Predicts stalls of this replica's protocol thread, so that its acks can ask its monitors to wait
@@ -24,46 +26,48 @@ final class LocalHealth {
   private static final long MAX_EXTENSION_NANOS = SECONDS.toNanos(3);
   private static final int DELAY_MEMORY_TICKS = 50;
 
-  private final MembershipContext context;
+  private final Scheduler scheduler;
+  private final TickClock clock;
   private long lastTickNanos;
   private long extensionNanos;
   private long extensionTick = NEVER;
   private long firstActivityTick = NEVER;
 
-  LocalHealth(MembershipContext context) {
-    this.context = context;
-    lastTickNanos = context.scheduler.getNanos();
+  LocalHealth(Scheduler scheduler, TickClock clock) {
+    this.scheduler = scheduler;
+    this.clock = clock;
+    lastTickNanos = scheduler.getNanos();
   }
 
   /** Notes that the replica has received a request or a handoff message. */
   void recordActivity() {
     if (firstActivityTick == NEVER) {
-      firstActivityTick = context.tick;
+      firstActivityTick = clock.getTick();
     }
   }
 
   void onTick() {
-    long nowNanos = context.scheduler.getNanos();
-    long excessNanos = nowNanos - lastTickNanos - context.tickNanos - NORMAL_DELAY_NANOS;
+    long nowNanos = scheduler.getNanos();
+    long excessNanos = nowNanos - lastTickNanos - clock.tickNanos - NORMAL_DELAY_NANOS;
     lastTickNanos = nowNanos;
-    if (context.getTicksSince(extensionTick) > DELAY_MEMORY_TICKS) {
+    if (clock.getTicksSince(extensionTick) > DELAY_MEMORY_TICKS) {
       extensionNanos = 0;
     }
     long candidateNanos = Math.min(MAX_EXTENSION_NANOS, DELAY_FACTOR * excessNanos);
     if (candidateNanos >= extensionNanos) {
       extensionNanos = candidateNanos;
-      extensionTick = context.tick;
+      extensionTick = clock.getTick();
     }
   }
 
   /** Returns the length of a stall that recent stalls make likely. */
   long getStallMarginTicks() {
-    return context.toTicks(extensionNanos);
+    return clock.toTicks(extensionNanos);
   }
 
   int getSealWaitExtensionMillis() {
     boolean isCold =
-        firstActivityTick == NEVER || context.getTicksSince(firstActivityTick) < COLD_TICKS;
+        firstActivityTick == NEVER || clock.getTicksSince(firstActivityTick) < COLD_TICKS;
     return (int) NANOSECONDS.toMillis(Math.max(isCold ? COLD_EXTENSION_NANOS : 0, extensionNanos));
   }
 }

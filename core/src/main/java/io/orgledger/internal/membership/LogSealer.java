@@ -15,6 +15,7 @@ import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreClient.Superseded;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -65,16 +66,27 @@ final class LogSealer {
   /** A corrupt root, or one of an unknown format version. It must not be overwritten. */
   record Unreadable() implements RootStatus {}
 
-  private final MembershipContext context;
+  private final StoreClient storeClient;
+  private final MemberTable table;
+  private final MembershipSettings settings;
+  private final Metrics metrics;
   private final RootRegister register;
   private final Consumer<Member> onSealed;
   private final Metrics.Counter unreadableCount;
 
-  LogSealer(MembershipContext context, Consumer<Member> onSealed) {
-    this.context = context;
-    register = new RootRegister(context.storeClient);
+  LogSealer(
+      StoreClient storeClient,
+      MemberTable table,
+      MembershipSettings settings,
+      Metrics metrics,
+      Consumer<Member> onSealed) {
+    this.storeClient = storeClient;
+    this.table = table;
+    this.settings = settings;
+    this.metrics = metrics;
+    register = new RootRegister(storeClient);
     this.onSealed = onSealed;
-    unreadableCount = context.metrics.getCounter("unreadable_roots_total");
+    unreadableCount = metrics.getCounter("unreadable_roots_total");
     for (Reason reason : Reason.values()) {
       getSealCounter(reason);
     }
@@ -84,7 +96,7 @@ final class LogSealer {
   void readRoot(long logId, @Nullable Open previous, Consumer<RootStatus> callback) {
     String name = ObjectNames.getRootName(logId);
     String etag = previous == null ? null : previous.etag();
-    context.storeClient.get(
+    storeClient.get(
         etag == null ? GetRequest.of(name) : GetRequest.ifChanged(name, etag),
         result -> {
           Found found = result instanceof Found object ? object : null;
@@ -97,7 +109,7 @@ final class LogSealer {
   void sealIfUnchanged(long logId, Open expected, Reason reason, Consumer<RootStatus> callback) {
     register.sealRoot(
         new StoredRoot(expected.root(), expected.etag()),
-        context.settings.name(),
+        settings.name(),
         HEDGE_DELAY_NANOS,
         result -> {
           if (result instanceof Superseded superseded) {
@@ -105,11 +117,11 @@ final class LogSealer {
             return;
           }
           getSealCounter(reason).increment();
-          context.table.advanceState(logId, Member.State.SEALED);
-          Member member = requireNonNull(context.table.findMember(logId));
+          table.advanceState(logId, Member.State.SEALED);
+          Member member = requireNonNull(table.findMember(logId));
           LOGGER.info(
               "replica {} sealed log {} of replica {}: reason={}",
-              context.settings.name(),
+              settings.name(),
               formatLogId(logId),
               member.name(),
               reason.label);
@@ -143,7 +155,7 @@ final class LogSealer {
       LOGGER.error(
           "cannot seal log {}; its keys are unavailable: {}", formatLogId(logId), e.getMessage());
       // Keys in other logs must not be placed on a member that can never be sealed.
-      context.table.advanceState(logId, Member.State.DRAINING);
+      table.advanceState(logId, Member.State.DRAINING);
       return new Unreadable();
     }
     if (root.getState() == LogState.LOG_STATE_OPEN) {
@@ -151,12 +163,12 @@ final class LogSealer {
     }
     boolean retired = root.getState() == LogState.LOG_STATE_RETIRED;
     // A known log stays SEALED until its recoverer has also deleted the runs.
-    boolean isForgotten = retired && context.table.findMember(logId) == null;
-    context.table.advanceState(logId, isForgotten ? Member.State.RETIRED : Member.State.SEALED);
+    boolean isForgotten = retired && table.findMember(logId) == null;
+    table.advanceState(logId, isForgotten ? Member.State.RETIRED : Member.State.SEALED);
     return new Ended(retired);
   }
 
   private Metrics.Counter getSealCounter(Reason reason) {
-    return context.metrics.getCounter("seals_total{reason=\"" + reason.label + "\"}");
+    return metrics.getCounter("seals_total{reason=\"" + reason.label + "\"}");
   }
 }

@@ -2,6 +2,7 @@ package io.orgledger.internal.membership;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.MemberRecord;
 import io.orgledger.internal.store.CorruptObjectException;
@@ -9,6 +10,7 @@ import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreClient.Swapped;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -27,7 +29,10 @@ final class MemberDirectory {
   private static final long MIN_LIST_INTERVAL_NANOS = SECONDS.toNanos(1);
   private static final int MAX_LOOKUP_COUNT = 64;
 
-  private final MembershipContext context;
+  private final Scheduler scheduler;
+  private final StoreClient storeClient;
+  private final MemberTable table;
+  private final MembershipSettings settings;
   private final LogSealer sealer;
   private final Consumer<String> onFatalError;
   private final Throttle listThrottle;
@@ -36,11 +41,20 @@ final class MemberDirectory {
   private @Nullable String ownGenerationEtag;
   private long ownGeneration;
 
-  MemberDirectory(MembershipContext context, LogSealer sealer, Consumer<String> onFatalError) {
-    this.context = context;
+  MemberDirectory(
+      Scheduler scheduler,
+      StoreClient storeClient,
+      MemberTable table,
+      MembershipSettings settings,
+      LogSealer sealer,
+      Consumer<String> onFatalError) {
+    this.scheduler = scheduler;
+    this.storeClient = storeClient;
+    this.table = table;
+    this.settings = settings;
     this.sealer = sealer;
     this.onFatalError = onFatalError;
-    listThrottle = new Throttle(context, MIN_LIST_INTERVAL_NANOS, this::listForCallbacks);
+    listThrottle = new Throttle(scheduler, MIN_LIST_INTERVAL_NANOS, this::listForCallbacks);
   }
 
   /** Takes the next generation of the name; after the first, only directly from its own. */
@@ -49,8 +63,8 @@ final class MemberDirectory {
       swapGeneration(logId, ownGeneration + 1, ownGenerationEtag, callback);
       return;
     }
-    String name = ObjectNames.getGenerationName(context.settings.name());
-    context.storeClient.get(
+    String name = ObjectNames.getGenerationName(settings.name());
+    storeClient.get(
         GetRequest.of(name),
         result -> {
           if (!(result instanceof Found found)) {
@@ -69,10 +83,9 @@ final class MemberDirectory {
 
   private void swapGeneration(
       long logId, long generation, @Nullable String etag, Consumer<Member> callback) {
-    MembershipSettings settings = context.settings;
     Member member =
         new Member(logId, settings.name(), generation, settings.address(), Member.State.JOINED);
-    context.storeClient.compareAndSwap(
+    storeClient.compareAndSwap(
         ObjectNames.getGenerationName(settings.name()),
         ObjectFormat.GENERATION.encode(MemberCodec.toRecord(member)),
         etag,
@@ -94,19 +107,19 @@ final class MemberDirectory {
   boolean isSuccessor(Member member) {
     return ownGenerationEtag != null
         && member.generation() > ownGeneration
-        && member.name().equals(context.settings.name());
+        && member.name().equals(settings.name());
   }
 
   String describeSupersession() {
     return "replica name \""
-        + context.settings.name()
+        + settings.name()
         + "\" is superseded: another process has taken a generation after "
         + ownGeneration
         + "; every running replica needs its own name";
   }
 
   void putMember(Member member, Runnable onStored) {
-    context.storeClient.put(
+    storeClient.put(
         MemberCodec.getObjectName(member),
         ObjectFormat.MEMBER.encode(MemberCodec.toRecord(member)),
         onStored);
@@ -115,23 +128,23 @@ final class MemberDirectory {
   /** Deletes the member object; if its name is not known, a later listing does. */
   void deleteMember(Member member) {
     if (!member.name().isEmpty()) {
-      context.storeClient.deleteAll(List.of(MemberCodec.getObjectName(member)), () -> {});
+      storeClient.deleteAll(List.of(MemberCodec.getObjectName(member)), () -> {});
     }
   }
 
   /** Lists the members at jittered intervals, which repairs whatever gossip has missed. */
   void scheduleListing() {
-    long meanNanos = context.settings.listIntervalNanos();
-    context.schedule(
-        meanNanos / 2 + context.scheduler.getRandom().nextLong(meanNanos),
+    long meanNanos = settings.listIntervalNanos();
+    scheduler.schedule(
+        meanNanos / 2 + scheduler.getRandom().nextLong(meanNanos),
         () -> listMembers(this::scheduleListing));
   }
 
   /** Merges a listing that starts after this call into the table. */
   void listMembers(Runnable onListed) {
     Set<Long> unlistedLogIds = new LinkedHashSet<>();
-    context.table.getMembers().forEach(member -> unlistedLogIds.add(member.logId()));
-    context.storeClient.listAll(
+    table.getMembers().forEach(member -> unlistedLogIds.add(member.logId()));
+    storeClient.listAll(
         ObjectNames.MEMBER_PREFIX,
         names -> {
           List<String> retiredNames = new ArrayList<>();
@@ -139,17 +152,17 @@ final class MemberDirectory {
             try {
               Member listed = MemberCodec.parseObjectName(name);
               unlistedLogIds.remove(listed.logId());
-              Member known = context.table.findMember(listed.logId());
+              Member known = table.findMember(listed.logId());
               if (known != null && known.state() == Member.State.RETIRED) {
                 retiredNames.add(name);
               } else {
-                context.table.merge(listed, MemberTable.Source.LISTING);
+                table.merge(listed, MemberTable.Source.LISTING);
               }
             } catch (CorruptObjectException e) {
               LOGGER.error("ignoring a member object: {}", e.getMessage());
             }
           }
-          context.storeClient.deleteAll(retiredNames, () -> {});
+          storeClient.deleteAll(retiredNames, () -> {});
           confirmRetirements(unlistedLogIds.iterator());
           onListed.run();
         });
@@ -166,7 +179,7 @@ final class MemberDirectory {
         status -> {
           if (identity != null) {
             lookupLogIds.remove(logId);
-            context.table.merge(identity, MemberTable.Source.LISTING);
+            table.merge(identity, MemberTable.Source.LISTING);
           } else if (status instanceof LogSealer.Open) {
             listCallbacks.add(() -> finishLookup(logId));
             listThrottle.requestRun();
@@ -178,9 +191,9 @@ final class MemberDirectory {
 
   private void finishLookup(long logId) {
     lookupLogIds.remove(logId);
-    if (context.table.findMember(logId) == null) {
+    if (table.findMember(logId) == null) {
       // The member object is missing. As a draining member the log gets monitors, which seal it.
-      context.table.advanceState(logId, Member.State.DRAINING);
+      table.advanceState(logId, Member.State.DRAINING);
     }
   }
 
@@ -200,7 +213,7 @@ final class MemberDirectory {
         null,
         status -> {
           if (status instanceof LogSealer.Ended ended && ended.retired()) {
-            context.table.advanceState(logId, Member.State.RETIRED);
+            table.advanceState(logId, Member.State.RETIRED);
           }
           confirmRetirements(logIds);
         });

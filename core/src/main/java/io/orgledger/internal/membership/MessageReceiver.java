@@ -2,6 +2,7 @@ package io.orgledger.internal.membership;
 
 import static java.util.Objects.requireNonNull;
 
+import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.network.Network;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Ack;
@@ -19,7 +20,8 @@ final class MessageReceiver implements Network.Listener {
   private static final int MAX_EARLY_MESSAGE_COUNT = 1024;
   private static final int MAX_OWN_LOG_COUNT = 1024;
 
-  private final MembershipContext context;
+  private final Lifetime lifetime;
+  private final MemberTable table;
   private final PeerLinks links;
   private final Gossip gossip;
   private final ViewPublisher publisher;
@@ -38,14 +40,16 @@ final class MessageReceiver implements Network.Listener {
   private long openingLogId;
 
   MessageReceiver(
-      MembershipContext context,
+      Lifetime lifetime,
+      MemberTable table,
       PeerLinks links,
       Gossip gossip,
       ViewPublisher publisher,
       LocalHealth localHealth,
       Supplier<@Nullable StoreHealth> findStoreHealth,
       Consumer<PeerMessage> onOwnershipMessage) {
-    this.context = context;
+    this.lifetime = lifetime;
+    this.table = table;
     this.links = links;
     this.gossip = gossip;
     this.publisher = publisher;
@@ -79,14 +83,14 @@ final class MessageReceiver implements Network.Listener {
 
   @Override
   public void onConnectionFailure(String address, boolean refused) {
-    if (!context.stopped) {
+    if (lifetime.isActive()) {
       links.onConnectionFailure(address, refused);
     }
   }
 
   @Override
   public void onMessage(PeerMessage message) {
-    if (context.stopped) {
+    if (!lifetime.isActive()) {
       return;
     }
     if (!message.getDestinationAddress().isEmpty()) {
@@ -115,8 +119,8 @@ final class MessageReceiver implements Network.Listener {
     if (claimed.logId() == 0) {
       return claimed;
     }
-    context.table.merge(claimed, MemberTable.Source.PEER);
-    Member known = requireNonNull(context.table.findMember(claimed.logId()));
+    table.merge(claimed, MemberTable.Source.PEER);
+    Member known = requireNonNull(table.findMember(claimed.logId()));
     if (claimed.isLive() && !known.isLive()) {
       gossip.notifySealedMember(known);
     }
@@ -131,7 +135,7 @@ final class MessageReceiver implements Network.Listener {
         .setCommitStalled(storeHealth != null && storeHealth.isCommitStalled())
         .setStoreAnswering(storeHealth != null && storeHealth.isStoreAnswering())
         .setSealWaitExtensionMillis(localHealth.getSealWaitExtensionMillis())
-        .setTableDigest(context.table.getDigest());
+        .setTableDigest(table.getDigest());
   }
 
   private void receiveOwnershipMessage(Member sender, PeerMessage message) {

@@ -17,14 +17,16 @@ final class Overlay {
   static final int NEIGHBORS_PER_SIDE = 2;
   private static final int FINGER_COUNT = 4;
 
-  private final MembershipContext context;
+  private final LocalMember localMember;
+  private final MemberTable table;
   private @Nullable Peers peers;
 
   private record Peers(long selfLogId, List<Member> neighbors, List<Member> all) {}
 
-  Overlay(MembershipContext context) {
-    this.context = context;
-    context.table.addListener((member, source) -> peers = null);
+  Overlay(LocalMember localMember, MemberTable table) {
+    this.localMember = localMember;
+    this.table = table;
+    table.addListener((member, source) -> peers = null);
   }
 
   /** Returns the ring neighbors, nearest first, alternating between the two sides. */
@@ -39,7 +41,7 @@ final class Overlay {
 
   /** Returns the next live member after {@code logId} on the ring, or null if there is none. */
   @Nullable Member findNextMember(long logId, boolean ascending) {
-    NavigableMap<Long, Member> ring = context.table.getRing();
+    NavigableMap<Long, Member> ring = table.getRing();
     Map.Entry<Long, Member> entry = ascending ? ring.higherEntry(logId) : ring.lowerEntry(logId);
     if (entry == null) {
       entry = ascending ? ring.firstEntry() : ring.lastEntry();
@@ -48,7 +50,7 @@ final class Overlay {
   }
 
   private Peers getCurrentPeers() {
-    long selfLogId = context.getSelf().logId();
+    long selfLogId = localMember.getMember().logId();
     if (peers == null || peers.selfLogId() != selfLogId) {
       List<Member> selected = new ArrayList<>();
       long successorId = selfLogId;
@@ -73,7 +75,7 @@ final class Overlay {
     if (member == null) {
       return logId;
     }
-    if (member.logId() != context.getSelf().logId() && !selected.contains(member)) {
+    if (member.logId() != localMember.getMember().logId() && !selected.contains(member)) {
       selected.add(member);
     }
     return member.logId();

@@ -1,6 +1,6 @@
 package io.orgledger.internal.membership;
 
-import static io.orgledger.internal.membership.MembershipContext.NEVER;
+import static io.orgledger.internal.membership.TickClock.NEVER;
 
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Reachability;
@@ -42,8 +42,10 @@ final class PartitionRule {
 
   private record Side(Reachability reachability, long logId) {}
 
-  private final MembershipParts parts;
-  private final MembershipContext context;
+  private final TickClock clock;
+  private final LocalMember localMember;
+  private final MemberTable table;
+  private final Overlay overlay;
   private final Membership.Host host;
   private final PeerLinks links;
   private final FailureDetector detector;
@@ -54,13 +56,19 @@ final class PartitionRule {
   private long lastRivalTick = NEVER;
 
   PartitionRule(
-      MembershipParts parts,
+      TickClock clock,
+      LocalMember localMember,
+      MemberTable table,
+      Overlay overlay,
+      PeerLinks links,
       Membership.Host host,
       FailureDetector detector,
       LocalHealth localHealth) {
-    this.parts = parts;
-    context = parts.context();
-    links = parts.links();
+    this.clock = clock;
+    this.localMember = localMember;
+    this.table = table;
+    this.overlay = overlay;
+    this.links = links;
     this.host = host;
     this.detector = detector;
     this.localHealth = localHealth;
@@ -72,11 +80,11 @@ final class PartitionRule {
     boolean needsCensus = false;
     for (RootWatch watch : detector.getWatches()) {
       Link link = watch.link;
-      long silentTicks = link.getSilentTicks(context.tick);
-      boolean isWarm = context.getTicksSince(link.lastAckTick) - silentTicks <= WARM_LINK_TICKS;
+      long silentTicks = link.getSilentTicks(clock.getTick());
+      boolean isWarm = clock.getTicksSince(link.lastAckTick) - silentTicks <= WARM_LINK_TICKS;
       if (detector.isSilent(link) && watch.isAdvancing()) {
         rivals.add(watch);
-        lastRivalTick = context.tick;
+        lastRivalTick = clock.getTick();
         lostWarmLink |= isWarm;
         needsCensus |= isConfirmed() || silentTicks >= COLD_CENSUS_TICKS;
       }
@@ -86,13 +94,13 @@ final class PartitionRule {
               || (isWarm && detector.isSilent(link) && !link.refused && !watch.isPresumedDead());
     }
     if (!needsCensus) {
-      if (detector.getWatches().isEmpty() && context.getTicksSince(lastRivalTick) > LINGER_TICKS) {
+      if (detector.getWatches().isEmpty() && clock.getTicksSince(lastRivalTick) > LINGER_TICKS) {
         endCensus();
       }
       return null;
     }
     if (census == null) {
-      census = new Census(parts);
+      census = new Census(clock, localMember, table, overlay, links);
     }
     census.updateCount(lostWarmLink);
     host.setReachability(census.getReachability());
@@ -100,7 +108,7 @@ final class PartitionRule {
   }
 
   private @Nullable Link compareSides(Census ownCensus, List<RootWatch> rivals) {
-    Side ownSide = new Side(ownCensus.getReachability(), context.getSelf().logId());
+    Side ownSide = new Side(ownCensus.getReachability(), localMember.getMember().logId());
     int ownCount = ownSide.reachability().getMemberCount();
     Link expectedWinner = null;
     Link winner = null;
@@ -115,13 +123,13 @@ final class PartitionRule {
       }
       // The silence may be this replica's own delay in reading the acks.
       long silentTicks =
-          rival.link.getSilentTicks(context.tick) - localHealth.getStallMarginTicks();
+          rival.link.getSilentTicks(clock.getTick()) - localHealth.getStallMarginTicks();
       if (silentTicks < 0) {
         continue;
       }
       ownCensus.includeAllMembers();
       // One member of tolerance, for a join that only the other side has seen.
-      boolean overlaps = ownCount + otherCount > context.table.getRing().size() + 1;
+      boolean overlaps = ownCount + otherCount > table.getRing().size() + 1;
       long minSilentTicks = getMinSilentTicks(rival.link, ownCount);
       if (ownCensus.isSettled()
           && silentTicks >= Math.max(minSilentTicks, overlaps ? OVERLAP_YIELD_TICKS : 0)) {
@@ -142,10 +150,10 @@ final class PartitionRule {
   private long getMinSilentTicks(Link rival, int ownCount) {
     if (links.isReportedWinner(rival)) {
       // The rival had been silent to the reporter for at least the suspicion timeout.
-      return context.sealWaitTicks - context.suspicionTicks;
+      return clock.sealWaitTicks - clock.suspicionTicks;
     }
     if (isConfirmed()) {
-      return context.sealWaitTicks;
+      return clock.sealWaitTicks;
     }
     return ownCount == 1 ? COLD_ISOLATED_YIELD_TICKS : COLD_YIELD_TICKS;
   }
@@ -154,12 +162,11 @@ final class PartitionRule {
    * A replica whose peers were all on its own side has lost no link, and relies on their reports.
    */
   private boolean isConfirmed() {
-    return lostWarmLink
-        || context.getTicksSince(links.getLastPartitionReportTick()) <= REPORT_TICKS;
+    return lostWarmLink || clock.getTicksSince(links.getLastPartitionReportTick()) <= REPORT_TICKS;
   }
 
   private void reportWinner(Link winner) {
-    for (Member peer : parts.overlay().getPeers()) {
+    for (Member peer : overlay.getPeers()) {
       links.reportWinner(links.getLink(peer), winner.logId);
     }
   }

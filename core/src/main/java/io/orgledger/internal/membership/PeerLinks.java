@@ -1,7 +1,7 @@
 package io.orgledger.internal.membership;
 
-import static io.orgledger.internal.membership.MembershipContext.NEVER;
-import static io.orgledger.internal.membership.MembershipContext.PING_INTERVAL_TICKS;
+import static io.orgledger.internal.membership.TickClock.NEVER;
+import static io.orgledger.internal.membership.TickClock.PING_INTERVAL_TICKS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.base.Metrics;
@@ -53,7 +53,9 @@ final class PeerLinks {
   private static final int IDLE_LINK_TICKS = 300;
   private static final int WINNER_REPORT_TICKS = 20;
 
-  private final MembershipContext context;
+  private final TickClock clock;
+  private final LocalMember localMember;
+  private final MemberTable table;
   private final Network network;
   private final LongConsumer onMessagesLost;
   private final LongConsumer onRefused;
@@ -75,17 +77,22 @@ final class PeerLinks {
   private long winnerReportTick = NEVER;
 
   PeerLinks(
-      MembershipContext context,
+      TickClock clock,
+      LocalMember localMember,
+      MemberTable table,
+      Metrics metrics,
       Network network,
       LongConsumer onMessagesLost,
       LongConsumer onRefused) {
-    this.context = context;
+    this.clock = clock;
+    this.localMember = localMember;
+    this.table = table;
     this.network = network;
     this.onMessagesLost = onMessagesLost;
     this.onRefused = onRefused;
-    relayedCounter = context.metrics.getCounter("peer_messages_relayed_total");
-    messageCounter = context.metrics.getCounter("membership_messages_sent_total");
-    byteCounter = context.metrics.getCounter("membership_bytes_sent_total");
+    relayedCounter = metrics.getCounter("peer_messages_relayed_total");
+    messageCounter = metrics.getCounter("membership_messages_sent_total");
+    byteCounter = metrics.getCounter("membership_bytes_sent_total");
   }
 
   Link getLink(Member member) {
@@ -96,7 +103,7 @@ final class PeerLinks {
       links.put(member.logId(), link);
     }
     link.address = member.address();
-    link.lastUseTick = context.tick;
+    link.lastUseTick = clock.getTick();
     return link;
   }
 
@@ -110,9 +117,9 @@ final class PeerLinks {
 
   /** Returns the live member that a peer has lately named as the winner of a partition, or null. */
   @Nullable Member findReportedWinner() {
-    return context.getTicksSince(winnerReportTick) > WINNER_REPORT_TICKS
+    return clock.getTicksSince(winnerReportTick) > WINNER_REPORT_TICKS
         ? null
-        : context.table.getRing().get(reportedWinnerLogId);
+        : table.getRing().get(reportedWinnerLogId);
   }
 
   boolean isReportedWinner(Link link) {
@@ -165,17 +172,17 @@ final class PeerLinks {
       return;
     }
     if (message.getPing().getReportsPartition()) {
-      lastPartitionReportTick = context.tick;
+      lastPartitionReportTick = clock.getTick();
     }
     long winnerLogId = message.getPing().getWinnerLogId();
     if (winnerLogId != 0
-        && winnerLogId != context.getSelf().logId()
+        && winnerLogId != localMember.getMember().logId()
         && findReportedWinner() == null) {
       reportedWinnerLogId = winnerLogId;
-      winnerReportTick = context.tick;
+      winnerReportTick = clock.getTick();
     }
     if (message.getPing().getFromNeighbor()) {
-      link.lastNeighborPingTick = context.tick;
+      link.lastNeighborPingTick = clock.getTick();
     }
     if (message.getRelayed()) {
       // The sender may be using a relay because the direct path from here to it is cut.
@@ -185,27 +192,26 @@ final class PeerLinks {
 
   /** Pings {@code link} if it is due. The caller repeats this on every tick. */
   void monitor(Link link, int intervalTicks, boolean isNeighbor) {
-    long silentTicks = link.getRouteSilentTicks(context.tick);
+    long silentTicks = link.getRouteSilentTicks(clock.getTick());
     int retryTicks = silentTicks < LONG_SILENCE_TICKS ? PING_INTERVAL_TICKS : SLOW_INTERVAL_TICKS;
-    if (context.getTicksSince(link.lastPingTick)
-        >= (silentTicks == 0 ? intervalTicks : retryTicks)) {
+    if (clock.getTicksSince(link.lastPingTick) >= (silentTicks == 0 ? intervalTicks : retryTicks)) {
       pingRoutes(link, isNeighbor);
     }
     if (link.alternativeRoute != null) {
-      if (context.getTicksSince(link.alternativeRouteTick) >= ROUTE_SWITCH_TICKS) {
+      if (clock.getTicksSince(link.alternativeRouteTick) >= ROUTE_SWITCH_TICKS) {
         switchRoute(link, link.alternativeRoute);
         reportLoss(link);
       }
     } else if (silentTicks >= RELAY_SEARCH_TICKS
-        && context.getTicksSince(link.lastRelaySearchTick) >= retryTicks) {
-      boolean hasManyProbers = !isNeighbor && View.isLargeFleet(context.table.getRing().size());
+        && clock.getTicksSince(link.lastRelaySearchTick) >= retryTicks) {
+      boolean hasManyProbers = !isNeighbor && View.isLargeFleet(table.getRing().size());
       searchRelays(link, hasManyProbers ? 1 : RELAYS_PER_SEARCH);
     }
   }
 
   /** Monitors {@code link} until it answers directly or its log is sealed. Cheap to repeat. */
   void probe(Link link) {
-    if (context.getTicksSince(link.lastAckTick) < RECENT_ACK_TICKS) {
+    if (clock.getTicksSince(link.lastAckTick) < RECENT_ACK_TICKS) {
       // Under overload every member is reported many times a second.
       return;
     }
@@ -222,19 +228,19 @@ final class PeerLinks {
   }
 
   void onTick() {
-    probedLinks.removeIf(link -> !context.table.isLive(link.logId));
-    if (context.tick % IDLE_LINK_TICKS == 0) {
-      links.values().removeIf(link -> context.getTicksSince(link.lastUseTick) > IDLE_LINK_TICKS);
+    probedLinks.removeIf(link -> !table.isLive(link.logId));
+    if (clock.getTick() % IDLE_LINK_TICKS == 0) {
+      links.values().removeIf(link -> clock.getTicksSince(link.lastUseTick) > IDLE_LINK_TICKS);
       probedLinks.removeIf(link -> !links.containsKey(link.logId));
     }
     int spacingTicks =
-        Math.min(2 * SLOW_INTERVAL_TICKS, context.table.getRing().size() / MEMBERS_PER_PROBE_TICK);
+        Math.min(2 * SLOW_INTERVAL_TICKS, table.getRing().size() / MEMBERS_PER_PROBE_TICK);
     int probeCount = isProbingThrottled() ? THROTTLED_PROBES_PER_TICK : probedLinks.size();
     for (Link link : probedLinks.stream().limit(probeCount).toList()) {
       // Moving the link to the end makes the links take turns.
       probedLinks.remove(link);
       probedLinks.add(link);
-      if (context.getTicksSince(link.lastPingTick) >= spacingTicks) {
+      if (clock.getTicksSince(link.lastPingTick) >= spacingTicks) {
         monitor(link, SLOW_INTERVAL_TICKS, /* isNeighbor= */ false);
       }
     }
@@ -253,7 +259,7 @@ final class PeerLinks {
       markRefused(link);
       return;
     }
-    link.lastAckTick = context.tick;
+    link.lastAckTick = clock.getTick();
     link.lastAckNumber = ++ackCount;
     link.silenceStartTick = NEVER;
     boolean wasRefused = link.refused;
@@ -265,11 +271,11 @@ final class PeerLinks {
     link.storeAnswering = ack.getStoreAnswering();
 
     link.sealWaitExtensionTicks =
-        context.toTicks(MILLISECONDS.toNanos(ack.getSealWaitExtensionMillis()));
+        clock.toTicks(MILLISECONDS.toNanos(ack.getSealWaitExtensionMillis()));
     String route = ack.getRelayAddress();
     if (route.isEmpty()) {
-      boolean wasSilent = link.getRouteSilentTicks(context.tick) >= RELAY_SEARCH_TICKS;
-      link.lastDirectAckTick = context.tick;
+      boolean wasSilent = link.getRouteSilentTicks(clock.getTick()) >= RELAY_SEARCH_TICKS;
+      link.lastDirectAckTick = clock.getTick();
       link.connectionFailureCount = 0;
       switchRoute(link, Link.DIRECT);
       if (wasSilent && relayed) {
@@ -280,7 +286,7 @@ final class PeerLinks {
       switchRoute(link, route);
     } else if (link.routeSilenceStartTick != NEVER && link.alternativeRoute == null) {
       link.alternativeRoute = route;
-      link.alternativeRouteTick = context.tick;
+      link.alternativeRouteTick = clock.getTick();
     }
   }
 
@@ -292,13 +298,13 @@ final class PeerLinks {
       }
       boolean isInUse =
           link.mayHaveMessagesInFlight
-              || context.getTicksSince(link.lastPingTick) <= SLOW_INTERVAL_TICKS;
+              || clock.getTicksSince(link.lastPingTick) <= SLOW_INTERVAL_TICKS;
       if (isTarget && link.isRelayed()) {
         // The direct path is known to be cut, and a ping through the relay tests the member.
         continue;
       }
       reportLoss(link);
-      if (!isInUse || !context.table.isLive(link.logId)) {
+      if (!isInUse || !table.isLive(link.logId)) {
         continue;
       }
       probedLinks.add(link);
@@ -317,13 +323,13 @@ final class PeerLinks {
   }
 
   private void searchRelays(Link link, int relayCount) {
-    link.lastRelaySearchTick = context.tick;
-    if (relayCandidatesTick != context.tick) {
-      relayCandidatesTick = context.tick;
+    link.lastRelaySearchTick = clock.getTick();
+    if (relayCandidatesTick != clock.getTick()) {
+      relayCandidatesTick = clock.getTick();
       relayCandidates.clear();
       for (Link candidate : links.values()) {
-        if (context.getTicksSince(candidate.lastDirectAckTick) <= RELAY_CANDIDATE_TICKS
-            && candidate.getRouteSilentTicks(context.tick) == 0) {
+        if (clock.getTicksSince(candidate.lastDirectAckTick) <= RELAY_CANDIDATE_TICKS
+            && candidate.getRouteSilentTicks(clock.getTick()) == 0) {
           relayCandidates.add(candidate.address);
         }
       }
@@ -366,18 +372,18 @@ final class PeerLinks {
   }
 
   private void pingRoutes(Link link, boolean isNeighbor) {
-    if (context.getTicksSince(link.lastPingTick) > 2 * SLOW_INTERVAL_TICKS) {
+    if (clock.getTicksSince(link.lastPingTick) > 2 * SLOW_INTERVAL_TICKS) {
       // Silence from an earlier period of monitoring says nothing about the member now.
       link.silenceStartTick = NEVER;
       link.routeSilenceStartTick = NEVER;
       link.refused = false;
     }
-    link.lastPingTick = context.tick;
+    link.lastPingTick = clock.getTick();
     if (link.silenceStartTick == NEVER) {
-      link.silenceStartTick = context.tick;
+      link.silenceStartTick = clock.getTick();
     }
     if (link.routeSilenceStartTick == NEVER) {
-      link.routeSilenceStartTick = context.tick;
+      link.routeSilenceStartTick = clock.getTick();
     }
     sendPing(link, Link.DIRECT, isNeighbor);
     if (link.isRelayed()) {
@@ -397,7 +403,7 @@ final class PeerLinks {
     if (address.isEmpty()) {
       return;
     }
-    message.setSender(context.getSelfRecord());
+    message.setSender(localMember.getRecord());
     if (relayAddress.isEmpty()) {
       sendToAddress(address, message.build());
     } else {

@@ -1,7 +1,8 @@
 package io.orgledger.internal.membership;
 
-import static io.orgledger.internal.membership.MembershipContext.PING_INTERVAL_TICKS;
+import static io.orgledger.internal.membership.TickClock.PING_INTERVAL_TICKS;
 
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.placement.Member;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -15,7 +16,9 @@ final class RejoinGate {
 
   private static final int MAX_MASS_RECOVERY_TICKS = 1200;
 
-  private final MembershipContext context;
+  private final Scheduler scheduler;
+  private final TickClock clock;
+  private final MemberTable table;
   private final ViewPublisher publisher;
   private final Overlay overlay;
   private final PeerLinks links;
@@ -35,17 +38,30 @@ final class RejoinGate {
    *
    * @param winnerLogId the member that this replica yielded to in a partition, or 0
    */
-  RejoinGate(MembershipParts parts, long winnerLogId, long backoffTicks) {
-    context = parts.context();
-    publisher = parts.publisher();
-    overlay = parts.overlay();
-    links = parts.links();
-    sealer = parts.sealer();
-    directory = parts.directory();
-    challenge = parts.challenge();
+  RejoinGate(
+      Scheduler scheduler,
+      TickClock clock,
+      MemberTable table,
+      ViewPublisher publisher,
+      Overlay overlay,
+      PeerLinks links,
+      LogSealer sealer,
+      MemberDirectory directory,
+      LivenessChallenge challenge,
+      long winnerLogId,
+      long backoffTicks) {
+    this.scheduler = scheduler;
+    this.clock = clock;
+    this.table = table;
+    this.publisher = publisher;
+    this.overlay = overlay;
+    this.links = links;
+    this.sealer = sealer;
+    this.directory = directory;
+    this.challenge = challenge;
     this.winnerLogId = winnerLogId;
     othersAreAlive = winnerLogId != 0;
-    earliestTick = context.tick + backoffTicks;
+    earliestTick = clock.getTick() + backoffTicks;
     ackCountAtFence = links.getAckCount();
   }
 
@@ -66,10 +82,10 @@ final class RejoinGate {
       links.monitor(link, PING_INTERVAL_TICKS, /* isNeighbor= */ false);
       reached |=
           link.lastAckNumber > ackCountAtFence
-              && context.getTicksSince(link.lastAckTick) <= PeerLinks.RECENT_ACK_TICKS;
+              && clock.getTicksSince(link.lastAckTick) <= PeerLinks.RECENT_ACK_TICKS;
     }
 
-    if (context.tick < earliestTick || (reached && shouldAwaitRecovery())) {
+    if (clock.getTick() < earliestTick || (reached && shouldAwaitRecovery())) {
       return false;
     }
     if (reached || othersAreDead) {
@@ -87,12 +103,12 @@ final class RejoinGate {
    * rejoined would take them on demand while it connects to the whole fleet.
    */
   private boolean shouldAwaitRecovery() {
-    return context.getTicksSince(earliestTick) <= MAX_MASS_RECOVERY_TICKS
+    return clock.getTicksSince(earliestTick) <= MAX_MASS_RECOVERY_TICKS
         && publisher.getView().isInMassRecovery();
   }
 
   private List<Member> selectTargets() {
-    Member winner = context.table.findMember(winnerLogId);
+    Member winner = table.findMember(winnerLogId);
     return winner != null && winner.isLive() ? List.of(winner) : overlay.getPeers();
   }
 
@@ -117,8 +133,8 @@ final class RejoinGate {
     } else {
       challenge.issueChallenge(
           () ->
-              context.schedule(
-                  challenge.getAnswerTicks() * context.tickNanos,
+              scheduler.schedule(
+                  challenge.getAnswerTicks() * clock.tickNanos,
                   () -> compareBaselines(baselines.iterator())));
     }
   }

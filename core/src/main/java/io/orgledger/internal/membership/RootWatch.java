@@ -1,6 +1,6 @@
 package io.orgledger.internal.membership;
 
-import static io.orgledger.internal.membership.MembershipContext.NEVER;
+import static io.orgledger.internal.membership.TickClock.NEVER;
 
 import io.orgledger.internal.proto.Reachability;
 import java.util.Objects;
@@ -26,7 +26,7 @@ final class RootWatch {
   /** The suspect was pinging this replica as its neighbor, so it commits without a challenge. */
   final boolean isMutual;
 
-  private final MembershipContext context;
+  private final TickClock clock;
   private final LogSealer sealer;
   private final LivenessChallenge challenge;
   private final StoreHealth health;
@@ -46,10 +46,17 @@ final class RootWatch {
   private boolean unreadable;
   private boolean cancelled;
 
-  RootWatch(MembershipParts parts, StoreHealth health, Policy policy, Link link, boolean isMutual) {
-    context = parts.context();
-    sealer = parts.sealer();
-    challenge = parts.challenge();
+  RootWatch(
+      TickClock clock,
+      LogSealer sealer,
+      LivenessChallenge challenge,
+      StoreHealth health,
+      Policy policy,
+      Link link,
+      boolean isMutual) {
+    this.clock = clock;
+    this.sealer = sealer;
+    this.challenge = challenge;
     this.health = health;
     this.policy = policy;
     this.link = link;
@@ -79,7 +86,7 @@ final class RootWatch {
   }
 
   boolean isAdvancing() {
-    return context.getTicksSince(lastAdvanceTick) <= challenge.getAnswerTicks();
+    return clock.getTicksSince(lastAdvanceTick) <= challenge.getAnswerTicks();
   }
 
   boolean isPresumedDead() {
@@ -94,7 +101,7 @@ final class RootWatch {
   }
 
   boolean isReadDue() {
-    long ageTicks = context.getTicksSince(lastReadTick);
+    long ageTicks = clock.getTicksSince(lastReadTick);
     if (unreadable) {
       return !requestInFlight && ageTicks >= UNREADABLE_POLL_TICKS;
     }
@@ -114,7 +121,7 @@ final class RootWatch {
     }
     requestInFlight = true;
     readRequested = false;
-    lastReadTick = context.tick;
+    lastReadTick = clock.getTick();
     sealer.readRoot(link.logId, baseline, this::onRootStatus);
   }
 
@@ -140,10 +147,10 @@ final class RootWatch {
     if (baseline == null) {
       firstSequence = root.root().getSequence();
     } else {
-      lastAdvanceTick = context.tick;
+      lastAdvanceTick = clock.getTick();
     }
     baseline = root;
-    baselineTick = context.tick;
+    baselineTick = clock.getTick();
     waitStart = isMutual ? health.getHealthyTickCount() : NEVER;
     if (!isMutual) {
       String etag = root.etag();

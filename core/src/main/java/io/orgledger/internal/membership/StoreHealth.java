@@ -1,6 +1,6 @@
 package io.orgledger.internal.membership;
 
-import static io.orgledger.internal.membership.MembershipContext.NEVER;
+import static io.orgledger.internal.membership.TickClock.NEVER;
 
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
@@ -18,7 +18,9 @@ final class StoreHealth {
   private static final int PROBE_INTERVAL_TICKS = 3;
   private static final int RESPONSE_MEMORY_TICKS = 50;
 
-  private final MembershipContext context;
+  private final TickClock clock;
+  private final ObjectStore store;
+  private final MembershipSettings settings;
   private final Membership.Host host;
   private boolean commitInFlight;
   private boolean commitRequested;
@@ -33,8 +35,11 @@ final class StoreHealth {
   private long lastResponseTick = NEVER;
 
   /** Creates the state for one open log. */
-  StoreHealth(MembershipContext context, Membership.Host host) {
-    this.context = context;
+  StoreHealth(
+      TickClock clock, ObjectStore store, MembershipSettings settings, Membership.Host host) {
+    this.clock = clock;
+    this.store = store;
+    this.settings = settings;
     this.host = host;
   }
 
@@ -48,39 +53,39 @@ final class StoreHealth {
   }
 
   boolean isCommitStalled() {
-    return host.getCommitStallNanos() >= context.settings.suspicionTimeoutNanos();
+    return host.getCommitStallNanos() >= settings.suspicionTimeoutNanos();
   }
 
   /** Returns whether the store has answered nothing since a commit stalled a seal wait ago. */
   boolean isStoreLost() {
-    return stalledTickCount >= context.sealWaitTicks && !isStoreAnswering();
+    return stalledTickCount >= clock.sealWaitTicks && !isStoreAnswering();
   }
 
   /** A commit that stalls while the store answers is slow, as under overload, and not cut off. */
   boolean isStoreAnswering() {
-    return context.getTicksSince(lastResponseTick) < RESPONSE_MEMORY_TICKS;
+    return clock.getTicksSince(lastResponseTick) < RESPONSE_MEMORY_TICKS;
   }
 
   void recordFailure() {
-    lastFailureTick = context.tick;
+    lastFailureTick = clock.getTick();
   }
 
   /** Returns whether a store request of this replica has lately failed or been slow. */
   boolean hasRecentFailure() {
-    return context.getTicksSince(lastFailureTick) < FAILURE_MEMORY_TICKS;
+    return clock.getTicksSince(lastFailureTick) < FAILURE_MEMORY_TICKS;
   }
 
   void beginTick() {
     long responseCount = host.getStoreResponseCount();
     if (stalledTickCount > 0 && responseCount != storeResponseCount) {
-      lastResponseTick = context.tick;
+      lastResponseTick = clock.getTick();
     }
     storeResponseCount = responseCount;
     stalledTickCount = isCommitStalled() ? stalledTickCount + 1 : 0;
     if (stalledTickCount > 0) {
       recordFailure();
       probeIfDue();
-    } else if (context.getTicksSince(lastCommitTick) <= TICKS_PER_COMMIT) {
+    } else if (clock.getTicksSince(lastCommitTick) <= TICKS_PER_COMMIT) {
       healthyTickCount++;
     }
   }
@@ -92,20 +97,20 @@ final class StoreHealth {
       host.commitRoot(
           () -> {
             commitInFlight = false;
-            lastCommitTick = context.tick;
+            lastCommitTick = clock.getTick();
           });
     }
   }
 
   /** Does not wait for earlier probes, which the end of an outage may leave to time out. */
   private void probeIfDue() {
-    if (context.getTicksSince(Math.max(lastProbeTick, lastResponseTick)) >= PROBE_INTERVAL_TICKS) {
-      lastProbeTick = context.tick;
-      context.store.get(
+    if (clock.getTicksSince(Math.max(lastProbeTick, lastResponseTick)) >= PROBE_INTERVAL_TICKS) {
+      lastProbeTick = clock.getTick();
+      store.get(
           GetRequest.of(ObjectNames.CHALLENGE),
           result -> {
             if (ObjectStore.isResponse(result)) {
-              lastResponseTick = context.tick;
+              lastResponseTick = clock.getTick();
             }
           });
     }

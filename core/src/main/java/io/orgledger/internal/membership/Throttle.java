@@ -1,30 +1,32 @@
 package io.orgledger.internal.membership;
 
+import io.orgledger.internal.base.Scheduler;
+
 /** Runs a task as a separate event, at once after a quiet period and in batches otherwise. */
 final class Throttle {
-  private final MembershipContext context;
+  private final Scheduler scheduler;
   private final long intervalNanos;
   private final Runnable task;
   private long nextRunNanos;
   private boolean scheduled;
 
-  Throttle(MembershipContext context, long intervalNanos, Runnable task) {
-    this.context = context;
+  Throttle(Scheduler scheduler, long intervalNanos, Runnable task) {
+    this.scheduler = scheduler;
     this.intervalNanos = intervalNanos;
     this.task = task;
-    nextRunNanos = context.scheduler.getNanos();
+    nextRunNanos = scheduler.getNanos();
   }
 
   void requestRun() {
     if (!scheduled) {
       scheduled = true;
-      context.schedule(Math.max(0, nextRunNanos - context.scheduler.getNanos()), this::runTask);
+      scheduler.schedule(Math.max(0, nextRunNanos - scheduler.getNanos()), this::runTask);
     }
   }
 
   private void runTask() {
     scheduled = false;
-    nextRunNanos = context.scheduler.getNanos() + intervalNanos;
+    nextRunNanos = scheduler.getNanos() + intervalNanos;
     task.run();
   }
 }

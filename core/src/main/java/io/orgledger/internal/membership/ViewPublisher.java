@@ -3,6 +3,7 @@ package io.orgledger.internal.membership;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
 import java.util.ArrayList;
@@ -18,18 +19,27 @@ final class ViewPublisher {
 
   private static final long RETIRED_RETENTION_NANOS = SECONDS.toNanos(30);
 
-  private final MembershipContext context;
+  private final Scheduler scheduler;
+  private final LocalMember localMember;
+  private final MembershipSettings settings;
   private final Map<Long, Member> members = new LinkedHashMap<>();
   private final List<Member> batch = new ArrayList<>();
   private final Throttle batchThrottle;
   private final Throttle notificationThrottle;
   private @Nullable View view;
 
-  ViewPublisher(MembershipContext context, Runnable onViewChanged) {
-    this.context = context;
-    batchThrottle = new Throttle(context, BATCH_INTERVAL_NANOS, this::publishBatch);
-    notificationThrottle = new Throttle(context, 0, onViewChanged);
-    context.table.addListener(this::onMemberChanged);
+  ViewPublisher(
+      Scheduler scheduler,
+      LocalMember localMember,
+      MemberTable table,
+      MembershipSettings settings,
+      Runnable onViewChanged) {
+    this.scheduler = scheduler;
+    this.localMember = localMember;
+    this.settings = settings;
+    batchThrottle = new Throttle(scheduler, BATCH_INTERVAL_NANOS, this::publishBatch);
+    notificationThrottle = new Throttle(scheduler, 0, onViewChanged);
+    table.addListener(this::onMemberChanged);
   }
 
   View getView() {
@@ -48,8 +58,8 @@ final class ViewPublisher {
     members.put(member.logId(), member);
     invalidateView();
     if (member.state() == Member.State.RETIRED) {
-      context.schedule(
-          RETIRED_RETENTION_NANOS + context.settings.maxViewDelayNanos(),
+      scheduler.schedule(
+          RETIRED_RETENTION_NANOS + settings.maxViewDelayNanos(),
           () -> {
             members.remove(member.logId());
             invalidateView();
@@ -58,12 +68,11 @@ final class ViewPublisher {
   }
 
   private void onMemberChanged(Member member, MemberTable.Source source) {
-    long maxDelayNanos = context.settings.maxViewDelayNanos();
-    if (source != MemberTable.Source.PEER || member.logId() == context.getSelf().logId()) {
+    long maxDelayNanos = settings.maxViewDelayNanos();
+    if (source != MemberTable.Source.PEER || member.logId() == localMember.getMember().logId()) {
       publish(member);
     } else if (maxDelayNanos > 0) {
-      context.schedule(
-          context.scheduler.getRandom().nextLong(maxDelayNanos), () -> addToBatch(member));
+      scheduler.schedule(scheduler.getRandom().nextLong(maxDelayNanos), () -> addToBatch(member));
     } else {
       addToBatch(member);
     }

@@ -7,6 +7,7 @@ import io.orgledger.internal.base.Text;
 import io.orgledger.internal.log.LogImage;
 import io.orgledger.internal.log.LogImage.KeyListing;
 import io.orgledger.internal.log.LogReader;
+import io.orgledger.internal.log.RecordQuery;
 import io.orgledger.internal.log.RootRegister;
 import io.orgledger.internal.log.RootRegister.StoredRoot;
 import io.orgledger.internal.placement.View;
@@ -106,7 +107,7 @@ final class LogRecovery {
   private void readLog(List<KeyListing> listings, Consumer<LogReader.Records> callback) {
     busy = true;
     reader.readRecords(
-        listings.stream().map(key -> new LogReader.RecordQuery(key.key(), key.round(), 0)).toList(),
+        listings.stream().map(key -> new RecordQuery(key.key(), key.round(), 0)).toList(),
         result -> {
           if (result instanceof LogReader.Records records && !records.image().isOpen()) {
             busy = false;

@@ -6,7 +6,7 @@ import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.head.EndedRound;
 import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.log.LogReader;
-import io.orgledger.internal.log.LogReader.RecordQuery;
+import io.orgledger.internal.log.RecordQuery;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.proto.RecordLocations;

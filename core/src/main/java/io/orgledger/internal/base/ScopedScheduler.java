@@ -1,0 +1,44 @@
+package io.orgledger.internal.base;
+
+import java.util.random.RandomGenerator;
+
+/** A scheduler whose tasks do not run once a {@link Lifetime} has been closed. */
+public final class ScopedScheduler implements Scheduler {
+  private final Scheduler delegate;
+  private final Lifetime lifetime;
+
+  public ScopedScheduler(Scheduler delegate, Lifetime lifetime) {
+    this.delegate = delegate;
+    this.lifetime = lifetime;
+  }
+
+  @Override
+  public long getNanos() {
+    return delegate.getNanos();
+  }
+
+  @Override
+  public long getEventNanos() {
+    return delegate.getEventNanos();
+  }
+
+  @Override
+  public long getWallMillis() {
+    return delegate.getWallMillis();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return delegate.getRandom();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    delegate.execute(lifetime.bindTask(task));
+  }
+
+  @Override
+  public Cancellable schedule(long delayNanos, Runnable task) {
+    return delegate.schedule(delayNanos, lifetime.bindTask(task));
+  }
+}
