@@ -15,6 +15,7 @@ import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
+import io.orgledger.api.Cluster;
 import io.orgledger.api.InMemoryCluster;
 import io.orgledger.api.ReplicaBuilder;
 import io.orgledger.api.StoreReader;
@@ -120,6 +121,7 @@ class ArchitectureTest {
         .and(
             DescribedPredicate.not(
                 belongToAnyOf(
+                    Cluster.class,
                     ReplicaBuilder.class,
                     InMemoryCluster.class,
                     StoreReader.class,

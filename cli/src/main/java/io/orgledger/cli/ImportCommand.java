@@ -1,13 +1,18 @@
 package io.orgledger.cli;
 
 import io.orgledger.api.StoreLocation;
+import io.orgledger.api.StoreReader;
 import io.orgledger.api.StoreWriter;
+import io.orgledger.internal.direct.DirectStoreWriter;
+import io.orgledger.internal.direct.StoreWorkers;
+import io.orgledger.internal.store.InMemoryObjectStore;
 import io.orgledger.server.transfer.Importer;
 import io.orgledger.server.transfer.Totals;
 import io.orgledger.server.transfer.Totals.Count;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -47,7 +52,7 @@ final class ImportCommand implements Callable<Integer> {
     StoreLocation location = store.getLocation();
     Flags.checkUsage(
         spec, Files.isRegularFile(file), "FILE must be an existing regular file, got " + file);
-    try (StoreWriter writer = StoreWriter.open(location, transfer.getSettings())) {
+    try (StoreWriter writer = openWriter(location)) {
       Totals totals = new Importer(writer, transfer.concurrency, dryRun, transfer).importFile(file);
       if (!dryRun && totals.getCount(Count.TIMERS) + totals.getCount(Count.OUTBOX_ENTRIES) > 0) {
         spec.commandLine()
@@ -56,5 +61,19 @@ final class ImportCommand implements Callable<Integer> {
       }
       return transfer.reportTotals(totals);
     }
+  }
+
+  /** A dry run must neither create a cluster nor upgrade one, so its writer has no bucket. */
+  private StoreWriter openWriter(StoreLocation location) {
+    if (!dryRun) {
+      return StoreWriter.open(location, transfer.getSettings());
+    }
+    if (location.getClusterId() != null) {
+      StoreReader.open(location).close();
+    }
+    return new DirectStoreWriter(
+        StoreWorkers.open(
+            transfer.getSettings(),
+            (loop, index) -> new InMemoryObjectStore(new TreeMap<>(), loop, 1)));
   }
 }

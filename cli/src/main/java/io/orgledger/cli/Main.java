@@ -95,6 +95,7 @@ public final class Main implements Callable<Integer> {
     subcommands.put("demo", DemoCommand.class);
     subcommands.put("cluster", ClusterCommand.class);
     subcommands.put("store", StoreCommand.class);
+    subcommands.put("init", InitCommand.class);
     subcommands.put("replica", ReplicaCommand.class);
     subcommands.put("get", GetCommand.class);
     subcommands.put("status", StatusCommand.class);
@@ -105,6 +106,7 @@ public final class Main implements Callable<Integer> {
     subcommands.put("export", ExportCommand.class);
     subcommands.put("import", ImportCommand.class);
     subcommands.put("fsck", FsckCommand.class);
+    subcommands.put("rotate-peer-keys", RotatePeerKeysCommand.class);
     subcommands.put("bench", BenchCommand.class);
     subcommands.put("chaos", ChaosCommand.class);
     subcommands.put("check", CheckCommand.class);

@@ -28,6 +28,12 @@ final class StoreOptions {
   List<String> endpoints = new ArrayList<>();
 
   @Option(
+      names = "--cluster-id",
+      paramLabel = "ID",
+      description = "Refuse a store that does not hold this cluster, and never create one.")
+  @Nullable String clusterId;
+
+  @Option(
       names = "--store-ca",
       paramLabel = "FILE",
       description = "A PEM file of authorities for HTTPS endpoints. Default: the JVM's.")
@@ -69,6 +75,9 @@ final class StoreOptions {
     StoreLocation.Builder builder = StoreLocation.newBuilder();
     urls.forEach(builder::addUrl);
     endpoints.forEach(builder::addEndpoint);
+    if (clusterId != null) {
+      builder.setClusterId(clusterId);
+    }
     if (trustedCertificates != null) {
       builder.setTrustedCertificates(trustedCertificates);
     }

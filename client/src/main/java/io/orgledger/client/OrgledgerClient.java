@@ -65,8 +65,7 @@ public final class OrgledgerClient implements AutoCloseable {
     callbackExecutor = builder.callbackExecutor;
     loop = new EventLoop(this::handleFatalError);
 
-    Transport transport =
-        new Transport(loop, true, ByteString.copyFromUtf8(builder.token), builder.tls);
+    Transport transport = new Transport(loop, ByteString.copyFromUtf8(builder.token), builder.tls);
     engine =
         new ClientEngine(
             loop,

@@ -73,11 +73,9 @@ class ClientServerTest {
 
   @Test
   void closesTheConnectionOnAMalformedFrame() throws Exception {
-    assertThat(sendFrame(true, createFrame(List.of(VALID)).addAttemptIds(2)))
-        .isEqualTo(CloseCause.LOST);
+    assertThat(sendFrame(createFrame(List.of(VALID)).addAttemptIds(2))).isEqualTo(CloseCause.LOST);
     assertThat(
-            sendFrame(
-                true, createFrame(Collections.nCopies(ClientProtocol.MAX_BATCH_COUNT + 1, VALID))))
+            sendFrame(createFrame(Collections.nCopies(ClientProtocol.MAX_BATCH_COUNT + 1, VALID))))
         .isEqualTo(CloseCause.LOST);
     assertThat(replica.loop.isStopped()).isFalse();
   }
@@ -86,7 +84,7 @@ class ClientServerTest {
   void closesTheConnectionOnTooManyHints() throws Exception {
     var hints =
         Collections.nCopies(ClientProtocol.MAX_BATCH_COUNT + 1, PrefetchHint.getDefaultInstance());
-    assertThat(sendFrame(true, createFrame(List.of(VALID)).addAllPrefetchHints(hints)))
+    assertThat(sendFrame(createFrame(List.of(VALID)).addAllPrefetchHints(hints)))
         .isEqualTo(CloseCause.LOST);
   }
 
@@ -96,15 +94,9 @@ class ClientServerTest {
     PrefetchHint oversized =
         PrefetchHint.newBuilder().setKey("k".repeat(Limits.MAX_KEY_BYTES + 1)).build();
     sendFrame(
-        true,
         createFrame(List.of(VALID))
             .addAllPrefetchHints(List.of(PrefetchHint.getDefaultInstance(), oversized, valid)));
     assertThat(replica.hints).containsExactly(valid);
-  }
-
-  @Test
-  void deniesPeerAccessWithAnApiToken() throws Exception {
-    assertThat(sendFrame(false, createFrame(List.of()))).isEqualTo(CloseCause.DENIED);
   }
 
   private static ClientFrame.Builder createFrame(List<Request> requests) {
@@ -115,12 +107,12 @@ class ClientServerTest {
   }
 
   private List<String> getErrorCodes(ClientFrame.Builder frame) throws Exception {
-    return ((ReplicaFrame) sendFrame(true, frame))
+    return ((ReplicaFrame) sendFrame(frame))
         .getResponsesList().stream().map(Response::getErrorCode).toList();
   }
 
   /** Returns the first frame of the answer, or the cause of the close. */
-  private Object sendFrame(boolean isClient, ClientFrame.Builder frame) throws Exception {
+  private Object sendFrame(ClientFrame.Builder frame) throws Exception {
     CompletableFuture<Object> outcome = new CompletableFuture<>();
     Connection.Listener<ReplicaFrame> listener =
         new Connection.Listener<>() {
@@ -139,7 +131,7 @@ class ClientServerTest {
             outcome.complete(cause);
           }
         };
-    Transport transport = new Transport(loop, isClient, ByteString.copyFromUtf8("token"), null);
+    Transport transport = new Transport(loop, ByteString.copyFromUtf8("token"), null);
     loop.execute(() -> transport.connect(replica.member.address(), listener).send(frame.build()));
     return outcome.get();
   }

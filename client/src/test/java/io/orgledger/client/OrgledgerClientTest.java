@@ -391,8 +391,8 @@ class OrgledgerClientTest {
     return client;
   }
 
-  private ScriptedReplica startReplica(String host, String peerSecret, ClientAccess access) {
-    ScriptedReplica replica = new ScriptedReplica(replicas.size() + 1, host, peerSecret, access);
+  private ScriptedReplica startReplica(String host, String clusterName, ClientAccess access) {
+    ScriptedReplica replica = new ScriptedReplica(replicas.size() + 1, host, clusterName, access);
     replicas.add(replica);
     return replica;
   }

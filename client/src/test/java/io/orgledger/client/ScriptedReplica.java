@@ -1,19 +1,22 @@
 package io.orgledger.client;
 
-import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.engine.Engine;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
+import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.HandoffEvent;
 import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.runtime.ClientAccess;
 import io.orgledger.internal.runtime.EventLoop;
+import io.orgledger.internal.runtime.PeerKeys;
 import io.orgledger.internal.runtime.TcpNetwork;
+import io.orgledger.internal.store.InMemoryObjectStore;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiConsumer;
@@ -28,10 +31,13 @@ public final class ScriptedReplica implements Engine {
   public volatile BiConsumer<Request, Consumer<Response>> handler;
 
   /** By default each write is saved, with {@code logId} as its round and its input as result. */
-  public ScriptedReplica(long logId, String host, String peerSecret, ClientAccess access) {
-    TcpNetwork network =
-        TcpNetwork.bind(
-            loop, host + ":0", ByteString.copyFromUtf8(peerSecret), null, new Metrics());
+  public ScriptedReplica(long logId, String host, String clusterName, ClientAccess access) {
+    PeerKeys keys =
+        PeerKeys.publish(
+            loop,
+            new InMemoryObjectStore(new TreeMap<>(), loop, 1),
+            ClusterRecord.newBuilder().setClusterId(clusterName.hashCode()).build());
+    TcpNetwork network = TcpNetwork.bind(loop, host + ":0", keys, null, new Metrics());
     member =
         new Member(
             logId, "replica-" + logId, 1, "127.0.0.1:" + network.getPort(), Member.State.JOINED);

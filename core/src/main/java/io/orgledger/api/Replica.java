@@ -33,6 +33,9 @@ public interface Replica extends AutoCloseable {
    * replica serves. The other replicas learn of it by gossip shortly afterwards; if the only other
    * one drains before that, its keys move by the slower crash recovery.
    *
+   * <p>Unless the store is on loopback, the cluster must {@linkplain Cluster#initialize exist}. A
+   * bucket of an earlier storage format is upgraded, unless replicas of that format are running.
+   *
    * @throws OrgledgerException with the cause, if that fails or exceeds the start timeout; the
    *     replica is then closed
    * @throws IllegalStateException if the replica was started or closed before
@@ -47,6 +50,9 @@ public interface Replica extends AutoCloseable {
 
   /** Returns the replica's name. */
   String getName();
+
+  /** Returns the {@linkplain Cluster#id id} of the cluster, once the replica has started. */
+  String getClusterId();
 
   /** Returns the advertised peer address as host:port, once the replica has started. */
   String getAddress();
@@ -94,11 +100,8 @@ public interface Replica extends AutoCloseable {
    *
    * @throws IllegalArgumentException if {@code key} is empty, too long, or not well-formed Unicode
    */
-  default <I, R> CompletableFuture<QueryResult<R>> queryWithoutTakeover(
-      String key, Query<I, R> query, I input) {
-    // Only implementations outside this library, such as test doubles, use this body.
-    return query(key, query, input);
-  }
+  <I, R> CompletableFuture<QueryResult<R>> queryWithoutTakeover(
+      String key, Query<I, R> query, I input);
 
   /** Asks the holder of {@code key} for its name, round and diagnostics. */
   CompletableFuture<QueryResult<KeyExplanation>> explain(String key);

@@ -5,6 +5,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,7 +21,7 @@ import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
  * }</pre>
  *
  * <p>Several URLs or endpoints make a sharded store. The number and order of its shards are fixed
- * when the first replica starts; a later process with another layout is refused.
+ * when the cluster is created; a later process with another layout is refused.
  */
 public final class StoreLocation {
   private static final Pattern URL_PATTERN =
@@ -32,6 +33,7 @@ public final class StoreLocation {
   private static final int MAX_PREFIX_BYTES = 255;
 
   private final List<Shard> shards;
+  private final @Nullable String clusterId;
   private final @Nullable String region;
   private final @Nullable AwsCredentialsProvider credentialsProvider;
   private final @Nullable Path trustedCertificates;
@@ -53,6 +55,7 @@ public final class StoreLocation {
 
   private StoreLocation(Builder builder, List<Shard> shards) {
     this.shards = List.copyOf(shards);
+    clusterId = builder.clusterId;
     region = builder.region;
     credentialsProvider = builder.credentialsProvider;
     trustedCertificates = builder.trustedCertificates;
@@ -75,6 +78,11 @@ public final class StoreLocation {
   /** Returns the shards, in the order that places objects on them. */
   public List<Shard> getShards() {
     return shards;
+  }
+
+  /** Returns the id that the cluster must have, or null for any. */
+  public @Nullable String getClusterId() {
+    return clusterId;
   }
 
   /** Returns the region, or null for that of the standard AWS settings. */
@@ -118,6 +126,7 @@ public final class StoreLocation {
   public static final class Builder {
     private final List<Shard> buckets = new ArrayList<>();
     private final List<URI> endpoints = new ArrayList<>();
+    private @Nullable String clusterId;
     private @Nullable String region;
     private @Nullable AwsCredentialsProvider credentialsProvider;
     private @Nullable Path trustedCertificates;
@@ -162,6 +171,19 @@ public final class StoreLocation {
             "endpoint must be http://HOST[:PORT] or https://HOST[:PORT], got " + endpoint);
       }
       endpoints.add(uri);
+      return this;
+    }
+
+    /**
+     * Requires the location to hold the cluster with this {@linkplain Cluster#id id}. Another
+     * cluster is refused, and none is created. Default: any cluster.
+     */
+    public Builder setClusterId(String clusterId) {
+      if (!clusterId.strip().matches("\\p{XDigit}{16}")) {
+        throw new IllegalArgumentException(
+            "cluster id must be 16 hexadecimal digits, got " + clusterId);
+      }
+      this.clusterId = clusterId.strip().toLowerCase(Locale.ROOT);
       return this;
     }
 

@@ -20,7 +20,8 @@ public interface StoreWriter extends AutoCloseable {
 
   /**
    * Connects to {@code location}, and blocks until it has verified that the store enforces
-   * conditional puts. An empty bucket becomes a new cluster.
+   * conditional puts. An empty location becomes a new cluster, unless it names a cluster id. An
+   * earlier storage format is upgraded, as by {@link Replica#start}.
    *
    * @throws OrgledgerException if the store is unreachable or unsuitable
    */

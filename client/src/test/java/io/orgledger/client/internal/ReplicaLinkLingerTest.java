@@ -48,7 +48,7 @@ class ReplicaLinkLingerTest {
           new ClientAccess(null, null, request -> ClientAccess.Level.API));
   private final EventLoop loop =
       new EventLoop(Throwable::printStackTrace, /* separateIoThreads= */ true);
-  private final Transport transport = new Transport(loop, true, ByteString.EMPTY, null);
+  private final Transport transport = new Transport(loop, ByteString.EMPTY, null);
   private final Router router =
       new Router(
           loop,

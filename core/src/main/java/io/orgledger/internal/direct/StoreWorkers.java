@@ -38,7 +38,7 @@ public final class StoreWorkers {
           settings,
           (loop, index) ->
               (writable && index == 0
-                      ? Bucket.open(loop, location, new Metrics())
+                      ? Bucket.openOrCreate(loop, location, new Metrics())
                       : Bucket.openReadOnly(loop, location, new Metrics()))
                   .getStore());
     } catch (UncheckedIOException e) {

@@ -96,6 +96,11 @@ public final class EmbeddedReplica implements Replica {
   }
 
   @Override
+  public String getClusterId() {
+    return getStarted().adapters.clusterId();
+  }
+
+  @Override
   public String getAddress() {
     return getStarted().adapters.address();
   }

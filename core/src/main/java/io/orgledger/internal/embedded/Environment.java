@@ -25,6 +25,7 @@ public interface Environment {
   record Adapters(
       Scheduler scheduler,
       ObjectStore store,
+      String clusterId,
       Network network,
       String address,
       Consumer<Engine> serveClients,

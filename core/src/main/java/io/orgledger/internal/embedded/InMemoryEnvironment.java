@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The bucket, network and adjustable wall clock that the replicas of one JVM share. */
 public final class InMemoryEnvironment implements Environment {
   private static final int LIST_PAGE_SIZE = 1000;
+  private static final String CLUSTER_ID = "0".repeat(16);
 
   private final NavigableMap<String, ObjectStore.Found> objects = new TreeMap<>();
   private final Map<String, Endpoint> endpoints = new ConcurrentHashMap<>();
@@ -47,6 +48,7 @@ public final class InMemoryEnvironment implements Environment {
     return new Adapters(
         new OffsetScheduler(loop),
         openStore(loop),
+        CLUSTER_ID,
         endpoint,
         address,
         engine -> {},

@@ -10,6 +10,7 @@ import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.runtime.Bucket;
 import io.orgledger.internal.runtime.ClientAccess;
 import io.orgledger.internal.runtime.EventLoop;
+import io.orgledger.internal.runtime.PeerKeys;
 import io.orgledger.internal.runtime.TcpNetwork;
 import io.orgledger.internal.runtime.Transport;
 import io.vertx.core.net.SocketAddress;
@@ -19,9 +20,12 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** An S3 bucket and a TCP port. */
 public final class NetworkedEnvironment implements Environment {
+  private static final Logger LOG = LoggerFactory.getLogger(NetworkedEnvironment.class);
 
   private final StoreLocation location;
   private final String listenAddress;
@@ -78,11 +82,14 @@ public final class NetworkedEnvironment implements Environment {
   @Override
   public Adapters openAdapters(EventLoop loop, Metrics metrics) {
     Bucket bucket = Bucket.open(loop, location, metrics);
-    TcpNetwork network = TcpNetwork.bind(loop, listenAddress, bucket.getPeerSecret(), tls, metrics);
+    LOG.info("opened cluster {} in {}", bucket.getClusterId(), location);
+    PeerKeys peerKeys = PeerKeys.publish(loop, bucket.getStore(), bucket.getRecord());
+    TcpNetwork network = TcpNetwork.bind(loop, listenAddress, peerKeys, tls, metrics);
     int port = advertised.port() == 0 ? network.getPort() : advertised.port();
     return new Adapters(
         loop,
         bucket.getStore(),
+        bucket.getClusterId(),
         network,
         NetUtil.toSocketAddressString(advertised.host(), port),
         engine -> network.serveClients(engine, clientAccess),

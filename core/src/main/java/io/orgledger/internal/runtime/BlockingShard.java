@@ -14,9 +14,12 @@ import io.orgledger.internal.store.ObjectStore.Failed;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.GetResult;
+import io.orgledger.internal.store.ObjectStore.ListResult;
+import io.orgledger.internal.store.ObjectStore.Listed;
 import io.orgledger.internal.store.ObjectStore.PutCondition;
 import io.orgledger.internal.store.ObjectStore.PutResult;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,8 +28,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The start-up requests to one shard, made from the application's thread. A transient failure is
- * retried for a limited time; any other throws {@link java.io.UncheckedIOException}.
+ * The start-up requests to one shard or to a sharded store, made from the application's thread. A
+ * transient failure is retried for a limited time; any other throws {@link
+ * java.io.UncheckedIOException}.
  */
 final class BlockingShard {
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
@@ -35,11 +39,13 @@ final class BlockingShard {
   /** Exceeds the store's own timeout, and only expires if the event loop has stopped. */
   private static final long CALLBACK_TIMEOUT_SECONDS = 30;
 
+  private static final int MAX_DELETE_COUNT = 1000;
+
   private final ObjectStore store;
   private final String description;
 
   /** A decoded {@code cluster} object. */
-  record StoredRecord(ClusterRecord record, String etag) {}
+  record StoredRecord(ClusterRecord record, String etag, int formatVersion) {}
 
   BlockingShard(ObjectStore store, String description) {
     this.store = store;
@@ -53,7 +59,8 @@ final class BlockingShard {
     try {
       ClusterRecord record =
           ObjectFormat.CLUSTER.decode(ObjectNames.CLUSTER, found.body(), ClusterRecord.parser());
-      return new StoredRecord(record, found.etag());
+      int formatVersion = ObjectFormat.isFormat1(found.body()) ? 1 : ObjectFormat.FORMAT_VERSION;
+      return new StoredRecord(record, found.etag(), formatVersion);
     } catch (CorruptObjectException e) {
       throw Futures.newFailure("cannot open " + description + ": " + e.getMessage());
     }
@@ -64,7 +71,7 @@ final class BlockingShard {
     ByteString body = ObjectFormat.CLUSTER.encode(record);
     if (putObject(ObjectNames.CLUSTER, body, PutCondition.replacing(expectedEtag))
         instanceof Accepted accepted) {
-      return new StoredRecord(record, accepted.etag());
+      return new StoredRecord(record, accepted.etag(), ObjectFormat.FORMAT_VERSION);
     }
     StoredRecord winner = readRecord();
     if (winner == null) {
@@ -119,12 +126,39 @@ final class BlockingShard {
             + ". Without conditional writes, two replicas could overwrite each other's data");
   }
 
-  private GetResult getObject(String name) {
+  GetResult getObject(String name) {
     return retryRequest("read " + name, callback -> store.get(GetRequest.of(name), callback));
   }
 
-  private PutResult putObject(String name, ByteString body, PutCondition condition) {
+  PutResult putObject(String name, ByteString body, PutCondition condition) {
     return retryRequest("write " + name, callback -> store.put(name, body, condition, callback));
+  }
+
+  List<String> listNames(String prefix) {
+    List<String> names = new ArrayList<>();
+    String token = null;
+    do {
+      Listed page = listPage(prefix, token);
+      names.addAll(page.names());
+      token = page.continuationToken();
+    } while (token != null);
+    return names;
+  }
+
+  void deleteObjects(List<String> names) {
+    for (int start = 0; start < names.size(); start += MAX_DELETE_COUNT) {
+      List<String> batch = names.subList(start, Math.min(names.size(), start + MAX_DELETE_COUNT));
+      Failed failure = new Failed("the store did not delete all objects", false);
+      this.<Object>retryRequest(
+          "delete " + batch.get(0),
+          callback -> store.delete(batch, deleted -> callback.accept(deleted ? batch : failure)));
+    }
+  }
+
+  private Listed listPage(String prefix, @Nullable String token) {
+    return (Listed)
+        this.<ListResult>retryRequest(
+            "list " + prefix, callback -> store.list(prefix, token, callback));
   }
 
   private <T> T retryRequest(String action, Consumer<Consumer<T>> request) {

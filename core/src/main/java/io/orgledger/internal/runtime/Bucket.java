@@ -1,61 +1,150 @@
 package io.orgledger.internal.runtime;
 
-import com.google.protobuf.ByteString;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.proto.ClusterRecord;
+import io.orgledger.internal.runtime.BlockingShard.StoredRecord;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
+import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
- * A store whose layout has been verified. It stays open until its event loop closes.
+ * A store whose layout and cluster id have been verified. It stays open until its event loop
+ * closes.
  *
  * <p>Opening blocks, and registers counters in {@code metrics}, so it must precede the protocol's
  * start and run on another thread. A failure is an {@link java.io.UncheckedIOException} whose
  * message names the cause.
  */
 public final class Bucket {
+  private final List<BlockingShard> shards = new ArrayList<>();
   private final ObjectStore store;
-  private final ClusterRecord record;
+  private final boolean isNew;
+  private StoredRecord stored;
 
-  private Bucket(EventLoop loop, StoreLocation location, Metrics metrics, boolean writable) {
+  /** What opening may write. Each level includes those before it. */
+  private enum Access {
+    READ,
+    PROBE,
+    CREATE
+  }
+
+  private Bucket(EventLoop loop, StoreLocation location, Metrics metrics, Access access) {
     S3Signer signer = new S3Signer(loop.getStoreContext(), location);
     List<ObjectStore> stores = new ArrayList<>();
-    List<BlockingShard> shards = new ArrayList<>();
     for (StoreLocation.Shard shard : location.getShards()) {
       ObjectStore shardStore = new S3ObjectStore(loop, location, shard, signer, metrics);
       stores.add(shardStore);
       shards.add(new BlockingShard(shardStore, shard.toString()));
     }
-    if (writable) {
-      // The probe comes first, since the cluster object relies on both conditions.
+    store = stores.size() == 1 ? stores.get(0) : new ShardedObjectStore(stores);
+
+    // A mistyped location is refused before anything is written to it.
+    ClusterLayout layout = new ClusterLayout(shards);
+    StoredRecord existing = layout.findLayout();
+    String expectedId = location.getClusterId();
+    if (existing == null && (access != Access.CREATE || expectedId != null)) {
+      throw Futures.newFailure(
+          "no cluster exists in "
+              + shards.get(0)
+              + (expectedId == null
+                  ? ": check the URL, or create one with 'orgledger init' or Cluster.initialize"
+                  : ", expected cluster " + expectedId + ": check the URL"));
+    }
+    if (existing != null && expectedId != null && !expectedId.equals(formatId(existing))) {
+      throw Futures.newFailure(
+          shards.get(0) + " holds cluster " + formatId(existing) + ", expected " + expectedId);
+    }
+    if (access != Access.READ) {
+      // The probe precedes any other put, since the cluster object relies on both conditions.
       Futures.runConcurrently(0, shards.size(), index -> shards.get(index).probeConditions());
     }
-    ClusterLayout layout = new ClusterLayout(shards);
-    record = writable ? layout.createOrReadLayout() : layout.readLayout();
-    store = stores.size() == 1 ? stores.get(0) : new ShardedObjectStore(stores);
+    isNew = existing == null;
+    stored = existing == null ? layout.createLayout() : existing;
   }
 
-  /** Proves that each shard enforces conditional puts, and creates the cluster if it is new. */
+  /**
+   * Opens a cluster for writing: proves that each shard enforces conditional puts, and upgrades an
+   * earlier format. Creates a missing cluster only in a store on loopback.
+   */
   public static Bucket open(EventLoop loop, StoreLocation location, Metrics metrics) {
-    return new Bucket(loop, location, metrics, true);
+    Access access = location.isLoopback() ? Access.CREATE : Access.PROBE;
+    return new Bucket(loop, location, metrics, access).upgradeFormat(loop);
   }
 
-  /** Opens an existing cluster with GET requests only. */
+  /** Like {@link #open}, but creates a missing cluster in any store. */
+  public static Bucket openOrCreate(EventLoop loop, StoreLocation location, Metrics metrics) {
+    return initialize(loop, location, metrics).upgradeFormat(loop);
+  }
+
+  /** Creates a missing cluster, and leaves an existing one in its format. */
+  public static Bucket initialize(EventLoop loop, StoreLocation location, Metrics metrics) {
+    return new Bucket(loop, location, metrics, Access.CREATE);
+  }
+
+  /** Opens an existing cluster of any format with GET requests only. */
   public static Bucket openReadOnly(EventLoop loop, StoreLocation location, Metrics metrics) {
-    return new Bucket(loop, location, metrics, false);
+    return new Bucket(loop, location, metrics, Access.READ);
   }
 
   public ObjectStore getStore() {
     return store;
   }
 
-  public long getClusterId() {
-    return record.getClusterId();
+  /** Returns the first shard's {@code cluster} object as this instance last read or wrote it. */
+  public ClusterRecord getRecord() {
+    return stored.record();
   }
 
-  public ByteString getPeerSecret() {
-    return record.getPeerSecret();
+  /** Returns the cluster id as 16 hexadecimal digits. */
+  public String getClusterId() {
+    return formatId(stored);
+  }
+
+  /** Returns whether the location had no cluster before this instance opened it. */
+  public boolean isNew() {
+    return isNew;
+  }
+
+  /** Makes every published peer key invalid. Running replicas then publish new ones. Blocks. */
+  public void rotatePeerKeys() {
+    // Listed first, so that no key of the new epoch is deleted.
+    List<String> keyNames = shards.get(0).listNames(ObjectNames.PEER_KEY_PREFIX);
+    long epoch = new SecureRandom().nextLong();
+    updateRecord(record -> record.setPeerKeyEpoch(epoch));
+    shards.get(0).deleteObjects(keyNames);
+  }
+
+  /** Applies the idempotent {@code change} to the {@code cluster} object. Blocks. */
+  public void updateRecord(Consumer<ClusterRecord.Builder> change) {
+    if (stored.formatVersion() != ObjectFormat.FORMAT_VERSION) {
+      throw Futures.newFailure(
+          shards.get(0)
+              + " has storage format "
+              + stored.formatVersion()
+              + ": start a replica of this release first, which upgrades it");
+    }
+    while (true) {
+      ClusterRecord.Builder changed = stored.record().toBuilder();
+      change.accept(changed);
+      if (changed.build().equals(stored.record())) {
+        return;
+      }
+      stored = shards.get(0).swapRecord(changed.build(), stored.etag());
+    }
+  }
+
+  private Bucket upgradeFormat(EventLoop loop) {
+    stored = new FormatUpgrade(loop, store, shards.get(0).toString()).run(stored);
+    return this;
+  }
+
+  private static String formatId(StoredRecord stored) {
+    return HexFormat.of().toHexDigits(stored.record().getClusterId());
   }
 }

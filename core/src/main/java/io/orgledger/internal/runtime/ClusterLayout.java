@@ -1,10 +1,10 @@
 package io.orgledger.internal.runtime;
 
-import com.google.protobuf.ByteString;
 import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.runtime.BlockingShard.StoredRecord;
 import java.security.SecureRandom;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates and verifies the {@code cluster} objects of a store.
@@ -14,8 +14,6 @@ import java.util.List;
  * with different settings cannot both succeed, and any process can finish an interrupted creation.
  */
 final class ClusterLayout {
-  private static final int PEER_SECRET_BYTES = 32;
-
   private final List<BlockingShard> shards;
   private final SecureRandom random = new SecureRandom();
 
@@ -23,28 +21,25 @@ final class ClusterLayout {
     this.shards = shards;
   }
 
-  /** Returns the first shard's record, and writes nothing. */
-  ClusterRecord readLayout() {
+  /** Returns the first shard's record, or null if no creation has finished. Writes nothing. */
+  @Nullable StoredRecord findLayout() {
     StoredRecord first = shards.get(0).readRecord();
-    if (first != null) {
-      checkPosition(0, first.record());
+    if (first == null) {
+      return null;
     }
-    if (first == null || !isComplete(first.record())) {
-      throw Futures.newFailure(
-          "no cluster exists in " + shards.get(0) + ": check the URL, or start a replica first");
-    }
-    return verifyLaterShards(first.record());
+    checkPosition(0, first.record());
+    return isComplete(first.record()) ? verifyLaterShards(first) : null;
   }
 
   /** Returns the first shard's record, after creating what a new cluster lacks. */
-  ClusterRecord createOrReadLayout() {
+  StoredRecord createLayout() {
     StoredRecord first = shards.get(0).readRecord();
     if (first == null) {
       first = createFirstRecord();
     }
     checkPosition(0, first.record());
     if (!isComplete(first.record())) {
-      ClusterRecord.Builder complete = first.record().toBuilder();
+      ClusterRecord.Builder complete = first.record().toBuilder().clearPeerSecret();
       for (int index = 1; index < shards.size(); index++) {
         ClusterRecord proposal = newRecord(first.record().getClusterId(), index).build();
         ClusterRecord record = shards.get(index).swapRecord(proposal, null).record();
@@ -54,7 +49,7 @@ final class ClusterLayout {
       }
       first = shards.get(0).swapRecord(complete.build(), first.etag());
     }
-    return verifyLaterShards(first.record());
+    return verifyLaterShards(first);
   }
 
   private StoredRecord createFirstRecord() {
@@ -68,15 +63,11 @@ final class ClusterLayout {
         return first;
       }
     }
-    byte[] peerSecret = new byte[PEER_SECRET_BYTES];
-    random.nextBytes(peerSecret);
-    ClusterRecord record =
-        newRecord(random.nextLong(), 0).setPeerSecret(ByteString.copyFrom(peerSecret)).build();
-    return shards.get(0).swapRecord(record, null);
+    return shards.get(0).swapRecord(newRecord(random.nextLong(), 0).build(), null);
   }
 
-  private ClusterRecord verifyLaterShards(ClusterRecord first) {
-    Futures.runConcurrently(1, shards.size(), index -> verifyShard(index, first));
+  private StoredRecord verifyLaterShards(StoredRecord first) {
+    Futures.runConcurrently(1, shards.size(), index -> verifyShard(index, first.record()));
     return first;
   }
 

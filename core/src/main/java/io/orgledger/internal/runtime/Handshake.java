@@ -6,27 +6,32 @@ import com.google.protobuf.ByteString;
 import io.orgledger.internal.proto.HandshakeChallenge;
 import io.orgledger.internal.proto.HandshakeProof;
 import io.orgledger.internal.proto.HandshakeResult;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Mutual proof of a shared secret, by HMAC-SHA256 over a fresh nonce from each side. The side that
- * connects proves first, so an unauthenticated caller gets no MAC for an offline search of the
- * token.
+ * Mutual proof of a shared secret, by HMAC-SHA256 over a fresh nonce from each side. A client's
+ * secret is its token. Two replicas derive theirs from their key pairs, and each checks that the
+ * other's public key is {@linkplain PeerKeys published}. The side that connects proves first, so an
+ * unauthenticated caller gets no MAC for an offline search of the token.
  */
 final class Handshake {
-  private static final int PROTOCOL_VERSION = 1;
+  static final int PROTOCOL_VERSION = 2;
+
   private static final int NONCE_BYTES = 16;
   private static final String MAC_ALGORITHM = "HmacSHA256";
+  private static final String UNKNOWN_PEER_KEY =
+      "unknown peer key: the two replicas use different stores, or a rotation is in progress";
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** A secret that a connection may prove, and what then receives the socket. */
@@ -35,88 +40,169 @@ final class Handshake {
   /** The secrets that are valid for one kind of connection, and the error for any other. */
   record Policy(List<Grant> grants, String error) {}
 
+  /** The connecting side of a handshake. */
+  interface Initiator {
+    /** Returns the cluster id, or a refusal. Any other failure only closes {@code socket}. */
+    Future<Long> runHandshake(FrameSocket socket);
+  }
+
   private Handshake() {}
 
-  static long computeClusterTag(ByteString peerSecret) {
-    return computeMac(peerSecret, "cluster", ByteString.EMPTY).asReadOnlyByteBuffer().getLong();
+  static Initiator createClientInitiator(ByteString token) {
+    return socket -> {
+      Promise<Long> result = Promise.promise();
+      socket.setFrameHandler(
+          frame ->
+              sendProof(
+                      socket,
+                      parseChallenge(frame),
+                      HandshakeProof.newBuilder().setIsClient(true),
+                      token)
+                  .onComplete(result));
+      return result.future();
+    };
   }
 
-  /** Runs the connecting side; {@code onAuthenticated} receives the cluster tag. */
-  static void initiateHandshake(
-      FrameSocket socket,
-      boolean isClient,
-      ByteString secret,
-      LongConsumer onAuthenticated,
-      Consumer<String> onDenied) {
-    socket.setFrameHandler(
-        challengeFrame -> {
-          HandshakeChallenge challenge = HandshakeChallenge.parseFrom(challengeFrame);
-          if (challenge.getProtocolVersion() != PROTOCOL_VERSION) {
-            throw new IOException(
-                "protocol version "
-                    + challenge.getProtocolVersion()
-                    + ", expected "
-                    + PROTOCOL_VERSION);
-          }
-          ByteString nonce = createNonce();
-          ByteString nonces = challenge.getNonce().concat(nonce);
-          socket.setFrameHandler(
-              resultFrame -> {
-                HandshakeResult result = HandshakeResult.parseFrom(resultFrame);
-                if (!result.getError().isEmpty()) {
-                  onDenied.accept(result.getError());
-                } else if (isEqualMac(result.getMac(), computeMac(secret, "acceptor", nonces))) {
-                  onAuthenticated.accept(result.getClusterTag());
-                } else {
-                  onDenied.accept("the other side did not prove that it has the secret");
-                }
-              });
-          socket.writeFrames(
-              List.of(
-                  HandshakeProof.newBuilder()
-                      .setIsClient(isClient)
-                      .setNonce(nonce)
-                      .setMac(computeMac(secret, getLabel(isClient), nonces))
-                      .build()));
-        });
+  static Initiator createPeerInitiator(PeerKeys keys) {
+    return socket -> {
+      Promise<Long> result = Promise.promise();
+      socket.setFrameHandler(
+          frame -> {
+            HandshakeChallenge challenge = parseChallenge(frame);
+            // The proof does not wait for this lookup, so the GETs of the two sides overlap.
+            Future<Boolean> published = keys.verifyKey(challenge.getPublicKey(), socket);
+            PeerIdentity identity = keys.getIdentity();
+            sendProof(
+                    socket,
+                    challenge,
+                    HandshakeProof.newBuilder().setPublicKey(identity.publicKey),
+                    identity.getSharedSecret(challenge.getPublicKey()))
+                .compose(
+                    clusterId ->
+                        published.compose(
+                            isPublished ->
+                                isPublished
+                                    ? Future.succeededFuture(clusterId)
+                                    : Future.failedFuture(UNKNOWN_PEER_KEY)))
+                .onFailure(refusal -> keys.requestRefresh())
+                .onComplete(result);
+          });
+      return result.future();
+    };
   }
 
-  /** Runs the accepting side; {@code getPolicy} receives whether the other side is a client. */
+  /** Runs the accepting side; {@code getClientPolicy} returns null until clients are served. */
   static void acceptHandshake(
-      FrameSocket socket, long clusterTag, Function<Boolean, @Nullable Policy> getPolicy) {
+      FrameSocket socket,
+      PeerKeys keys,
+      Consumer<FrameSocket> onPeer,
+      Supplier<@Nullable Policy> getClientPolicy) {
     ByteString nonce = createNonce();
     socket.setFrameHandler(
         proofFrame -> {
+          rejectFrames(socket);
           HandshakeProof proof = HandshakeProof.parseFrom(proofFrame);
-          ByteString nonces = nonce.concat(proof.getNonce());
-          Policy policy = getPolicy.apply(proof.getIsClient());
-          if (policy == null) {
-            throw new IOException("this replica serves no clients yet");
-          }
-          HandshakeResult.Builder result = HandshakeResult.newBuilder();
-          for (Grant grant : policy.grants()) {
-            if (isEqualMac(
-                proof.getMac(),
-                computeMac(grant.secret(), getLabel(proof.getIsClient()), nonces))) {
-              result
-                  .setMac(computeMac(grant.secret(), "acceptor", nonces))
-                  .setClusterTag(clusterTag);
-              socket.writeFrames(List.of(result.build()));
-              grant.onAuthenticated().accept(socket);
-              return;
+          Consumer<Policy> answer =
+              policy -> answerProof(socket, nonce, proof, policy, keys.getClusterId());
+          if (proof.getIsClient()) {
+            Policy policy = getClientPolicy.get();
+            if (policy == null) {
+              throw new IOException("this replica serves no clients yet");
             }
+            answer.accept(policy);
+          } else {
+            findPeerGrants(socket, keys, proof.getPublicKey(), onPeer)
+                .onSuccess(grants -> answer.accept(new Policy(grants, UNKNOWN_PEER_KEY)));
           }
-          socket.setFrameHandler(unused -> socket.close(policy.error()));
-          socket
-              .writeFrames(List.of(result.setError(policy.error()).build()))
-              .onComplete(written -> socket.close(policy.error()));
         });
     socket.writeFrames(
         List.of(
             HandshakeChallenge.newBuilder()
                 .setProtocolVersion(PROTOCOL_VERSION)
                 .setNonce(nonce)
+                .setPublicKey(keys.getIdentity().publicKey)
                 .build()));
+  }
+
+  /** The lookup comes first, so that an unauthenticated caller costs no key agreement. */
+  private static Future<List<Grant>> findPeerGrants(
+      FrameSocket socket, PeerKeys keys, ByteString peerKey, Consumer<FrameSocket> onPeer) {
+    return keys.verifyKey(peerKey, socket)
+        .map(
+            isPublished -> {
+              if (!isPublished) {
+                keys.requestRefresh();
+                return List.of();
+              }
+              try {
+                return List.of(new Grant(keys.getIdentity().getSharedSecret(peerKey), onPeer));
+              } catch (IOException invalidKey) {
+                return List.of();
+              }
+            });
+  }
+
+  private static HandshakeChallenge parseChallenge(byte[] frame) throws IOException {
+    HandshakeChallenge challenge = HandshakeChallenge.parseFrom(frame);
+    if (challenge.getProtocolVersion() != PROTOCOL_VERSION) {
+      throw new IOException(
+          "protocol version "
+              + challenge.getProtocolVersion()
+              + ", expected "
+              + PROTOCOL_VERSION
+              + ": the replica runs another release");
+    }
+    return challenge;
+  }
+
+  static Future<Long> sendProof(
+      FrameSocket socket,
+      HandshakeChallenge challenge,
+      HandshakeProof.Builder proof,
+      ByteString secret) {
+    Promise<Long> clusterId = Promise.promise();
+    ByteString nonce = createNonce();
+    ByteString nonces = challenge.getNonce().concat(nonce);
+    socket.setFrameHandler(
+        resultFrame -> {
+          rejectFrames(socket);
+          HandshakeResult result = HandshakeResult.parseFrom(resultFrame);
+          if (!result.getError().isEmpty()) {
+            clusterId.fail(result.getError());
+          } else if (isEqualMac(result.getMac(), computeMac(secret, "acceptor", nonces))) {
+            clusterId.complete(result.getClusterId());
+          } else {
+            clusterId.fail("the other side did not prove that it has the secret");
+          }
+        });
+    proof.setNonce(nonce).setMac(computeMac(secret, getLabel(proof.getIsClient()), nonces));
+    socket.writeFrames(List.of(proof.build()));
+    return clusterId.future();
+  }
+
+  private static void answerProof(
+      FrameSocket socket, ByteString nonce, HandshakeProof proof, Policy policy, long clusterId) {
+    if (socket.getCloseReason().isComplete()) {
+      return;
+    }
+    ByteString nonces = nonce.concat(proof.getNonce());
+    HandshakeResult.Builder result = HandshakeResult.newBuilder();
+    for (Grant grant : policy.grants()) {
+      if (isEqualMac(
+          proof.getMac(), computeMac(grant.secret(), getLabel(proof.getIsClient()), nonces))) {
+        result.setMac(computeMac(grant.secret(), "acceptor", nonces)).setClusterId(clusterId);
+        socket.writeFrames(List.of(result.build()));
+        grant.onAuthenticated().accept(socket);
+        return;
+      }
+    }
+    socket
+        .writeFrames(List.of(result.setError(policy.error()).build()))
+        .onComplete(written -> socket.close(policy.error()));
+  }
+
+  private static void rejectFrames(FrameSocket socket) {
+    socket.setFrameHandler(unused -> socket.close("a frame before the end of the handshake"));
   }
 
   private static String getLabel(boolean isClient) {

@@ -118,7 +118,8 @@ final class S3ObjectStore implements ObjectStore {
   public void get(GetRequest request, Consumer<GetResult> callback) {
     sendRequest(
         getCounter,
-        loop,
+        // A handshake waits for this, and so does the first ping of a connection.
+        request.name().startsWith(ObjectNames.PEER_KEY_PREFIX) ? loop::executeUrgently : loop,
         () -> {
           SdkHttpRequest.Builder builder = newObjectRequest(request.name());
           if (request.length() > 0) {

@@ -1,13 +1,11 @@
 package io.orgledger.internal.runtime;
 
-import com.google.protobuf.ByteString;
 import io.orgledger.api.TlsSettings;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.engine.Engine;
 import io.orgledger.internal.network.Network;
 import io.orgledger.internal.proto.PeerMessage;
 import io.orgledger.internal.runtime.Connection.CloseCause;
-import io.orgledger.internal.runtime.Handshake.Grant;
 import io.orgledger.internal.runtime.Handshake.Policy;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -18,7 +16,6 @@ import io.vertx.core.net.SocketAddress;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +33,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
   private static final int CLOSE_TIMEOUT_SECONDS = 1;
 
   private final EventLoop loop;
+  private final PeerKeys peerKeys;
   private final Transport transport;
   private final NetServer server;
   private final boolean isLoopback;
@@ -52,28 +50,24 @@ public final class TcpNetwork implements Network, AutoCloseable {
   private TcpNetwork(
       EventLoop loop,
       String address,
-      ByteString peerSecret,
+      PeerKeys peerKeys,
       @Nullable TlsSettings tls,
       Metrics metrics) {
     this.loop = loop;
+    this.peerKeys = peerKeys;
     SocketAddress parsed = Transport.parseAddress("listen address", address);
     InetSocketAddress resolved = new InetSocketAddress(parsed.host(), parsed.port());
     if (resolved.isUnresolved()) {
       throw Futures.newFailure("cannot listen on " + address + ": unknown host");
     }
     isLoopback = resolved.getAddress().isLoopbackAddress();
-    transport = new Transport(loop, false, peerSecret, tls);
+    transport = new Transport(loop, Handshake.createPeerInitiator(peerKeys), tls);
     sentCounter = metrics.getCounter("peer_messages_sent_total");
     sentByteCounter = metrics.getCounter("peer_bytes_sent_total");
     droppedCounter = metrics.getCounter("peer_messages_dropped_total");
     failureCounter = metrics.getCounter("peer_connection_failures_total");
     metrics.setGauge("peer_connections", connectionsByAddress::size);
 
-    long clusterTag = Handshake.computeClusterTag(peerSecret);
-    Policy peerPolicy =
-        new Policy(
-            List.of(new Grant(peerSecret, this::acceptPeer)),
-            "wrong peer secret: the two replicas use different stores");
     server =
         loop.getNetworkContext()
             .owner()
@@ -84,8 +78,9 @@ public final class TcpNetwork implements Network, AutoCloseable {
                 socket ->
                     Handshake.acceptHandshake(
                         transport.addSocket(socket),
-                        clusterTag,
-                        isClient -> isClient ? clientPolicy : peerPolicy));
+                        peerKeys,
+                        this::acceptPeer,
+                        () -> clientPolicy));
     Promise<NetServer> listening = Promise.promise();
     loop.getNetworkContext()
         .runOnContext(
@@ -103,10 +98,10 @@ public final class TcpNetwork implements Network, AutoCloseable {
   public static TcpNetwork bind(
       EventLoop loop,
       String address,
-      ByteString peerSecret,
+      PeerKeys peerKeys,
       @Nullable TlsSettings tls,
       Metrics metrics) {
-    return new TcpNetwork(loop, address, peerSecret, tls, metrics);
+    return new TcpNetwork(loop, address, peerKeys, tls, metrics);
   }
 
   public int getPort() {
@@ -152,7 +147,10 @@ public final class TcpNetwork implements Network, AutoCloseable {
     return latest.connection;
   }
 
-  /** Delivers queued messages for up to 1 s, then stops listening. Not on the event loop. */
+  /**
+   * Delivers queued messages for up to 1 s, stops listening, and deletes the peer key. Not on the
+   * event loop.
+   */
   @Override
   public void close() {
     transport.flushConnections();
@@ -165,6 +163,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
         .toCompletableFuture()
         .completeOnTimeout(null, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .join();
+    peerKeys.close();
   }
 
   /** These show that a replica is alive, so they must not wait for its backlog. */

@@ -32,8 +32,7 @@ public final class Transport {
 
   private final EventLoop loop;
   private final ContextInternal context;
-  private final boolean isClient;
-  private final ByteString secret;
+  private final Handshake.Initiator initiator;
   private final @Nullable String serverName;
   private final NetClient netClient;
   private final AtomicLong queuedBytesToReplicas = new AtomicLong();
@@ -42,13 +41,16 @@ public final class Transport {
   // Network thread.
   private final Set<FrameSocket> sockets = new HashSet<>();
   private final Set<Connection<?>> connections = new HashSet<>();
-  private @Nullable Long clusterTag;
+  private @Nullable Long clusterId;
 
-  /** Creates a transport that proves {@code secret}: a client's token, or else the peer secret. */
-  public Transport(EventLoop loop, boolean isClient, ByteString secret, @Nullable TlsSettings tls) {
+  /** Creates the transport of a client, which proves that it has {@code token}. */
+  public Transport(EventLoop loop, ByteString token, @Nullable TlsSettings tls) {
+    this(loop, Handshake.createClientInitiator(token), tls);
+  }
+
+  Transport(EventLoop loop, Handshake.Initiator initiator, @Nullable TlsSettings tls) {
     this.loop = loop;
-    this.isClient = isClient;
-    this.secret = secret;
+    this.initiator = initiator;
     context = loop.getNetworkContext();
     serverName = tls == null ? null : tls.serverName();
     NetClientOptions options =
@@ -141,21 +143,21 @@ public final class Transport {
         .getCloseReason()
         .onSuccess(reason -> connection.reportClosed(CloseCause.UNREACHABLE, reason));
     connection.getClosedFuture().onSuccess(unused -> socket.close("connection closed"));
-    Handshake.initiateHandshake(
-        socket,
-        isClient,
-        secret,
-        tag -> {
-          // Clusters may share a token, and one may reuse an address that another has listed.
-          if (clusterTag != null && clusterTag != tag) {
-            connection.reportClosed(
-                CloseCause.UNREACHABLE, "the replica belongs to another cluster");
-            return;
-          }
-          clusterTag = tag;
-          connection.attachSocket(socket, Connection.MAX_FRAME_BYTES);
-        },
-        reason -> connection.reportClosed(CloseCause.DENIED, reason));
+    initiator
+        .runHandshake(socket)
+        .onSuccess(
+            remoteClusterId -> {
+              // Clusters may share a token, and one may reuse an address that another has listed.
+              if (clusterId != null && !clusterId.equals(remoteClusterId)) {
+                connection.reportClosed(
+                    CloseCause.UNREACHABLE, "the replica belongs to another cluster");
+                return;
+              }
+              clusterId = remoteClusterId;
+              connection.attachSocket(socket, Connection.MAX_FRAME_BYTES);
+            })
+        .onFailure(
+            refusal -> connection.reportClosed(CloseCause.DENIED, Futures.describeError(refusal)));
   }
 
   /** A timeout and an unreachable network are also a {@link ConnectException}. */

@@ -26,9 +26,13 @@ public enum ObjectFormat {
   RUN_RECORD('D'),
   MEMBER('M'),
   CHALLENGE('L'),
-  GENERATION('G');
+  GENERATION('G'),
+  PEER_KEY('K');
 
-  public static final int FORMAT_VERSION = 1;
+  /** The version of new frames. Its messages are supersets of those of format 1. */
+  public static final int FORMAT_VERSION = 2;
+
+  private static final byte FORMAT_1 = 1;
   private static final int VERSION_OFFSET = 4;
   private static final int TYPE_OFFSET = 5;
   private static final int HEADER_BYTES = 6;
@@ -40,9 +44,24 @@ public enum ObjectFormat {
   }
 
   public ByteString encode(MessageLite message) {
+    return encode(message, FORMAT_VERSION);
+  }
+
+  /** Encodes a message for the replicas of a bucket that has not been upgraded. */
+  public ByteString encodeInFormat1(MessageLite message) {
+    return encode(message, FORMAT_1);
+  }
+
+  /** Returns whether {@code frame} has version 1. A later frame may still carry format 1's data. */
+  public static boolean isFormat1(ByteString frame) {
+    return frame.size() >= HEADER_BYTES && frame.byteAt(VERSION_OFFSET) == FORMAT_1;
+  }
+
+  private ByteString encode(MessageLite message, int version) {
     int payloadBytes = message.getSerializedSize();
     WireBuffer frame = new WireBuffer(HEADER_BYTES + payloadBytes);
     beginFrame(frame);
+    frame.getArray()[VERSION_OFFSET] = (byte) version;
     int offset = frame.allocateBytes(payloadBytes);
     try {
       message.writeTo(CodedOutputStream.newInstance(frame.getArray(), offset, payloadBytes));
@@ -89,12 +108,12 @@ public enum ObjectFormat {
     if (frame.size() < HEADER_BYTES) {
       throw new CorruptObjectException(objectName, "truncated to " + frame.size() + " bytes");
     }
-    if (frame.byteAt(VERSION_OFFSET) != FORMAT_VERSION) {
+    if (frame.byteAt(VERSION_OFFSET) != FORMAT_VERSION && !isFormat1(frame)) {
       throw new CorruptObjectException(
           objectName,
           "unknown format version "
               + frame.byteAt(VERSION_OFFSET)
-              + ", expected "
+              + ", expected 1 to "
               + FORMAT_VERSION);
     }
     if (frame.substring(0, VERSION_OFFSET).asReadOnlyByteBuffer().getInt()

@@ -2,6 +2,7 @@ package io.orgledger.internal.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Text;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -21,6 +22,7 @@ public final class ObjectNames {
   public static final String LOG_PREFIX = "logs/";
   public static final String MEMBER_PREFIX = "members/";
   public static final String GENERATION_PREFIX = "generations/";
+  public static final String PEER_KEY_PREFIX = "peer-keys/";
 
   private static final String ROOT_SUFFIX = "/root";
   private static final HexFormat HEX = HexFormat.of();
@@ -85,6 +87,13 @@ public final class ObjectNames {
 
   public static String getGenerationName(String replicaName) {
     return GENERATION_PREFIX + encodeText(replicaName);
+  }
+
+  public static String getPeerKeyName(long epoch, ByteString publicKey) {
+    return PEER_KEY_PREFIX
+        + HEX.toHexDigits(epoch)
+        + "/"
+        + Base64.getUrlEncoder().withoutPadding().encodeToString(publicKey.toByteArray());
   }
 
   public static String encodeBase64(String text) {

@@ -14,7 +14,10 @@ import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Offer;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.StoreClient;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -288,17 +291,27 @@ final class LogRecovery {
         "rule 9: log %016x is retired with %d keys that no other log lists",
         logId,
         unacknowledgedCount);
-    String rootName = ObjectNames.getRootName(logId);
     new RootRegister(owner.backgroundStore)
         .retireRoot(
             new StoredRoot(sealed.getRoot(), sealed.getEtag()),
             result -> {
-              if (result instanceof StoreClient.Swapped) {
-                deleteRuns();
+              if (result instanceof StoreClient.Superseded other && !isRetired(other.current())) {
+                owner.reportCorruption(
+                    "object " + ObjectNames.getRootName(logId) + ": changed after its seal");
               } else {
-                owner.reportCorruption("object " + rootName + ": changed after its seal");
+                deleteRuns();
               }
             });
+  }
+
+  /** A late tombstone from a replica of an earlier format has other bytes than this one's. */
+  private boolean isRetired(@Nullable Found root) {
+    try {
+      return root != null
+          && ObjectFormat.decodeRoot(logId, root.body()).getState() == LogState.LOG_STATE_RETIRED;
+    } catch (CorruptObjectException e) {
+      return false;
+    }
   }
 
   private void deleteRuns() {

@@ -9,12 +9,15 @@ import com.google.protobuf.UnknownFieldSet;
 import io.orgledger.api.TlsSettings;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.network.Network;
+import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.HandshakeChallenge;
 import io.orgledger.internal.proto.HandshakeResult;
 import io.orgledger.internal.proto.MemberRecord;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.PeerMessage;
 import io.orgledger.internal.proto.Ping;
+import io.orgledger.internal.store.InMemoryObjectStore;
+import io.orgledger.internal.store.ObjectStore.Found;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.net.NetClient;
 import io.vertx.core.net.NetServer;
@@ -27,6 +30,8 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -43,8 +48,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(30)
 class TcpNetworkTest {
-  private static final String SECRET = "peer-secret";
 
+  private final NavigableMap<String, Found> bucket = new TreeMap<>();
   private final List<Peer> peers = new ArrayList<>();
 
   private record Failure(String address, boolean refused) {}
@@ -57,8 +62,8 @@ class TcpNetworkTest {
 
   @Test
   void deliversPingAheadOfQueuedTasks() throws Exception {
-    Peer sender = new Peer(SECRET, null, false);
-    Peer receiver = new Peer(SECRET, null, false);
+    Peer sender = new Peer(bucket, null, false);
+    Peer receiver = new Peer(bucket, null, false);
     PeerMessage ping = PeerMessage.newBuilder().setPing(Ping.getDefaultInstance()).build();
     receiver.loop.execute(
         () -> {
@@ -77,8 +82,8 @@ class TcpNetworkTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void deliversSmallAndLargeMessagesInOrder(boolean separateIoThreads) throws Exception {
-    Peer sender = new Peer(SECRET, null, separateIoThreads);
-    Peer receiver = new Peer(SECRET, null, separateIoThreads);
+    Peer sender = new Peer(bucket, null, separateIoThreads);
+    Peer receiver = new Peer(bucket, null, separateIoThreads);
     List<PeerMessage> messages =
         new ArrayList<>(List.of(PeerMessage.getDefaultInstance(), createMessage(20 << 20)));
     for (int size = 0; size < 2_000; size++) {
@@ -93,8 +98,8 @@ class TcpNetworkTest {
 
   @Test
   void deliversQueuedMessagesBeforeClosingAndThenRefusesConnections() throws Exception {
-    Peer draining = new Peer(SECRET, null, false);
-    Peer other = new Peer(SECRET, null, false);
+    Peer draining = new Peer(bucket, null, false);
+    Peer other = new Peer(bucket, null, false);
     other.sendMessages(draining.address, List.of(createMessage(1)));
     draining.events.take();
     draining.sendMessages(other.address, List.of(createMessage(4 << 20)));
@@ -109,9 +114,9 @@ class TcpNetworkTest {
 
   @Test
   void answersOnlyOwnershipMessagesOfTheSameLogOverAnAcceptedConnection() throws Exception {
-    Peer sender = new Peer(SECRET, null, false);
-    Peer receiver = new Peer(SECRET, null, false);
-    Peer advertised = new Peer(SECRET, null, false);
+    Peer sender = new Peer(bucket, null, false);
+    Peer receiver = new Peer(bucket, null, false);
+    Peer advertised = new Peer(bucket, null, false);
     PeerMessage relayed = createOwnershipMessage(3, 2).toBuilder().setRelayed(true).build();
     sender.sendMessages(receiver.address, List.of(createOwnershipMessage(1, 2), relayed));
     receiver.events.take();
@@ -142,8 +147,8 @@ class TcpNetworkTest {
 
   @Test
   void reportsTheLossOfAnAcceptedConnectionAndThenConnects() throws Exception {
-    Peer sender = new Peer(SECRET, null, false);
-    Peer receiver = new Peer(SECRET, null, false);
+    Peer sender = new Peer(bucket, null, false);
+    Peer receiver = new Peer(bucket, null, false);
     sender.sendMessages(receiver.address, List.of(createOwnershipMessage(1, 2)));
     receiver.events.take();
     receiver.sendMessages(sender.address, List.of(createOwnershipMessage(2, 1)));
@@ -158,8 +163,8 @@ class TcpNetworkTest {
 
   @Test
   void sendsNoBareAcknowledgementBetweenFrequentMessages() throws Exception {
-    Peer sender = new Peer(SECRET, null, false);
-    Peer receiver = new Peer(SECRET, null, false);
+    Peer sender = new Peer(bucket, null, false);
+    Peer receiver = new Peer(bucket, null, false);
     List<Integer> writeSizes = new CopyOnWriteArrayList<>();
     String proxyAddress =
         startProxy(
@@ -185,7 +190,7 @@ class TcpNetworkTest {
   @Test
   void releasesPortBeforeCloseReturns() throws Exception {
     for (int count = 0; count < 20; count++) {
-      Peer peer = new Peer(SECRET, null, false);
+      Peer peer = new Peer(bucket, null, false);
       int port = peer.network.getPort();
 
       peer.network.close();
@@ -195,9 +200,9 @@ class TcpNetworkTest {
   }
 
   @Test
-  void deliversNothingWithAnotherSecret() throws Exception {
-    Peer sender = new Peer("other-secret", null, false);
-    Peer receiver = new Peer(SECRET, null, false);
+  void deliversNothingFromAnotherBucket() throws Exception {
+    Peer sender = new Peer(new TreeMap<>(), null, false);
+    Peer receiver = new Peer(bucket, null, false);
     sender.sendMessages(receiver.address, List.of(createMessage(1)));
 
     assertThat(sender.events.take()).isEqualTo(new Failure(receiver.address, false));
@@ -206,12 +211,17 @@ class TcpNetworkTest {
 
   @Test
   void sendsNothingToAServerThatDoesNotProveTheSecret() throws Exception {
-    Peer sender = new Peer(SECRET, null, false);
+    Peer sender = new Peer(bucket, null, false);
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       sender.sendMessages("127.0.0.1:" + server.getLocalPort(), List.of(createMessage(1)));
       try (Socket socket = server.accept()) {
         writeFrame(
-            socket, HandshakeChallenge.newBuilder().setProtocolVersion(1).build().toByteArray());
+            socket,
+            HandshakeChallenge.newBuilder()
+                .setProtocolVersion(Handshake.PROTOCOL_VERSION)
+                .setPublicKey(new Peer(bucket, null, false).keys.getIdentity().publicKey)
+                .build()
+                .toByteArray());
         readFrame(socket);
         writeFrame(
             socket,
@@ -227,7 +237,7 @@ class TcpNetworkTest {
 
   @Test
   void closesAConnectionThatStartsALargeFrameBeforeAuthentication() throws Exception {
-    Peer receiver = new Peer(SECRET, null, false);
+    Peer receiver = new Peer(bucket, null, false);
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), receiver.network.getPort())) {
       readFrame(socket);
       new DataOutputStream(socket.getOutputStream()).writeInt(257);
@@ -240,8 +250,8 @@ class TcpNetworkTest {
 
   @Test
   void replacesAStalledConnectionAndKeepsAHealthyOne() throws Exception {
-    Peer sender = new Peer(SECRET, null, false);
-    Peer receiver = new Peer(SECRET, null, false);
+    Peer sender = new Peer(bucket, null, false);
+    Peer receiver = new Peer(bucket, null, false);
     List<NetSocket> proxiedSockets = new CopyOnWriteArrayList<>();
     String proxyAddress = startProxy(receiver, proxiedSockets, UnaryOperator.identity());
     sender.sendMessages(receiver.address, List.of(createMessage(1)));
@@ -262,8 +272,8 @@ class TcpNetworkTest {
 
   @Test
   void closesAConnectionThatDamagesAFrame() throws Exception {
-    Peer sender = new Peer(SECRET, null, false);
-    Peer receiver = new Peer(SECRET, null, false);
+    Peer sender = new Peer(bucket, null, false);
+    Peer receiver = new Peer(bucket, null, false);
     // Only the message is long enough to be changed, and the change leaves it well formed.
     String proxyAddress =
         startProxy(
@@ -298,8 +308,8 @@ class TcpNetworkTest {
 
   @Test
   void dropsMessagesPastTheQueueLimit() throws Exception {
-    Peer sender = new Peer(SECRET, null, false);
-    Peer receiver = new Peer(SECRET, null, false);
+    Peer sender = new Peer(bucket, null, false);
+    Peer receiver = new Peer(bucket, null, false);
     PeerMessage large = createMessage(17 << 20);
     sender.sendMessages(receiver.address, List.of(large, large, large));
     CompletableFuture<Long> droppedCount = new CompletableFuture<>();
@@ -318,15 +328,15 @@ class TcpNetworkTest {
     TestCertificate files = TestCertificate.createCertificate(directory, "replicas.test");
     TlsSettings untrusting = TlsSettings.forReplica(files.certificate(), files.privateKey());
     TlsSettings tls = untrusting.withTrustedCertificates(files.certificate());
-    Peer receiver = new Peer(SECRET, tls, false);
+    Peer receiver = new Peer(bucket, tls, false);
     for (TlsSettings wrong :
         List.of(
             tls, tls.withServerName("other.test"), untrusting.withServerName("replicas.test"))) {
-      Peer sender = new Peer(SECRET, wrong, false);
+      Peer sender = new Peer(bucket, wrong, false);
       sender.sendMessages(receiver.address, List.of(createMessage(1)));
       assertThat(sender.events.take()).isEqualTo(new Failure(receiver.address, false));
     }
-    Peer sender = new Peer(SECRET, tls.withServerName("replicas.test"), false);
+    Peer sender = new Peer(bucket, tls.withServerName("replicas.test"), false);
     sender.sendMessages(receiver.address, List.of(createMessage(1 << 20)));
     sender.network.close();
 
@@ -335,11 +345,11 @@ class TcpNetworkTest {
 
   @Test
   void namesTheAddressThatItCannotListenOn() {
-    Peer peer = new Peer(SECRET, null, false);
-    Peer other = new Peer(SECRET, null, false);
+    Peer peer = new Peer(bucket, null, false);
+    Peer other = new Peer(bucket, null, false);
 
     assertThatThrownBy(
-            () -> TcpNetwork.bind(other.loop, peer.address, ByteString.EMPTY, null, new Metrics()))
+            () -> TcpNetwork.bind(other.loop, peer.address, other.keys, null, new Metrics()))
         .hasMessageContaining("cannot listen on " + peer.address);
     assertThatThrownBy(() -> Transport.parseAddress("address", "localhost"))
         .hasMessageContaining("HOST:PORT");
@@ -376,13 +386,19 @@ class TcpNetworkTest {
     final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
     final Metrics metrics = new Metrics();
     final EventLoop loop;
+    final PeerKeys keys;
     final TcpNetwork network;
     final String address;
 
-    Peer(String secret, TlsSettings tls, boolean separateIoThreads) {
+    Peer(NavigableMap<String, Found> objects, TlsSettings tls, boolean separateIoThreads) {
       loop = new EventLoop(fatalErrors::add, separateIoThreads);
       peers.add(this);
-      network = TcpNetwork.bind(loop, "127.0.0.1:0", ByteString.copyFromUtf8(secret), tls, metrics);
+      keys =
+          PeerKeys.publish(
+              loop,
+              new InMemoryObjectStore(objects, loop::executeUrgently, 1000),
+              ClusterRecord.getDefaultInstance());
+      network = TcpNetwork.bind(loop, "127.0.0.1:0", keys, tls, metrics);
       network.setListener(this);
       address = "127.0.0.1:" + network.getPort();
     }

@@ -49,7 +49,9 @@ record StatusEndpoints(Replica replica) {
             .thenApply(unused -> replica.isReady()),
         ready -> {
           JsonWriter json =
-              ClusterJson.beginView(replica.getName(), members.join()).putBoolean("ready", ready);
+              ClusterJson.beginView(replica.getName(), members.join())
+                  .putText("cluster_id", replica.getClusterId())
+                  .putBoolean("ready", ready);
           putLoad(json, metrics.join());
           json.putObjects(
               "busiest_orgs",

@@ -56,7 +56,7 @@ function renderLoad(load) {
 function renderStatus(status) {
   const joinedCount = status.members.filter((member) => member.state === "joined").length;
   getElement("title").textContent = `Replica ${status.replica} is ${status.ready ? "ready" : "not ready"}`;
-  getElement("updated").textContent = "Updated " + new Date().toLocaleTimeString();
+  getElement("updated").textContent = `Cluster ${status.cluster_id}, updated ${new Date().toLocaleTimeString()}`;
   getElement("members-title").textContent = `Members (${joinedCount} joined)`;
   renderLoad(status.load);
   renderTable("members", status.members, ["name", "state", "generation", "address", "log_id"]);

@@ -49,7 +49,7 @@ class ClientFrameFuzzTest {
                 .addApplication(GoldenBucket.APPLICATION)
                 .build()) {
       replica.start();
-      Transport transport = new Transport(loop, true, ByteString.EMPTY, null);
+      Transport transport = new Transport(loop, ByteString.EMPTY, null);
       List<Boolean> answered = new ArrayList<>();
 
       Mutator.runSeeds(

@@ -190,12 +190,7 @@ public final class GoldenBucket {
     putObject(
         ObjectNames.CLUSTER,
         ObjectFormat.CLUSTER.encode(
-            ClusterRecord.newBuilder()
-                .setClusterId(1)
-                .setShardCount(1)
-                .setShardId(2)
-                .setPeerSecret(ByteString.copyFrom(new byte[32]))
-                .build()));
+            ClusterRecord.newBuilder().setClusterId(1).setShardCount(1).setShardId(2).build()));
     SimulatedReplica first = startReplica("first", ClusterSettings.TINY);
     submitSteps(first, 1, 80);
     world.runFor(Duration.ofSeconds(10));

@@ -158,9 +158,9 @@ class BucketTest {
             .withNamePattern("cluster")
             .withMaxCount(1));
 
-    assertThat(openBucket("a").getPeerSecret())
-        .hasSize(32)
-        .isEqualTo(openReadOnly("a").getPeerSecret());
+    assertThat(openBucket("a").getClusterId())
+        .hasSize(16)
+        .isEqualTo(openReadOnly("a").getClusterId());
   }
 
   @Test
@@ -185,11 +185,10 @@ class BucketTest {
                     CompletableFuture.supplyAsync(
                         () -> openBucket("a", "b", "c"), task -> new Thread(task).start()))
             .toList();
-    List<ByteString> secrets =
-        opened.stream().map(bucket -> bucket.join().getPeerSecret()).toList();
+    List<String> clusterIds = opened.stream().map(bucket -> bucket.join().getClusterId()).toList();
     long putCount = admin.getStats().getRequestCount(RequestType.PUT);
 
-    assertThat(secrets).containsOnly(openReadOnly("a", "b", "c").getPeerSecret());
+    assertThat(clusterIds).containsOnly(openReadOnly("a", "b", "c").getClusterId());
     assertThat(admin.getStats().getRequestCount(RequestType.PUT)).isEqualTo(putCount);
   }
 

@@ -1,0 +1,52 @@
+package io.orgledger.api;
+
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.runtime.Bucket;
+import io.orgledger.internal.runtime.EventLoop;
+import java.io.UncheckedIOException;
+import java.util.function.Function;
+
+/**
+ * The cluster in a store location, and the operations on it as a whole. They block, need no
+ * replica, and throw {@link OrgledgerException} if the store is unreachable or unsuitable.
+ *
+ * @param id 16 hexadecimal digits, for {@link StoreLocation.Builder#setClusterId}
+ * @param isNew whether the location had no cluster before the call
+ */
+public record Cluster(String id, boolean isNew) {
+  /**
+   * Creates a cluster in {@code location}, or returns the one that is there without changing it.
+   *
+   * <p>Call it once, when the deployment is set up. A replica whose store is not on loopback starts
+   * only in an existing cluster, so that a mistyped location cannot become a second ledger. A call
+   * at every start would remove that protection.
+   */
+  public static Cluster initialize(StoreLocation location) {
+    return runOperation(loop -> Bucket.initialize(loop, location, new Metrics()));
+  }
+
+  /**
+   * Revokes the keys with which replicas authenticate each other. Running replicas publish new ones
+   * within 10 seconds and reconnect, and keep serving. A process that can no longer write to the
+   * store is then no longer a peer.
+   */
+  public static Cluster rotatePeerKeys(StoreLocation location) {
+    return runOperation(
+        loop -> {
+          Bucket bucket = Bucket.openReadOnly(loop, location, new Metrics());
+          bucket.rotatePeerKeys();
+          return bucket;
+        });
+  }
+
+  private static Cluster runOperation(Function<EventLoop, Bucket> operation) {
+    // The only events are completions of the requests that this thread waits for.
+    try (EventLoop loop = new EventLoop(error -> {}, false)) {
+      Bucket bucket = operation.apply(loop);
+      return new Cluster(bucket.getClusterId(), bucket.isNew());
+    } catch (UncheckedIOException e) {
+      throw new OrgledgerException(
+          OrgledgerException.Reason.STOPPED, String.valueOf(e.getMessage()), e);
+    }
+  }
+}
