@@ -49,6 +49,9 @@ public final class HeldKey {
   /** The position in {@link TimerQueue}, or 0 if the key has none. */
   long queuedDueMillis;
 
+  /** The key's position among the timer queue's keys with a delay, or 0. */
+  long watchedDelayStartMillis;
+
   HeldKey(ListedKey listing, HeadMetadata head, HandoffEvent takeoverEvent, long nowNanos) {
     this.listing = listing;
     this.head = head;

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.execution.Delays;
 import io.orgledger.internal.execution.OperationRunner;
 import io.orgledger.internal.execution.OperationRunner.Completed;
 import io.orgledger.internal.execution.OperationRunner.Outcome;
@@ -63,6 +64,12 @@ final class TimerQueue {
           Comparator.comparingLong((HeldKey held) -> held.queuedDueMillis)
               .thenComparing(HeldKey::getKey));
 
+  /** Keys with a pending delay, by its start. A step of the clock to before that makes them due. */
+  private final TreeSet<HeldKey> delayedKeys =
+      new TreeSet<>(
+          Comparator.comparingLong((HeldKey held) -> held.watchedDelayStartMillis)
+              .thenComparing(HeldKey::getKey));
+
   /** Keys that are out of the queue until a load or a pause ends. */
   private final Set<HeldKey> suspendedKeys = new HashSet<>();
 
@@ -100,7 +107,8 @@ final class TimerQueue {
 
   /** Brings the key's position in line with its earliest timer. */
   void updateKey(HeldKey held) {
-    long dueMillis = held.getListing().isServing() ? held.getListing().getNextDueMillis() : 0;
+    watchDelay(held);
+    long dueMillis = getDueMillis(held);
     if (!backlog.isEmpty() && backlog.containsKey(held)) {
       if (dueMillis != 0 && dueMillis <= getWallMillis()) {
         return;
@@ -119,6 +127,40 @@ final class TimerQueue {
     }
   }
 
+  /** Returns when the runner has work for {@code held}, or 0 if it has none. */
+  private long getDueMillis(HeldKey held) {
+    if (!held.getListing().isServing()) {
+      return 0;
+    }
+    return hasDelayInFuture(held) ? 1 : held.getListing().getNextDueMillis();
+  }
+
+  private boolean hasDelayInFuture(HeldKey held) {
+    long startMillis = held.getListing().getDelayStartMillis();
+    return startMillis != 0 && Delays.isInFuture(startMillis, getWallMillis());
+  }
+
+  private void watchDelay(HeldKey held) {
+    long startMillis = held.getListing().isServing() ? held.getListing().getDelayStartMillis() : 0;
+    if (startMillis != held.watchedDelayStartMillis) {
+      if (held.watchedDelayStartMillis != 0) {
+        delayedKeys.remove(held);
+      }
+      held.watchedDelayStartMillis = startMillis;
+      if (startMillis != 0) {
+        delayedKeys.add(held);
+        scheduleWake();
+      }
+    }
+  }
+
+  private void queueKeysWithDelayInFuture() {
+    delayedKeys.descendingSet().stream()
+        .takeWhile(this::hasDelayInFuture)
+        .toList()
+        .forEach(this::updateKey);
+  }
+
   private void moveKey(HeldKey held, long dueMillis) {
     if (held.queuedDueMillis != 0) {
       queue.remove(held);
@@ -131,11 +173,13 @@ final class TimerQueue {
   }
 
   private void scheduleWake() {
-    if (queue.isEmpty() && backlog.isEmpty()) {
+    if (queue.isEmpty() && backlog.isEmpty() && delayedKeys.isEmpty()) {
       return;
     }
     long nowMillis = getWallMillis();
-    long dueMillis = backlog.isEmpty() ? queue.first().queuedDueMillis : nowMillis;
+    long queuedMillis =
+        queue.isEmpty() ? nowMillis + MAX_SLEEP_MILLIS : queue.first().queuedDueMillis;
+    long dueMillis = backlog.isEmpty() ? queuedMillis : nowMillis;
     long sleepMillis = Math.max(TURN_MILLIS, Math.min(MAX_SLEEP_MILLIS, dueMillis - nowMillis));
     if (nowMillis + sleepMillis < wakeMillis) {
       wakeMillis = nowMillis + sleepMillis;
@@ -151,6 +195,7 @@ final class TimerQueue {
   }
 
   private void runTurn() {
+    queueKeysWithDelayInFuture();
     long nowMillis = getWallMillis();
     if (nowMillis < latestOverdueMillis) {
       // The wall clock has moved back, and would delay the overdue keys by as much.
@@ -213,8 +258,8 @@ final class TimerQueue {
 
   private void fireTimer(HeldKey held, PagePins pins) {
     KeyState state = held.getListing().getState();
-    long dueMillis = held.getListing().getNextDueMillis();
-    if (!held.getListing().isServing() || dueMillis == 0 || dueMillis > getWallMillis()) {
+    long dueMillis = getDueMillis(held);
+    if (dueMillis == 0 || dueMillis > getWallMillis()) {
       updateKey(held);
       return;
     }

@@ -38,6 +38,7 @@ public final class ListedKey {
   private long savedVersion;
   private long loggedVersion;
   private long loggedDueMillis;
+  private long unloadedDelayStartMillis;
   private Listing listing = Listing.LISTING_ACQUIRED;
   private @Nullable Listing loggedListing;
   private @Nullable Listing savedListing;
@@ -110,6 +111,10 @@ public final class ListedKey {
     return state == null ? loggedDueMillis : state.getNextDueMillis();
   }
 
+  public long getDelayStartMillis() {
+    return state == null ? unloadedDelayStartMillis : state.getDelayStartMillis();
+  }
+
   public boolean isCheckpointed() {
     return getVersion() == baseVersion;
   }
@@ -175,6 +180,7 @@ public final class ListedKey {
         key,
         baseVersion);
     loggedDueMillis = getNextDueMillis();
+    unloadedDelayStartMillis = getDelayStartMillis();
     stopStateWork();
     state = newState;
   }

@@ -116,12 +116,7 @@ public final class SimulatedApplication {
         }
       }
       case ERASE -> transaction.clear();
-      case SET_TIMER ->
-          transaction.setTimer(
-              timerId,
-              transaction.getTime().plusMillis(action.amount()),
-              command,
-              action.withKind(Action.Kind.FIRE_TIMER));
+      case SET_TIMER -> setTimer(transaction, timerId, action);
       case CANCEL_TIMER -> transaction.cancelTimer(timerId);
       case ENQUEUE ->
           transaction.enqueue(
@@ -134,6 +129,17 @@ public final class SimulatedApplication {
     model.getHistory(transaction.getKey()).addExecution(parentDigest, digest, version, action);
     return new Observation(
         version, digest, action.readsWholeState() ? computeChecksum(transaction) : 0);
+  }
+
+  /** A negative amount sets a fixed time in the past, and any other a delay. */
+  private void setTimer(Transaction transaction, String id, Action action) {
+    Duration delay = Duration.ofMillis(action.amount());
+    Action firing = action.withKind(Action.Kind.FIRE_TIMER);
+    if (delay.isNegative()) {
+      transaction.setTimer(id, transaction.getTime().plus(delay), command, firing);
+    } else {
+      transaction.setTimerAfter(id, delay, command, firing);
+    }
   }
 
   private Observation observeState(StateView view, Empty input) {

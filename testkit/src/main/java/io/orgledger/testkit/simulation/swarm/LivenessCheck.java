@@ -30,7 +30,7 @@ final class LivenessCheck {
   private static final Duration STABLE_PERIOD = Duration.ofSeconds(10);
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration JOB_TIMEOUT = Duration.ofSeconds(20);
-  private static final Duration JOB_HORIZON = Duration.ofSeconds(5);
+
   private static final Duration TIME_PER_JOB = Duration.ofMillis(250);
   private static final Duration CLEANUP_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
@@ -47,9 +47,6 @@ final class LivenessCheck {
   private final Sampler sampler;
   private final List<String> keys;
 
-  /** The jobs that are due before this time must run. */
-  private long jobHorizonMillis = Long.MAX_VALUE;
-
   LivenessCheck(SimulatedCluster cluster, Sampler sampler, List<String> keys) {
     this.cluster = cluster;
     this.sampler = sampler;
@@ -58,7 +55,7 @@ final class LivenessCheck {
     audit = cluster.getAudit();
   }
 
-  void run(ProcessFaults processes, boolean hasLargeClockJumps) {
+  void run(ProcessFaults processes) {
     waitUntilResolved(() -> findReplica(SimulatedReplica::isDraining, "draining"), EXIT_TIMEOUT);
     // An idle process without peers learns of its successor only from its next listing.
     waitUntilResolved(this::findDuplicateName, CLEANUP_TIMEOUT);
@@ -73,10 +70,6 @@ final class LivenessCheck {
     }
     world.runFor(STABLE_PERIOD);
     cluster.getLiveReplicas().forEach(SimulatedReplica::checkCallsAnswered);
-    if (hasLargeClockJumps) {
-      // A holder whose clock was days ahead has postponed its jobs by as much.
-      jobHorizonMillis = world.getWallMillis() + JOB_HORIZON.toMillis();
-    }
     // A write would wake a key whose timer is orphaned, so keys with jobs get theirs afterwards.
     List<String> keysWithJobs = keys.stream().filter(this::hasJobs).toList();
     checkWrites(keys.stream().filter(key -> !keysWithJobs.contains(key)).toList());
@@ -88,7 +81,7 @@ final class LivenessCheck {
     checkReads(key -> cluster.submitRead(sampleReplica(), key, WRITE_TIMEOUT));
     for (String key : keys) {
       check(
-          hasLargeClockJumps || !cluster.getModel().hasPendingJobs(key),
+          !cluster.getModel().hasPendingJobs(key),
           "promise 7: key=%s has a job, but no due time in the store",
           key);
     }
@@ -157,8 +150,7 @@ final class LivenessCheck {
   }
 
   private boolean hasJobs(String key) {
-    long dueMillis = audit.getSavedDueMillis(key);
-    return dueMillis != 0 && dueMillis < jobHorizonMillis;
+    return audit.getSavedDueMillis(key) != 0;
   }
 
   private void checkWrites(List<String> targetKeys) {

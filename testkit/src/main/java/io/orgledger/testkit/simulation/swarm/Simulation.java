@@ -90,8 +90,7 @@ public final class Simulation {
       ledger.stop();
     }
     cluster.setDeliveryFailureProbability(0);
-    new LivenessCheck(cluster, sampler, workload.getKeys())
-        .run(processes, faults.hasLargeClockJumps());
+    new LivenessCheck(cluster, sampler, workload.getKeys()).run(processes);
     return ledger == null ? Map.of() : ledger.finish();
   }
 }
