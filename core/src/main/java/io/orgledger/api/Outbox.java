@@ -2,6 +2,7 @@ package io.orgledger.api;
 
 import java.time.Duration;
 import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A kind of external effect, such as a webhook or a payment.
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletionStage;
  * @param messageCodec the codec of messages, which must keep decoding those of this version
  * @param answerCodec the codec of answers
  * @param completion applies an answer to the key's state
+ * @param lateCompletion applies an answer whose entry is gone; null to ignore such answers
  * @param retryPolicy timeouts, backoff and maximum age
  * @param <M> the message type
  * @param <A> the answer type
@@ -29,6 +31,7 @@ public record Outbox<M, A>(
     Codec<M> messageCodec,
     Codec<A> answerCodec,
     Completion<M, A> completion,
+    @Nullable Completion<M, A> lateCompletion,
     RetryPolicy retryPolicy) {
   /** Validates {@code name} and {@code version}. */
   public Outbox {
@@ -43,7 +46,7 @@ public record Outbox<M, A>(
       Codec<A> answerCodec,
       Completion<M, A> completion,
       RetryPolicy retryPolicy) {
-    this(name, 1, messageCodec, answerCodec, completion, retryPolicy);
+    this(name, 1, messageCodec, answerCodec, completion, null, retryPolicy);
   }
 
   /** Defines version 1 of an outbox, with {@link RetryPolicy#DEFAULT}. */
@@ -62,12 +65,24 @@ public record Outbox<M, A>(
       Codec<M> messageCodec,
       Codec<A> answerCodec,
       Completion<M, A> completion) {
-    return new Outbox<>(name, version, messageCodec, answerCodec, completion, RetryPolicy.DEFAULT);
+    return new Outbox<>(
+        name, version, messageCodec, answerCodec, completion, null, RetryPolicy.DEFAULT);
   }
 
   /** Returns a copy with {@code policy}. The policy of the registered definition applies. */
   public Outbox<M, A> withRetryPolicy(RetryPolicy policy) {
-    return new Outbox<>(name, version, messageCodec, answerCodec, completion, policy);
+    return new Outbox<>(
+        name, version, messageCodec, answerCodec, completion, lateCompletion, policy);
+  }
+
+  /**
+   * Returns a copy that passes to {@code function} each answer whose entry is already cancelled,
+   * cleared or answered by another attempt. It may get one answer several times. Nothing is sent
+   * again for such an entry, so an answer is lost if the replica that received it stops.
+   */
+  public Outbox<M, A> withLateCompletion(Completion<M, A> function) {
+    return new Outbox<>(
+        name, version, messageCodec, answerCodec, completion, function, retryPolicy);
   }
 
   /**

@@ -58,6 +58,12 @@ public interface StateView {
   /** Returns the unanswered entry {@code id} of any version of {@code outbox}, or null. */
   @Nullable OutboxEntry findOutboxEntry(Outbox<?, ?> outbox, String id);
 
+  /**
+   * Returns when the last attempt in flight for the entry {@code id} of {@code outbox} times out,
+   * or null if every attempt has failed or timed out.
+   */
+  @Nullable Instant findAttemptDeadline(Outbox<?, ?> outbox, String id);
+
   /** Returns the oldest unanswered entry with {@code id} of any outbox, or null. */
   @Nullable OutboxEntry findOutboxEntry(String id);
 

@@ -81,7 +81,8 @@ public interface Transaction extends StateView {
 
   /**
    * Removes the entry {@code id} of {@code outbox}, and returns whether there was one. An attempt
-   * that is in flight continues, and its answer is ignored.
+   * that is in flight continues, and its answer goes to the {@linkplain Outbox#withLateCompletion
+   * late completion}, if there is one.
    */
   boolean cancelOutboxEntry(Outbox<?, ?> outbox, String id);
 

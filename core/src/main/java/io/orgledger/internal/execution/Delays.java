@@ -67,8 +67,12 @@ public final class Delays {
     if (isInFuture(startMillis, nowMillis)) {
       // This also queues a parked entry, whose age is then judged by this clock.
       startDelay(adjusted, nowMillis, delayMillis);
+      long stepMillis = startMillis - nowMillis;
+      adjusted
+          .setAttemptDeadlineMillis(Math.max(0, entry.getAttemptDeadlineMillis() - stepMillis))
+          .setEarlierDeadlineMillis(Math.max(0, entry.getEarlierDeadlineMillis() - stepMillis));
       if (entry.getFirstAttemptMillis() > nowMillis) {
-        adjusted.setClockStepMillis(entry.getClockStepMillis() + startMillis - nowMillis);
+        adjusted.setClockStepMillis(entry.getClockStepMillis() + stepMillis);
       }
     } else if (Math.abs(nowMillis - startMillis - entry.getClockStepMillis())
         <= delayMillis + STEP_TOLERANCE_MILLIS) {

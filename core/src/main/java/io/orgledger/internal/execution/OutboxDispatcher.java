@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.orgledger.api.Application.OutboxBinding;
 import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
+import io.orgledger.api.Outbox;
 import io.orgledger.api.Outbox.Delivery;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Write;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class OutboxDispatcher {
   private static final long REPORT_TIMEOUT_NANOS = SECONDS.toNanos(30);
+  private static final long RESUBMIT_DELAY_NANOS = SECONDS.toNanos(3);
+  private static final int MAX_RESUBMIT_COUNT = 20;
 
   private final Command<AttemptReport, Empty> reportCommand;
   private final Scheduler scheduler;
@@ -79,6 +82,7 @@ final class OutboxDispatcher {
     private final Duration timeout;
     private final Scheduler.Cancellable timeoutTimer;
     private boolean started;
+    private int resubmitCount;
 
     /** Volatile, so that a handler task that waited past the timeout is skipped. */
     private volatile boolean released;
@@ -137,7 +141,12 @@ final class OutboxDispatcher {
       release();
       if (answer != null) {
         // An answer after the timeout is as good as any other.
-        submitReport(newReport().setAnswer(answer).build());
+        AttemptReport.Builder report = newReport().setAnswer(answer);
+        Outbox<?, ?> outbox = attempt.binding().outbox();
+        if (outbox.lateCompletion() != null) {
+          report.setMessage(attempt.entry().getMessage()).setMessageVersion(outbox.version());
+        }
+        submitReport(report.build());
       } else if (!expired) {
         Throwable cause = error instanceof CompletionException ? error.getCause() : error;
         reportError(String.valueOf(cause));
@@ -192,7 +201,12 @@ final class OutboxDispatcher {
             scheduler.execute(() -> reportError(error));
           }
         }
-        default -> {}
+        default -> {
+          // If the entry is gone, no later attempt repeats this answer.
+          if (report.hasMessage() && resubmitCount++ < MAX_RESUBMIT_COUNT) {
+            scheduler.schedule(RESUBMIT_DELAY_NANOS, () -> submitReport(report));
+          }
+        }
       }
     }
   }

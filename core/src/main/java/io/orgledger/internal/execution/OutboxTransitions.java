@@ -1,5 +1,6 @@
 package io.orgledger.internal.execution;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.orgledger.api.Application.OutboxBinding;
 import io.orgledger.api.Codec;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>Due: count an attempt and queue the entry for after its timeout and backoff, so that a
  *       holder that dies during the attempt leaves nothing to recover.
  *   <li>Due and past its maximum age: park it, outside the due queue.
- *   <li>An answer, from any attempt: remove it and run the completion.
+ *   <li>An answer, from any attempt: remove it and run the completion. If it is gone, run the late
+ *       completion.
  *   <li>An error from the latest attempt: record it, and queue the entry for after its backoff.
  * </ul>
  */
@@ -99,7 +101,10 @@ final class OutboxTransitions {
       parkedCount.increment();
       return null;
     }
-    entry.setAttemptCount(entry.getAttemptCount() + 1);
+    entry
+        .setAttemptCount(entry.getAttemptCount() + 1)
+        .setEarlierDeadlineMillis(entry.getAttemptDeadlineMillis())
+        .setAttemptDeadlineMillis(nowMillis + policy.attemptTimeout().toMillis());
     queueAfterBackoff(entry, policy, nowMillis, policy.attemptTimeout().toMillis());
     applyEntry(transaction, id, entry);
     return new Attempt(binding, transaction.getKey(), round, id, entry.build());
@@ -109,10 +114,12 @@ final class OutboxTransitions {
     var transaction = (StateTransaction) publicTransaction;
     StoredOutboxEntry entry =
         OutboxRecords.findEntry(transaction.overlay, report.getOutbox(), report.getId());
-    if (entry == null
-        || entry.getEnqueueVersion() != report.getEnqueueVersion()
-        || (report.hasError() && entry.getAttemptCount() != report.getAttempt())) {
-      throw new RejectedException(STALE_REPORT, "the entry is removed or in a later attempt");
+    if (entry == null || entry.getEnqueueVersion() != report.getEnqueueVersion()) {
+      applyLateAnswer(transaction, report);
+      return Empty.INSTANCE;
+    }
+    if (report.hasError() && entry.getAttemptCount() != report.getAttempt()) {
+      throw new RejectedException(STALE_REPORT, "the entry is in a later attempt");
     }
     OutboxBinding<?, ?> binding = bindings.get(new OutboxVersion(entry));
     if (binding == null) {
@@ -121,6 +128,7 @@ final class OutboxTransitions {
     if (report.hasError()) {
       StoredOutboxEntry.Builder failed =
           Delays.adjustToClock(entry, transaction.nowMillis).setLastError(report.getError());
+      failed.setAttemptDeadlineMillis(failed.getEarlierDeadlineMillis());
       // Without these two times the entry is parked, or an operator has just retried it.
       if (entry.getNextAttemptMillis() != 0 && entry.getFirstAttemptMillis() != 0) {
         queueAfterBackoff(failed, binding.outbox().retryPolicy(), transaction.nowMillis, 0);
@@ -128,16 +136,32 @@ final class OutboxTransitions {
       transaction.putStoredOutboxEntry(report.getId(), failed.build());
     } else {
       transaction.removeStoredOutboxEntry(entry.getOutbox(), report.getId());
-      runCompletion(binding.outbox(), transaction, entry, report);
+      runCompletion(binding.outbox(), /* isLate= */ false, transaction, entry.getMessage(), report);
     }
     return Empty.INSTANCE;
   }
 
+  private void applyLateAnswer(Transaction transaction, AttemptReport report) {
+    OutboxBinding<?, ?> binding =
+        bindings.get(new OutboxVersion(report.getOutbox(), report.getMessageVersion()));
+    if (!report.hasMessage() || binding == null) {
+      throw new RejectedException(STALE_REPORT, "the entry is removed");
+    }
+    runCompletion(binding.outbox(), /* isLate= */ true, transaction, report.getMessage(), report);
+  }
+
   private static <M, A> void runCompletion(
-      Outbox<M, A> outbox, Transaction transaction, StoredOutboxEntry entry, AttemptReport report) {
-    M message = outbox.messageCodec().decode(entry.getMessage().toByteArray());
-    A answer = outbox.answerCodec().decode(report.getAnswer().toByteArray());
-    outbox.completion().complete(transaction, report.getId(), message, answer);
+      Outbox<M, A> outbox,
+      boolean isLate,
+      Transaction transaction,
+      ByteString encodedMessage,
+      AttemptReport report) {
+    Outbox.Completion<M, A> completion = isLate ? outbox.lateCompletion() : outbox.completion();
+    if (completion != null) {
+      M message = outbox.messageCodec().decode(encodedMessage.toByteArray());
+      A answer = outbox.answerCodec().decode(report.getAnswer().toByteArray());
+      completion.complete(transaction, report.getId(), message, answer);
+    }
   }
 
   /**

@@ -93,6 +93,14 @@ public class StateReader implements StateView {
   }
 
   @Override
+  public @Nullable Instant findAttemptDeadline(Outbox<?, ?> outbox, String id) {
+    StoredOutboxEntry entry = OutboxRecords.findEntry(overlay, outbox.name(), id);
+    long deadlineMillis =
+        entry == null ? 0 : Delays.adjustToClock(entry, nowMillis).getAttemptDeadlineMillis();
+    return deadlineMillis > Math.max(0, nowMillis) ? Instant.ofEpochMilli(deadlineMillis) : null;
+  }
+
+  @Override
   public @Nullable OutboxEntry findOutboxEntry(String id) {
     List<StoredOutboxEntry> entries = OutboxRecords.findEntries(overlay, id);
     return entries.isEmpty() ? null : DueRecords.decodeOutboxEntry(id, entries.get(0));

@@ -17,6 +17,7 @@ import io.orgledger.ledger.proto.Webhook;
 import io.orgledger.ledger.storage.Codecs;
 import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.ledger.webhook.Deliveries;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and ends the collection of an invoice. */
@@ -26,10 +27,11 @@ final class InvoiceCollection {
 
   static final Outbox<Webhook, CollectionAnswer> OUTBOX =
       Outbox.of(
-          "collect",
-          Deliveries.WEBHOOK_CODEC,
-          Codecs.of(CollectionAnswer::parseFrom),
-          InvoiceCollection::applyAnswer);
+              "collect",
+              Deliveries.WEBHOOK_CODEC,
+              Codecs.of(CollectionAnswer::parseFrom),
+              InvoiceCollection::applyAnswer)
+          .withLateCompletion(InvoiceCollection::applyLateAnswer);
 
   private InvoiceCollection() {}
 
@@ -56,7 +58,13 @@ final class InvoiceCollection {
         webhookId,
         Webhook.newBuilder()
             .setTimeMillis(transaction.getTime().toEpochMilli())
-            .setInvoice(invoice.clone().clearLines().clearUnpricedMeters().clearDeferredUsage())
+            .setInvoice(
+                invoice
+                    .clone()
+                    .clearLines()
+                    .clearUnpricedMeters()
+                    .clearDeferredUsage()
+                    .clearPayments())
             .build());
     return putInvoice(transaction, invoice);
   }
@@ -64,7 +72,15 @@ final class InvoiceCollection {
   static Invoice settleInvoice(Transaction transaction, Settlement settlement) {
     Invoice.Builder invoice =
         editInvoice(transaction, settlement.getInvoiceId(), Status.STATUS_COLLECTING);
-    transaction.cancelOutboxEntry(invoice.getCollectionId());
+    Instant deadline = transaction.findAttemptDeadline(OUTBOX, invoice.getCollectionId());
+    if (settlement.getResult() == CollectionResult.COLLECTION_RESULT_DECLINED && deadline != null) {
+      throw newStatusError(
+          invoice.getId(),
+          "has an attempt in flight, which the provider may answer until "
+              + deadline
+              + "; settle it as declined after that, as a new request");
+    }
+    transaction.cancelOutboxEntry(OUTBOX, invoice.getCollectionId());
     return endCollection(transaction, invoice, settlement.getResult());
   }
 
@@ -80,6 +96,30 @@ final class InvoiceCollection {
       }
       invoice.addPayments(Payment.newBuilder().setWebhookId(webhookId).setAnswer(answer));
     }
+    endCollection(transaction, invoice, answer.getResult());
+  }
+
+  /** Records a charge that is reported after its collection has ended. */
+  private static void applyLateAnswer(
+      Transaction transaction, String webhookId, Webhook webhook, CollectionAnswer answer) {
+    // By number, since an erased invoice's id may have been used again.
+    Invoice stored = InvoiceStore.findInvoice(transaction, webhook.getInvoice().getNumber());
+    if (answer.getResult() != CollectionResult.COLLECTION_RESULT_PAID
+        || stored == null
+        || stored.getPaymentsList().stream()
+            .anyMatch(payment -> payment.getWebhookId().equals(webhookId))) {
+      return;
+    }
+    Invoice.Builder invoice = stored.toBuilder();
+    invoice.addPayments(
+        Payment.newBuilder().setWebhookId(webhookId).setAnswer(answer).setIsLate(true));
+    // A void invoice stays void, since another one may bill its usage by now.
+    if (invoice.getStatus() == Status.STATUS_VOID || findMismatch(invoice, answer) != null) {
+      putInvoice(transaction, invoice);
+      return;
+    }
+    // A later collection would charge again.
+    transaction.cancelOutboxEntry(OUTBOX, invoice.getCollectionId());
     endCollection(transaction, invoice, answer.getResult());
   }
 

@@ -10,14 +10,19 @@ import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.ledger.value.Rejections;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the entry of one invoice. */
 final class InvoiceStore {
   private InvoiceStore() {}
 
+  static @Nullable Invoice findInvoice(StateView view, long number) {
+    return view.get(EntryNames.ofInvoice(number), Codecs.INVOICE);
+  }
+
   static Invoice getInvoice(StateView view, String id) {
     long number = view.getLong(EntryNames.ofInvoiceId(id));
-    Invoice invoice = number == 0 ? null : view.get(EntryNames.ofInvoice(number), Codecs.INVOICE);
+    Invoice invoice = number == 0 ? null : findInvoice(view, number);
     if (invoice == null) {
       throw Rejections.newNotFound("invoice", id);
     }

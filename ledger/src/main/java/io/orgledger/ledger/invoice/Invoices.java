@@ -33,7 +33,8 @@ import java.util.function.BiFunction;
  * <p>An invoice starts {@code OPEN}. {@link #PAY} makes it {@code PAID}, {@link #VOID} and {@link
  * #WRITE_OFF} make it {@code VOID}, and {@link #COLLECT} makes it {@code COLLECTING}. Only the
  * provider's answer, or {@link #SETTLE}, leaves {@code COLLECTING}: to {@code PAID}, or back to
- * {@code OPEN} if declined.
+ * {@code OPEN} if declined. A "paid" that arrives after that still makes it {@code PAID}, unless it
+ * is {@code VOID}.
  */
 public final class Invoices {
   /** Delivers the collection of an invoice to the payment provider. */
@@ -70,7 +71,10 @@ public final class Invoices {
   public static final Command<String, Invoice> COLLECT =
       newOpenInvoiceCommand("invoice.collect", InvoiceCollection::startCollection);
 
-  /** Records the outcome of a collection that an operator has looked up at the provider. */
+  /**
+   * Records the outcome of a collection that an operator has looked up at the provider. "Declined"
+   * is refused while an attempt is in flight.
+   */
   public static final Command<Settlement, Invoice> SETTLE =
       Command.of(
           "invoice.settle",

@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLException;
 
@@ -43,7 +44,17 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
   /** With the connect timeout, below the outbox's attempt timeout of 30 s. */
   private static final int ANSWER_TIMEOUT_MILLIS = 20_000;
 
+  /**
+   * A collection's connection stays open for this much longer, because closing it would not stop
+   * the charge, but would lose the answer that says so.
+   */
+  private static final int LATE_ANSWER_TIMEOUT_MILLIS = 300_000;
+
   private static final int MAX_CONNECTION_COUNT = 256;
+
+  /** In addition to {@link #MAX_CONNECTION_COUNT}, so that they never delay a new attempt. */
+  private static final int MAX_LATE_CONNECTION_COUNT = 256;
+
   private static final int MAX_ANSWER_BYTES = 64 << 10;
 
   /** Vert.x would use a resolved address for 5 minutes, whatever its TTL. */
@@ -54,6 +65,7 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
   private final Vertx vertx;
   private final Context context;
   private final HttpClient client;
+  private final Semaphore lateConnectionPermits = new Semaphore(MAX_LATE_CONNECTION_COUNT);
 
   /** The status and the first {@link #MAX_ANSWER_BYTES} of the body. */
   private record Answer(int status, Buffer body) {}
@@ -74,7 +86,7 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
         vertx.createHttpClient(
             new HttpClientConfig(new HttpClientOptions())
                 .setResolverConfig(new ClientResolverConfig().setMaxKeepAlive(ADDRESS_LIFETIME)),
-            new PoolOptions().setHttp1MaxSize(MAX_CONNECTION_COUNT));
+            new PoolOptions().setHttp1MaxSize(MAX_CONNECTION_COUNT + MAX_LATE_CONNECTION_COUNT));
   }
 
   @Override
@@ -147,24 +159,42 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
             .putHeader("orgledger-attempt", Integer.toString(delivery.attempt()));
     Promise<Answer> answer = Promise.promise();
     // On the client's own context, the body handler is set before any of the body arrives.
-    context.runOnContext(unused -> sendRequest(options, body).onComplete(answer));
+    context.runOnContext(
+        unused -> sendRequest(options, body, delivery.message().hasInvoice()).onComplete(answer));
     return answer.future();
   }
 
-  private Future<Answer> sendRequest(RequestOptions options, byte[] body) {
+  private Future<Answer> sendRequest(
+      RequestOptions options, byte[] body, boolean awaitsLateAnswer) {
     return client
         .request(options)
         .compose(
             request -> {
-              long timerId =
-                  vertx.setTimer(
-                      ANSWER_TIMEOUT_MILLIS, unused -> request.reset(0, new TimeoutException()));
-              return request
-                  .send(Buffer.buffer(body))
-                  .compose(WebhookSender::readAnswer)
-                  .onComplete(unused -> vertx.cancelTimer(timerId));
+              Future<Answer> answer =
+                  request.send(Buffer.buffer(body)).compose(WebhookSender::readAnswer);
+              Runnable abort = () -> request.reset(0, new TimeoutException());
+              setTimeout(
+                  answer,
+                  ANSWER_TIMEOUT_MILLIS,
+                  awaitsLateAnswer ? () -> awaitLateAnswer(answer, abort) : abort);
+              return answer;
             })
         .recover(failure -> failAttempt("did not answer: " + describeFailure(failure)));
+  }
+
+  private void awaitLateAnswer(Future<Answer> answer, Runnable abort) {
+    if (lateConnectionPermits.tryAcquire()) {
+      answer.onComplete(unused -> lateConnectionPermits.release());
+      setTimeout(answer, LATE_ANSWER_TIMEOUT_MILLIS, abort);
+    } else {
+      abort.run();
+    }
+  }
+
+  /** Runs {@code action} after {@code delayMillis}, unless {@code answer} is complete by then. */
+  private void setTimeout(Future<Answer> answer, int delayMillis, Runnable action) {
+    long timerId = vertx.setTimer(delayMillis, unused -> action.run());
+    answer.onComplete(unused -> vertx.cancelTimer(timerId));
   }
 
   private static Future<Answer> readAnswer(HttpClientResponse response) {

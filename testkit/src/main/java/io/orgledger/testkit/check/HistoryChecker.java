@@ -29,10 +29,6 @@ public final class HistoryChecker {
   /** Generous: a decoded attempt with its write and the checks' arrays takes about 300 bytes. */
   private static final int HEAP_BYTES_PER_ATTEMPT = 800;
 
-  private static final Map<Kind, String> EXPECTED_REJECTIONS =
-      Map.of(
-          Kind.INVOICE, Rejections.ALREADY_EXISTS, Kind.TRANSACTION, Rejections.CONDITION_FAILED);
-
   private final Findings findings = new Findings();
   private final Map<Integer, List<WebhookDelivery>> deliveriesByKey = new HashMap<>();
   private final List<HistorySummary> recorders = new ArrayList<>();
@@ -166,13 +162,17 @@ public final class HistoryChecker {
   }
 
   private static boolean isExpectedRejection(Header header, Attempt attempt) {
-    // To a holder whose clock is days behind, the end of a billing period is in the future.
-    boolean isFuturePeriod =
-        header.getHasLargeClockJumps()
-            && attempt.getKind() == Kind.INVOICE
-            && attempt.getErrorCode().equals(ErrorCodes.INVALID);
-    return isFuturePeriod
-        || attempt.getErrorCode().equals(EXPECTED_REJECTIONS.get(attempt.getKind()));
+    String code = attempt.getErrorCode();
+    return switch (attempt.getKind()) {
+      case INVOICE, PERIOD_INVOICE ->
+          // To a holder whose clock is days behind, the end of a billing period is in the future.
+          code.equals(Rejections.ALREADY_EXISTS)
+              || (code.equals(ErrorCodes.INVALID) && header.getHasLargeClockJumps());
+      case TRANSACTION -> code.equals(Rejections.CONDITION_FAILED);
+      case VOID, WRITE_OFF, COLLECT, DECLINE ->
+          code.equals(Rejections.INVALID_STATUS) || code.equals(Rejections.NOT_FOUND);
+      default -> false;
+    };
   }
 
   private void checkKey(HistorySummary recorder, int keyIndex, KeyRecords records) {
@@ -214,5 +214,8 @@ public final class HistoryChecker {
     }
     CreditCheck.checkKey(records);
     new InvoiceCheck(records).checkKey(recorder.header, usage, charges);
+    PeriodCheck.checkKey(records);
+    SettlementCheck.checkKey(
+        recorder.header, records, deliveriesByKey.getOrDefault(keyIndex, List.of()));
   }
 }

@@ -13,6 +13,7 @@ import io.orgledger.ledger.proto.InvoiceLine;
 import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.proto.Page;
 import io.orgledger.ledger.proto.PageRequest;
+import io.orgledger.ledger.proto.Payment;
 import io.orgledger.ledger.storage.Codecs;
 import io.orgledger.ledger.usage.Usage;
 import io.orgledger.ledger.usage.UsageReport;
@@ -63,6 +64,10 @@ public final class FinalStateQuery {
       state.setTotal(usage.total().longValueExact()).setUnbilled(usage.unbilled().longValueExact());
     }
     state.setJobMeterTotal(report.getTotal(names.getJobMeter()).longValueExact());
+    MeterUsage periodUsage = report.meters().get(names.getPeriodMeter());
+    if (periodUsage != null) {
+      state.setPeriodUnbilled(periodUsage.unbilled().longValueExact());
+    }
     Page invoices = readPages(view, Invoices.LIST, "");
     for (int index = invoices.getInvoicesCount() - 1; index >= 0; index--) {
       state.addInvoices(summarizeInvoice(invoices.getInvoices(index)));
@@ -100,6 +105,8 @@ public final class FinalStateQuery {
                 .filter(line -> line.getMeter().equals(names.meter()))
                 .mapToLong(line -> Long.parseLong(line.getQuantity()))
                 .sum())
+        .addAllPaymentIds(invoice.getPaymentsList().stream().map(Payment::getWebhookId).toList())
+        .setIsVoid(invoice.getStatus() == Invoice.Status.STATUS_VOID)
         .setIsCollected(invoice.getCollectionCount() > 0)
         .setIsPaid(invoice.getStatus() == Invoice.Status.STATUS_PAID);
   }

@@ -27,6 +27,19 @@ public record RunNames(String meter) {
     return meter + "-" + index;
   }
 
+  /** The meter whose invoices have any period end, and are voided and settled. */
+  public String getPeriodMeter() {
+    return "periods-" + meter;
+  }
+
+  public String getPeriodInvoiceId(long index) {
+    return getPeriodMeter() + "-" + index;
+  }
+
+  public boolean isPeriodInvoice(String invoiceId) {
+    return invoiceId.startsWith(getPeriodMeter() + "-");
+  }
+
   /** Returns whether this run, and not an earlier one, created the invoice or job. */
   public boolean isOfThisRun(String id) {
     return id.startsWith(meter + "-");

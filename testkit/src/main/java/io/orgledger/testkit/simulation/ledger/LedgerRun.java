@@ -58,6 +58,7 @@ public final class LedgerRun {
   private final SimulatedReceiver receiver;
   private final RecordingClient client;
   private final LedgerWorkload workload;
+  private final PeriodWorkload periods;
 
   private LedgerRun(SimulatedCluster cluster, Sampler sampler, boolean hasLargeClockJumps) {
     this.cluster = cluster;
@@ -66,6 +67,7 @@ public final class LedgerRun {
     inspector = new StoreInspector(world);
     receiver = new SimulatedReceiver(world, sampler, inspector, history);
     client = new RecordingClient(cluster, sampler, NAMES, hasLargeClockJumps);
+    periods = new PeriodWorkload(world, sampler, NAMES, client, receiver);
     workload = new LedgerWorkload(world, sampler, NAMES, client);
   }
 
@@ -75,12 +77,14 @@ public final class LedgerRun {
     var run = new LedgerRun(cluster, sampler, hasLargeClockJumps);
     cluster.setOtherApplication(Ledger.newApplication(run.receiver));
     run.workload.start();
+    run.periods.start();
     return run;
   }
 
   /** Ends the load and the receiver's failures. Jobs and webhooks go on. */
   public void stop() {
     workload.stop();
+    periods.stop();
     client.stop();
     receiver.stopFailures();
   }
@@ -90,6 +94,7 @@ public final class LedgerRun {
    * each check covered.
    */
   public Map<Property, Long> finish() {
+    periods.settleBeforeLateAnswer();
     workload.sendClosingInvoices();
     client.resolveWrites();
     // This makes every one-time job and every webhook due, whatever its backoff.

@@ -2,6 +2,7 @@ package io.orgledger.testkit.simulation.ledger;
 
 import io.orgledger.api.Empty;
 import io.orgledger.api.Outbox.Delivery;
+import io.orgledger.api.Outbox.RetryPolicy;
 import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.job.Jobs;
 import io.orgledger.ledger.proto.CollectionAnswer;
@@ -17,6 +18,8 @@ import io.orgledger.testkit.simulation.Sampler;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.model.Violation;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,12 +33,22 @@ import java.util.concurrent.CompletionStage;
 final class SimulatedReceiver implements WebhookHandler {
   private static final double DECLINE_PROBABILITY = 0.2;
 
+  /** No attempt times out this soon after its enqueuing, also if the clocks differ by seconds. */
+  private static final Duration MIN_ATTEMPT_TIMEOUT =
+      RetryPolicy.DEFAULT.attemptTimeout().dividedBy(2);
+
   private final SimulatedWorld world;
   private final Sampler sampler;
   private final StoreInspector inspector;
   private final List<HistoryRecord> history;
   private final Map<String, Boolean> chargesByWebhookId = new HashMap<>();
+  private final List<OpenAttempt> attempts = new ArrayList<>();
+  private final List<Runnable> heldAnswers = new ArrayList<>();
+  private String heldInvoiceId = "";
   private double failureProbability;
+
+  private record OpenAttempt(
+      Delivery<Webhook> delivery, long arrivalNanos, CompletableFuture<?> result) {}
 
   SimulatedReceiver(
       SimulatedWorld world,
@@ -51,6 +64,33 @@ final class SimulatedReceiver implements WebhookHandler {
 
   void stopFailures() {
     failureProbability = 0;
+  }
+
+  /** Answers no attempt to collect {@code invoiceId} until {@link #releaseAnswers}. */
+  void holdAnswers(String invoiceId) {
+    heldInvoiceId = invoiceId;
+  }
+
+  boolean hasHeldAnswer() {
+    return !heldAnswers.isEmpty();
+  }
+
+  void releaseAnswers() {
+    heldInvoiceId = "";
+    heldAnswers.forEach(Runnable::run);
+    heldAnswers.clear();
+  }
+
+  /** Returns whether an attempt that arrived before {@code nanos} is open, within its timeout. */
+  boolean isInFlightSince(String webhookId, long nanos) {
+    long minEnqueueMillis = world.getWallMillis() - MIN_ATTEMPT_TIMEOUT.toMillis();
+    return attempts.stream()
+        .anyMatch(
+            attempt ->
+                attempt.delivery().id().equals(webhookId)
+                    && attempt.arrivalNanos() <= nanos
+                    && !attempt.result().isDone()
+                    && attempt.delivery().message().getTimeMillis() > minEnqueueMillis);
   }
 
   @Override
@@ -91,6 +131,8 @@ final class SimulatedReceiver implements WebhookHandler {
                 .formatted(delivery.id(), delivery.key(), delivery.attempt()));
     // The runner would take a violation that is thrown here for a failed delivery.
     world.schedule(0, () -> checkSaved(delivery));
+    boolean isHeld = record.getSubjectId().equals(heldInvoiceId);
+    record.setIsAnsweredWithoutFaults(isHeld);
     boolean fails = sampler.sampleBoolean(failureProbability);
     if (!fails || sampler.sampleBoolean(0.5)) {
       int keyIndex = Integer.parseInt(delivery.key().substring(KeySpace.KEY_PREFIX.length()));
@@ -101,7 +143,10 @@ final class SimulatedReceiver implements WebhookHandler {
     }
     CompletableFuture<A> result = new CompletableFuture<>();
     long delayNanos = sampler.sampleMillis(1, 1000).toNanos();
-    if (!fails) {
+    attempts.add(new OpenAttempt(delivery, world.getNanos(), result));
+    if (isHeld) {
+      heldAnswers.add(() -> result.complete(answer));
+    } else if (!fails) {
       world.schedule(delayNanos, () -> result.complete(answer));
     } else if (sampler.sampleBoolean(0.7)) {
       world.schedule(delayNanos, () -> result.completeExceptionally(new IOException("refused")));
@@ -116,7 +161,10 @@ final class SimulatedReceiver implements WebhookHandler {
     if (webhook.hasInvoice()) {
       Invoice saved =
           inspector.runQuery(delivery.key(), Invoices.GET, webhook.getInvoice().getId()).value();
-      isSaved = saved != null && saved.getCollectionId().equals(delivery.id());
+      isSaved =
+          saved != null
+              && (saved.getCollectionId().equals(delivery.id())
+                  || saved.getCollectionCount() > webhook.getInvoice().getCollectionCount());
     } else {
       Job saved = inspector.runQuery(delivery.key(), Jobs.GET, webhook.getJobId()).value();
       isSaved = saved != null && saved.getLastRunAtMillis() >= webhook.getTimeMillis();

@@ -1,0 +1,79 @@
+package io.orgledger.testkit.check;
+
+import io.orgledger.testkit.history.RunNames;
+import io.orgledger.testkit.history.proto.Attempt;
+import io.orgledger.testkit.history.proto.FinalInvoice;
+import io.orgledger.testkit.history.proto.Header;
+import io.orgledger.testkit.history.proto.Kind;
+import io.orgledger.testkit.history.proto.WebhookDelivery;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Checks an operator's settlements of period invoices against the provider's charges. */
+final class SettlementCheck {
+  private SettlementCheck() {}
+
+  /** {@code deliveries} are all webhooks of the key. */
+  static void checkKey(Header header, KeyRecords records, List<WebhookDelivery> deliveries) {
+    Set<String> declinedIds = new HashSet<>();
+    for (RecordedWrite write : records.getWrites(Kind.DECLINE)) {
+      Attempt saved = write.acknowledgement;
+      if (saved == null) {
+        continue;
+      }
+      records.addChecked(Property.CHARGES, 1);
+      declinedIds.add(saved.getWebhookId());
+      // To a holder whose clock is days ahead, every attempt has timed out.
+      if (saved.getOverlapsAttempt() && !header.getHasLargeClockJumps()) {
+        records.addViolation(
+            Property.CHARGES, "%s declined %s during an attempt", saved, saved.getWebhookId());
+      }
+    }
+    RunNames names = new RunNames(header.getMeter());
+    for (FinalInvoice invoice : records.getLastState().getInvoicesList()) {
+      if (names.isPeriodInvoice(invoice.getId())) {
+        checkPayments(records, invoice, deliveries, declinedIds);
+      }
+    }
+  }
+
+  private static void checkPayments(
+      KeyRecords records,
+      FinalInvoice invoice,
+      List<WebhookDelivery> deliveries,
+      Set<String> declinedIds) {
+    List<String> paymentIds = invoice.getPaymentIdsList();
+    Set<String> chargedIds = new TreeSet<>();
+    Set<String> missingIds = new TreeSet<>();
+    for (WebhookDelivery delivery : deliveries) {
+      String id = delivery.getWebhookId();
+      if (delivery.getSubjectId().equals(invoice.getId()) && delivery.getIsCharged()) {
+        chargedIds.add(id);
+        // A collection that a settlement or a late payment ends is not sent again, so a fault can
+        // lose its answer.
+        boolean mayBeLost =
+            declinedIds.contains(id) || paymentIds.stream().anyMatch(declinedIds::contains);
+        if (!paymentIds.contains(id) && (delivery.getIsAnsweredWithoutFaults() || !mayBeLost)) {
+          missingIds.add(id);
+        }
+      }
+    }
+    if (!missingIds.isEmpty()) {
+      records.addViolation(
+          Property.CHARGES, "invoice %s lacks the payments %s", invoice.getId(), missingIds);
+    }
+    if (!chargedIds.containsAll(paymentIds)
+        || Set.copyOf(paymentIds).size() != paymentIds.size()
+        || (!invoice.getIsVoid() && invoice.getIsPaid() == paymentIds.isEmpty())) {
+      records.addViolation(
+          Property.CHARGES,
+          "invoice %s has paid=%b and the payments %s; the provider charged %s",
+          invoice.getId(),
+          invoice.getIsPaid(),
+          paymentIds,
+          chargedIds);
+    }
+  }
+}
