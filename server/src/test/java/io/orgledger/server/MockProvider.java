@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
 
 /** A payment provider on loopback. It verifies signatures with the Standard Webhooks library. */
@@ -26,6 +28,8 @@ final class MockProvider implements AutoCloseable {
 
   enum Reply {
     PAID(200, "{\"status\":\"paid\"}"),
+    PAID_700_USD(200, "{\"status\":\"paid\",\"amount\":700,\"currency\":\"usd\"}"),
+    PAID_700_EUR(200, "{\"status\":\"paid\",\"amount\":\"700\",\"currency\":\"EUR\"}"),
     DECLINED(200, "{\"status\":\"declined\"}"),
     ERROR(500, "{\"status\":\"paid\"}"),
     MALFORMED(200, "<html>"),
@@ -42,6 +46,7 @@ final class MockProvider implements AutoCloseable {
   }
 
   private final HttpServer server;
+  private final ExecutorService executor = Executors.newCachedThreadPool();
   private final List<Call> calls = new CopyOnWriteArrayList<>();
   private final List<Throwable> violations = new CopyOnWriteArrayList<>();
   private final Map<String, Function<Call, Reply>> behaviorsByOrg = new ConcurrentHashMap<>();
@@ -49,6 +54,7 @@ final class MockProvider implements AutoCloseable {
   MockProvider() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/hook", this::handleRequest);
+    server.setExecutor(executor);
     server.start();
   }
 
@@ -70,6 +76,7 @@ final class MockProvider implements AutoCloseable {
   @Override
   public void close() {
     server.stop(0);
+    executor.shutdownNow();
   }
 
   private static String getOrg(Call call) {
