@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +39,8 @@ import org.slf4j.LoggerFactory;
  * }</pre>
  *
  * <p>A request is resent with the same id until it has a definitive result or its timeout expires.
- * {@code REJECTED} and {@code UNAVAILABLE} mean that no attempt was applied, or ever will be.
+ * {@code REJECTED} and {@code UNAVAILABLE} mean that no attempt of this call was applied, or ever
+ * will be; an earlier call with the same id may be saved. If the key's holder changes meanwhile,
  * {@code DUPLICATE} may refer to an earlier attempt of the same call, so test {@link
  * WriteResult#isSaved}. Futures always complete normally.
  */
@@ -112,7 +114,7 @@ public final class OrgledgerClient implements AutoCloseable {
       Codec<R> codec = write.command().getResultCodec();
       newCalls.add(
           new Call(
-              Messages.encodeWrite(write),
+              Messages.encodeSubmission(write, ThreadLocalRandom.current().nextLong()),
               deadlineNanos,
               executor,
               (index, response) ->

@@ -59,6 +59,7 @@ public final class Application {
     /** Registers a command, for requests and timers. Several versions may share a name. */
     public Builder addCommand(Command<?, ?> command) {
       checkUnregistered(commands, command);
+      commands.forEach(other -> checkAliases(command, other));
       commands.add(command);
       return this;
     }
@@ -102,6 +103,21 @@ public final class Application {
       }
       outboxes.add(binding);
       return this;
+    }
+
+    /** Two commands may share an alias only if one of them is the other under a later name. */
+    private static void checkAliases(Command<?, ?> command, Command<?, ?> other) {
+      if (command.getVersion() != other.getVersion()
+          || command.getAliases().contains(other.getName())
+          || other.getAliases().contains(command.getName())) {
+        return;
+      }
+      for (String alias : command.getAliases()) {
+        if (other.getAliases().contains(alias)) {
+          throw new IllegalArgumentException(
+              "alias " + alias + " of " + command + " already belongs to " + other);
+        }
+      }
     }
 
     private static void checkUnregistered(

@@ -1,7 +1,10 @@
 package io.orgledger.api;
 
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The function runs on the holder's protocol thread, so it must be fast and must not block. It
  * may run several times for one request, because it is aborted when it reads a page that is not in
- * memory, so it must have no effect outside the transaction. If it throws, nothing changes and the
- * request id stays unused.
+ * memory, so it must have no effect outside the transaction. If it throws, no entry changes. A
+ * {@link RejectedException} is saved under the request id, and after any other exception the id
+ * stays unused.
  *
  * <p>The encoded result is stored with the request id and returned to duplicates, so every version
  * of a command must be able to decode the results of earlier versions.
@@ -28,6 +32,7 @@ public final class Command<I, R> extends Operation<I, R> {
   private final BiFunction<Transaction, I, R> function;
   private final @Nullable ToLongFunction<I> requestHasher;
   private final boolean adminOnly;
+  private final List<String> aliases;
 
   private Command(
       String name,
@@ -36,11 +41,13 @@ public final class Command<I, R> extends Operation<I, R> {
       Codec<R> resultCodec,
       BiFunction<Transaction, I, R> function,
       @Nullable ToLongFunction<I> requestHasher,
-      boolean adminOnly) {
+      boolean adminOnly,
+      List<String> aliases) {
     super(name, version, inputCodec, resultCodec);
     this.function = function;
     this.requestHasher = requestHasher;
     this.adminOnly = adminOnly;
+    this.aliases = aliases;
   }
 
   /**
@@ -54,17 +61,17 @@ public final class Command<I, R> extends Operation<I, R> {
       Codec<I> inputCodec,
       Codec<R> resultCodec,
       BiFunction<Transaction, I, R> function) {
-    return new Command<>(name, version, inputCodec, resultCodec, function, null, false);
+    return new Command<>(name, version, inputCodec, resultCodec, function, null, false, List.of());
   }
 
   /**
    * Returns a copy whose requests are identified by the command name and {@code hasher}, instead of
    * the command name and the encoded input. Use it so that a retry encoded by another version is a
-   * duplicate and not a conflict. {@code hasher} runs on the submitting thread, and must return the
-   * same value in every process.
+   * duplicate and not a conflict. {@code hasher} runs on the submitting thread, and with aliases
+   * also on the holder's protocol thread. It must return the same value in every process.
    */
   public Command<I, R> withRequestHash(ToLongFunction<I> hasher) {
-    return copyWith(hasher, adminOnly);
+    return copyWith(hasher, adminOnly, aliases);
   }
 
   /**
@@ -72,12 +79,42 @@ public final class Command<I, R> extends Operation<I, R> {
    * {@link Replica} can submit it, and timers can run it.
    */
   public Command<I, R> asAdminOnly() {
-    return copyWith(requestHasher, true);
+    return copyWith(requestHasher, true, aliases);
   }
 
-  private Command<I, R> copyWith(@Nullable ToLongFunction<I> hasher, boolean newAdminOnly) {
+  /**
+   * Returns a copy that also has {@code formerName}, to rename a command. It runs the requests and
+   * timers of that name and of this version, unless a command is registered under that name. A
+   * retry under any of the names is a duplicate.
+   *
+   * <p>Add the oldest name first, and keep it: new requests are identified by it, so that a release
+   * from before the rename recognizes them.
+   *
+   * @throws IllegalArgumentException if {@code formerName} is malformed or reserved, or the command
+   *     already has it
+   */
+  public Command<I, R> withAlias(String formerName) {
+    if (isReservedName(checkName(formerName))) {
+      throw new IllegalArgumentException("alias " + formerName + " is reserved");
+    }
+    if (formerName.equals(getName()) || aliases.contains(formerName)) {
+      throw new IllegalArgumentException(this + " already has the name " + formerName);
+    }
+    return copyWith(
+        requestHasher, adminOnly, Stream.concat(aliases.stream(), Stream.of(formerName)).toList());
+  }
+
+  private Command<I, R> copyWith(
+      @Nullable ToLongFunction<I> hasher, boolean newAdminOnly, List<String> newAliases) {
     return new Command<>(
-        getName(), getVersion(), getInputCodec(), getResultCodec(), function, hasher, newAdminOnly);
+        getName(),
+        getVersion(),
+        getInputCodec(),
+        getResultCodec(),
+        function,
+        hasher,
+        newAdminOnly,
+        newAliases);
   }
 
   /** Returns whether remote clients need the admin token. */
@@ -90,7 +127,34 @@ public final class Command<I, R> extends Operation<I, R> {
     return function.apply(transaction, input);
   }
 
-  @Nullable ToLongFunction<I> getRequestHasher() {
-    return requestHasher;
+  /** Returns the former names, oldest first. */
+  public List<String> getAliases() {
+    return aliases;
+  }
+
+  /** Returns the request hashes that {@code encodedInput} has under the name and each alias. */
+  public List<Long> computeRequestHashes(byte[] encodedInput) {
+    long contentHash =
+        requestHasher == null
+            ? Hashing.xxh3_64().hashBytesToLong(encodedInput)
+            : requestHasher.applyAsLong(getInputCodec().decode(encodedInput));
+    return Stream.concat(Stream.of(getName()), aliases.stream())
+        .map(name -> combineHash(name, contentHash))
+        .toList();
+  }
+
+  /** Returns the hash with which a new request is saved. */
+  long computeRequestHash(I input, byte[] encodedInput) {
+    return combineHash(
+        aliases.isEmpty() ? getName() : aliases.get(0),
+        requestHasher == null
+            ? Hashing.xxh3_64().hashBytesToLong(encodedInput)
+            : requestHasher.applyAsLong(input));
+  }
+
+  /** The version is left out, so that a retry through a newer release can still be a duplicate. */
+  private static long combineHash(String name, long contentHash) {
+    long hash = Hashing.xxh3_64().hashLongLongToLong(name.hashCode(), contentHash);
+    return hash == SavedRequest.ANY_HASH ? 1 : hash;
   }
 }

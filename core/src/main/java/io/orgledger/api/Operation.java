@@ -65,6 +65,10 @@ public abstract sealed class Operation<I, R> permits Command, Query {
 
   /** Returns whether the name starts with {@code orgledger.}, which only the library may use. */
   public final boolean isReserved() {
+    return isReservedName(name);
+  }
+
+  static boolean isReservedName(String name) {
     return name.startsWith(RESERVED_PREFIX);
   }
 

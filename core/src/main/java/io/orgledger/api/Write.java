@@ -1,8 +1,6 @@
 package io.orgledger.api;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.orgledger.internal.base.Text;
-import java.util.function.ToLongFunction;
 
 /**
  * One invocation of a command, encoded and ready to be submitted any number of times.
@@ -29,14 +27,7 @@ public record Write<R>(
   public static <I, R> Write<R> of(
       String key, RequestId requestId, Command<I, R> command, I input) {
     byte[] encodedInput = command.getInputCodec().encode(input);
-    ToLongFunction<I> hasher = command.getRequestHasher();
-    long contentHash =
-        hasher == null
-            ? Hashing.xxh3_64().hashBytesToLong(encodedInput)
-            : hasher.applyAsLong(input);
-    // The version is left out, so that a retry through a newer release can still be a duplicate.
-    long hash = Hashing.xxh3_64().hashLongLongToLong(command.getName().hashCode(), contentHash);
     return new Write<>(
-        key, requestId, command, encodedInput, hash == SavedRequest.ANY_HASH ? 1 : hash);
+        key, requestId, command, encodedInput, command.computeRequestHash(input, encodedInput));
   }
 }

@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -113,7 +114,7 @@ public final class EmbeddedReplica implements Replica {
 
   @Override
   public <R> CompletableFuture<WriteResult<R>> submit(Write<R> write, Duration timeout) {
-    return submitOne(Messages.encodeWrite(write), timeout, response -> decode(write, response));
+    return submitOne(encode(write), timeout, response -> decode(write, response));
   }
 
   @Override
@@ -128,7 +129,7 @@ public final class EmbeddedReplica implements Replica {
     for (Write<R> write : writes) {
       int index = codecs.size();
       codecs.add(write.command().getResultCodec());
-      requests[index] = Messages.encodeWrite(write);
+      requests[index] = encode(write);
       // The size is memoized, which takes its computation for a forward off the protocol thread.
       int unused = requests[index].getSerializedSize();
     }
@@ -239,6 +240,10 @@ public final class EmbeddedReplica implements Replica {
       replica.close();
     }
     closed = true;
+  }
+
+  private static Request encode(Write<?> write) {
+    return Messages.encodeSubmission(write, ThreadLocalRandom.current().nextLong());
   }
 
   private static <R> WriteResult<R> decode(Write<R> write, Response response) {

@@ -58,11 +58,12 @@ public final class NetworkedEnvironment implements Environment {
       Application application, @Nullable String apiToken, @Nullable String adminToken) {
     Map<String, ClientAccess.Level> levels = new HashMap<>();
     for (Command<?, ?> command : application.getCommands()) {
-      if (command.isAdminOnly()) {
-        levels.put(command.getName(), ClientAccess.Level.ADMIN);
-      } else {
-        levels.putIfAbsent(command.getName(), ClientAccess.Level.API);
-      }
+      Consumer<String> addName =
+          command.isAdminOnly()
+              ? name -> levels.put(name, ClientAccess.Level.ADMIN)
+              : name -> levels.putIfAbsent(name, ClientAccess.Level.API);
+      addName.accept(command.getName());
+      command.getAliases().forEach(addName);
     }
     // A name that this replica lacks may be admin-only at the holder, which runs another release.
     return new ClientAccess(

@@ -20,15 +20,20 @@ import io.orgledger.internal.state.PagePins;
 import io.orgledger.internal.state.RequestLookup;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the requests, timers and outbox attempts of an {@link Application}. */
 public final class ApplicationRunner implements OperationRunner {
   private static final Outcome PAGE_MISS = new PageMiss();
+  private static final int SUBMISSIONS_HEAP_DIVISOR = 64;
 
   private final Scheduler scheduler;
   private final OperationTable<StateTransaction> commands;
   private final OperationTable<StateReader> queries;
+  private final RenamedCommands renamedCommands;
+  private final AppliedSubmissions submissions =
+      new AppliedSubmissions(Runtime.getRuntime().maxMemory() / SUBMISSIONS_HEAP_DIVISOR);
   private final TimerRunner timers;
   private final OutboxTransitions outboxes;
   private final OutboxDispatcher dispatcher;
@@ -64,6 +69,8 @@ public final class ApplicationRunner implements OperationRunner {
             handlerExecutor,
             settings.maxConcurrentDeliveries());
     application.getCommands().forEach(this::addCommand);
+    application.getCommands().forEach(commands::addAliases);
+    renamedCommands = new RenamedCommands(application.getCommands());
     application.getQueries().forEach(this::addQuery);
     addCommand(outboxes.reportCommand);
   }
@@ -106,30 +113,82 @@ public final class ApplicationRunner implements OperationRunner {
       return PAGE_MISS;
     }
     if (lookup instanceof RequestLookup.Conflict) {
-      Request anyContent = request.toBuilder().setRequestHash(SavedRequest.ANY_HASH).build();
-      lookup = state.findRequest(anyContent, nowMillis, pins);
+      lookup = findUnderOtherHash(state, request, nowMillis, pins);
     }
     if (lookup instanceof RequestLookup.Duplicate duplicate) {
-      return createAnswer(Status.STATUS_DUPLICATE, round, duplicate.version(), duplicate.result());
+      long version = duplicate.version();
+      return createWriteAnswer(
+          newResponse(Status.STATUS_DUPLICATE, round, version)
+              .setSameSubmission(submissions.contains(request.getSubmissionId(), round, version)),
+          duplicate.result(),
+          duplicate.rejected());
     }
     if (lookup instanceof RequestLookup.Conflict conflict) {
       throw new RejectedException(
           ErrorCodes.ID_CONFLICT,
-          "the id was saved at version " + conflict.version() + " with different content");
+          "the id was used at version " + conflict.version() + " with different content");
     }
     if (lookup instanceof RequestLookup.OutsideWindow outside) {
-      throw new RejectedException(ErrorCodes.OUTSIDE_WINDOW, outside.reason());
+      throw new RejectedException(
+          ErrorCodes.OUTSIDE_WINDOW,
+          outside.reason()
+              + "; this request was not applied, but an earlier attempt with its id may be saved");
     }
     var command = commands.find(request.getOperation(), request.getOperationVersion());
-    if (command == null) {
-      return createUnsupported(round, state, request);
+    return command == null
+        ? createUnsupported(round, state, request)
+        : applyRequest(
+            command, new StateTransaction(key, state, pins, nowMillis), round, request, pins);
+  }
+
+  /** Matches an id that was imported without its content, or saved under another command name. */
+  private RequestLookup findUnderOtherHash(
+      KeyState state, Request request, long nowMillis, PagePins pins) {
+    LongFunction<RequestLookup> findWithHash =
+        hash ->
+            state.findRequest(request.toBuilder().setRequestHash(hash).build(), nowMillis, pins);
+    for (long hash : renamedCommands.listRequestHashes(request)) {
+      if (findWithHash.apply(hash) instanceof RequestLookup.Duplicate duplicate) {
+        return duplicate;
+      }
     }
-    var transaction = new StateTransaction(key, state, pins, nowMillis);
-    ByteString result =
-        Writes.applyCommand(command, transaction, request.getInput(), request, pins);
-    return result == null
-        ? PAGE_MISS
-        : createAnswer(Status.STATUS_SAVED, round, state.getVersion(), result);
+    return findWithHash.apply(SavedRequest.ANY_HASH);
+  }
+
+  /** Runs the command for a new request id, and saves its result or rejection under that id. */
+  private Outcome applyRequest(
+      MonitoredOperation<StateTransaction> command,
+      StateTransaction transaction,
+      long round,
+      Request request,
+      PagePins pins) {
+    KeyState state = transaction.state;
+    ByteString result;
+    boolean rejected = false;
+    try {
+      result = Writes.applyCommand(command, transaction, request.getInput(), request, pins);
+    } catch (RejectedException e) {
+      // Nobody retries the library's own requests after a rejection.
+      if (command.isReserved() || !ErrorCodes.isSavedRejection(Writes.truncateError(e.getCode()))) {
+        throw e;
+      }
+      result = SavedRejections.applyRejection(state, request, e, transaction.nowMillis);
+      rejected = true;
+    }
+    if (result == null) {
+      return PAGE_MISS;
+    }
+    submissions.add(request.getSubmissionId(), round, state.getVersion());
+    return createWriteAnswer(
+        newResponse(Status.STATUS_SAVED, round, state.getVersion()), result, rejected);
+  }
+
+  private static Outcome createWriteAnswer(
+      Response.Builder response, ByteString result, boolean rejected) {
+    return new Completed(
+        (rejected ? SavedRejections.setError(response, result) : response.setResult(result))
+            .build(),
+        null);
   }
 
   /** Runs a command for its page misses only, so that a cold key loads in one round of reads. */

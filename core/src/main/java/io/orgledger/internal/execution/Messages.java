@@ -89,7 +89,8 @@ public final class Messages {
   }
 
   public static <R> WriteResult<R> decodeWriteResult(Response response, Codec<R> codec) {
-    boolean replayed = response.getStatus() == Response.Status.STATUS_DUPLICATE;
+    boolean replayed =
+        response.getStatus() == Response.Status.STATUS_DUPLICATE && !response.getSameSubmission();
     WriteResult.Status status =
         switch (getOutcome(response)) {
           case STATUS_SAVED -> WriteResult.Status.SAVED;
@@ -107,9 +108,12 @@ public final class Messages {
             new WriteResult<R>(sameStatus, round, version, value, code, message, replayed));
   }
 
-  /** Returns the status as a caller sees it, for whom a saved rejection is a rejection. */
+  /** Returns the status for the caller. The response's own says what the key's log had to save. */
   public static Response.Status getOutcome(Response response) {
-    return response.getRejected() ? Response.Status.STATUS_REJECTED : response.getStatus();
+    if (response.getRejected()) {
+      return Response.Status.STATUS_REJECTED;
+    }
+    return response.getSameSubmission() ? Response.Status.STATUS_SAVED : response.getStatus();
   }
 
   public static <R> QueryResult<R> decodeQueryResult(Response response, Codec<R> codec) {

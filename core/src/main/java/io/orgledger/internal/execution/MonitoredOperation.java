@@ -59,6 +59,10 @@ final class MonitoredOperation<V extends StateReader> {
     return operation.getVersion();
   }
 
+  boolean isReserved() {
+    return operation.isReserved();
+  }
+
   /**
    * Returns the encoded result, or null if the run missed a page, whatever it did after the miss.
    *

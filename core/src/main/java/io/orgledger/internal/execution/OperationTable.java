@@ -1,5 +1,8 @@
 package io.orgledger.internal.execution;
 
+import static java.util.Objects.requireNonNull;
+
+import io.orgledger.api.Command;
 import io.orgledger.api.Operation;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
@@ -24,9 +27,18 @@ final class OperationTable<V extends StateReader> {
   }
 
   <I, R> void add(Operation<I, R> operation, BiFunction<V, I, R> body) {
-    versionsByName
-        .computeIfAbsent(operation.getName(), unused -> new ArrayList<>())
+    getVersions(operation.getName())
         .add(new MonitoredOperation<>(operation, body, scheduler, metrics, slowNanos));
+  }
+
+  /** Lets an added command serve its aliases, unless an operation added earlier has that name. */
+  void addAliases(Command<?, ?> command) {
+    MonitoredOperation<V> target = requireNonNull(find(command.getName(), command.getVersion()));
+    command.getAliases().forEach(alias -> getVersions(alias).add(target));
+  }
+
+  private List<MonitoredOperation<V>> getVersions(String name) {
+    return versionsByName.computeIfAbsent(name, unused -> new ArrayList<>());
   }
 
   @Nullable MonitoredOperation<V> find(String name, int version) {

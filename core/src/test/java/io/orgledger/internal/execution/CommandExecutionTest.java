@@ -54,7 +54,7 @@ class CommandExecutionTest {
 
     assertThat(result.errorCode()).isEqualTo(ErrorCodes.LIMIT_EXCEEDED);
     assertThat(putCount[0]).isEqualTo(16);
-    assertThat(key.state.getVersion()).isZero();
+    assertThat(key.state.getStateBytes()).isZero();
   }
 
   @Test
@@ -80,16 +80,6 @@ class CommandExecutionTest {
     RequestId old = RequestId.of("a", fixture.getTime().minus(Duration.ofDays(36)));
 
     assertRejected(fixture.submit(old, ADD, 5L), ErrorCodes.OUTSIDE_WINDOW);
-  }
-
-  @Test
-  void leavesStateAndIdUnusedWhenCommandRejects() {
-    WriteResult<Long> rejected = fixture.submit(RequestId.of("a"), ADD, -5L);
-
-    assertRejected(rejected, "overdrawn");
-    assertThat(rejected.errorMessage()).isEqualTo("sum would be -5");
-    assertThat(fixture.submit(RequestId.of("a"), ADD, 2L))
-        .isEqualTo(new WriteResult<>(Status.SAVED, RunnerFixture.ROUND, 1, 2L, "", ""));
   }
 
   @Test
@@ -208,7 +198,8 @@ class CommandExecutionTest {
   private void assertRefused(Consumer<Transaction> function, String expectedCode) {
     long version = fixture.state.getVersion();
     assertRejected(fixture.tryWrite(function), expectedCode);
-    assertThat(fixture.state.getVersion()).isEqualTo(version);
+    assertThat(fixture.state.getVersion()).isEqualTo(version + 1);
+    assertThat(fixture.state.encodeDelta(version).getItems()).isEmpty();
   }
 
   private static void assertRejected(WriteResult<?> result, String expectedCode) {

@@ -7,7 +7,6 @@ import io.orgledger.api.QueryResult;
 import io.orgledger.api.Replica;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Write;
-import io.orgledger.api.WriteResult;
 import io.orgledger.ledger.value.Identifiers;
 import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.ledger.value.Rejections;
@@ -96,7 +95,7 @@ final class OwnerCalls {
         replica.submit(write, exchange.getTimeout()),
         result -> {
           Outcome outcome = new Outcome(exchange, result.round(), result.version());
-          if (result.status() == WriteResult.Status.DUPLICATE) {
+          if (result.replayed()) {
             exchange.putHeader("idempotent-replayed", "true");
           }
           switch (result.status()) {

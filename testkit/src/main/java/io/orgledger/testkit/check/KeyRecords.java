@@ -1,5 +1,7 @@
 package io.orgledger.testkit.check;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.FormatMethod;
 import io.orgledger.testkit.history.proto.Attempt;
 import io.orgledger.testkit.history.proto.FinalState;
@@ -67,6 +69,10 @@ final class KeyRecords {
     if (!isRead(attempt)) {
       writesById.computeIfAbsent(attempt.getId(), id -> new RecordedWrite()).addAttempt(attempt);
     }
+  }
+
+  RecordedWrite getWrite(Attempt attempt) {
+    return requireNonNull(writesById.get(attempt.getId()));
   }
 
   Collection<RecordedWrite> getWrites() {

@@ -30,7 +30,7 @@ final class OrderCheck {
     this.records = records;
     observations =
         records.attempts.stream()
-            .filter(attempt -> RecordedWrite.isAcknowledgement(attempt) || readsState(attempt))
+            .filter(attempt -> RecordedWrite.hasSavedOutcome(attempt) || readsState(attempt))
             .sorted(Comparator.comparingLong(KeyRecords::getEndMicros))
             .toList();
     newestObservations = observations.toArray(Attempt[]::new);
@@ -50,23 +50,25 @@ final class OrderCheck {
     records.finalStates.forEach(check::checkFinalVersion);
   }
 
-  /** A rejection by a command depends on the state, so it is a read. */
+  /** A holder's rejection that is not saved still depends on the state, so it is a read. */
   private static boolean readsState(Attempt attempt) {
     return attempt.getOutcome() == Outcome.READ
-        || (attempt.getOutcome() == Outcome.REJECTED && attempt.getRound() > 0);
+        || (attempt.getOutcome() == Outcome.REJECTED
+            && attempt.getRound() > 0
+            && !RecordedWrite.isSavedRejection(attempt));
   }
 
   private void checkWrite(RecordedWrite write) {
     records.addChecked(Property.EXACTLY_ONCE, write.attempts.size() > 1 ? 1 : 0);
     records.addChecked(Property.REFUSALS, write.isRefused() ? 1 : 0);
-    Attempt saved = write.acknowledgement;
+    Attempt saved = write.getSavedOutcome();
     if (saved == null) {
       return;
     }
     records.addChecked(Property.SINGLE_HISTORY, 1);
     long acknowledgedMicros =
         write.attempts.stream()
-            .filter(RecordedWrite::isAcknowledgement)
+            .filter(RecordedWrite::hasSavedOutcome)
             .mapToLong(KeyRecords::getEndMicros)
             .min()
             .orElseThrow();
@@ -75,10 +77,15 @@ final class OrderCheck {
       if (readsState(other) && other.getStartMicros() >= acknowledgedMicros) {
         records.addViolation(Property.EXACTLY_ONCE, "%s is a rejected retry of %s", other, saved);
       }
-      if (RecordedWrite.isAcknowledgement(other)
-          && (other.getVersion() != saved.getVersion() || other.getResult() != saved.getResult())) {
+      if (RecordedWrite.hasSavedOutcome(other)
+          && (other.getVersion() != saved.getVersion()
+              || other.getResult() != saved.getResult()
+              || !other.getErrorCode().equals(saved.getErrorCode()))) {
         records.addViolation(Property.EXACTLY_ONCE, "one id has both %s and %s", saved, other);
       }
+    }
+    if (write.attempts.stream().filter(other -> other.getOutcome() == Outcome.SAVED).count() > 1) {
+      records.addViolation(Property.EXACTLY_ONCE, "a retry of %s is not a duplicate", saved);
     }
     Attempt earlier = findNewestBefore(write.firstEffectiveMicros);
     if (earlier != null && earlier.getVersion() >= saved.getVersion()) {
@@ -96,7 +103,7 @@ final class OrderCheck {
     Map<Long, Attempt> writesByVersion = new HashMap<>();
     long uncertainCount = 0;
     for (RecordedWrite write : records.getWrites()) {
-      Attempt saved = write.acknowledgement;
+      Attempt saved = write.getSavedOutcome();
       Attempt other = saved == null ? null : writesByVersion.put(saved.getVersion(), saved);
       if (saved != null && other != null) {
         records.addViolation(Property.SINGLE_HISTORY, "%s and %s share a version", other, saved);
@@ -130,10 +137,10 @@ final class OrderCheck {
   }
 
   private void checkRounds() {
-    // The duplicate of a write that is more than 128 rounds old has a later round.
+    // The retry of a write or rejection that is more than 128 rounds old has a later round.
     List<Attempt> answers =
         observations.stream()
-            .filter(attempt -> attempt.getOutcome() != Outcome.DUPLICATE)
+            .filter(attempt -> !mayRepeatAnswer(attempt))
             .sorted(
                 Comparator.comparingLong(Attempt::getVersion)
                     .thenComparing(OrderCheck::readsState)
@@ -146,6 +153,12 @@ final class OrderCheck {
         records.addViolation(Property.ROUND_ORDER, "%s follows %s", answers.get(index), previous);
       }
     }
+  }
+
+  private boolean mayRepeatAnswer(Attempt attempt) {
+    return attempt.getOutcome() == Outcome.DUPLICATE
+        || (RecordedWrite.isSavedRejection(attempt)
+            && records.getWrite(attempt).attempts.size() > 1);
   }
 
   private void checkFinalVersion(FinalState state) {

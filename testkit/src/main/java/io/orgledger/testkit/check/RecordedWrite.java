@@ -1,5 +1,6 @@
 package io.orgledger.testkit.check;
 
+import io.orgledger.api.ErrorCodes;
 import io.orgledger.testkit.history.proto.Attempt;
 import io.orgledger.testkit.history.proto.Outcome;
 import java.util.ArrayList;
@@ -13,11 +14,27 @@ final class RecordedWrite {
   /** The first answer that says that the write is saved. */
   @Nullable Attempt acknowledgement;
 
-  /** The start of the first attempt that was not refused, and so may have applied the write. */
+  /** The first answer that says that the command's rejection is saved. */
+  @Nullable Attempt rejection;
+
+  /** The start of the first attempt that may have saved the write or its rejection. */
   long firstEffectiveMicros = Long.MAX_VALUE;
 
   static boolean isAcknowledgement(Attempt attempt) {
     return attempt.getOutcome() == Outcome.SAVED || attempt.getOutcome() == Outcome.DUPLICATE;
+  }
+
+  /** A rejection without a round comes from the receiving replica, not from a command. */
+  static boolean isSavedRejection(Attempt attempt) {
+    return attempt.getOutcome() == Outcome.REJECTED
+        && !KeyRecords.isRead(attempt)
+        && attempt.getRound() > 0
+        && ErrorCodes.isSavedRejection(attempt.getErrorCode());
+  }
+
+  /** Returns whether the answer has a version of its own. */
+  static boolean hasSavedOutcome(Attempt attempt) {
+    return isAcknowledgement(attempt) || isSavedRejection(attempt);
   }
 
   static boolean isRefusal(Attempt attempt) {
@@ -29,12 +46,20 @@ final class RecordedWrite {
 
   void addAttempt(Attempt attempt) {
     attempts.add(attempt);
-    if (!isRefusal(attempt)) {
-      firstEffectiveMicros = Math.min(firstEffectiveMicros, attempt.getStartMicros());
-    }
     if (acknowledgement == null && isAcknowledgement(attempt)) {
       acknowledgement = attempt;
     }
+    if (rejection == null && isSavedRejection(attempt)) {
+      rejection = attempt;
+    }
+    if (!isRefusal(attempt) || isSavedRejection(attempt)) {
+      firstEffectiveMicros = Math.min(firstEffectiveMicros, attempt.getStartMicros());
+    }
+  }
+
+  /** Returns an answer with the version that the id has taken, or null if there is none. */
+  @Nullable Attempt getSavedOutcome() {
+    return acknowledgement != null ? acknowledgement : rejection;
   }
 
   /** Returns an attempt, for the fields that describe the request. */
@@ -42,8 +67,9 @@ final class RecordedWrite {
     return attempts.get(0);
   }
 
+  /** Returns whether the answers rule out that any attempt is applied. */
   boolean isRefused() {
-    return firstEffectiveMicros == Long.MAX_VALUE;
+    return acknowledgement == null && (rejection != null || firstEffectiveMicros == Long.MAX_VALUE);
   }
 
   boolean isUncertain() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orgledger.testkit.history.FaultSpan;
+import io.orgledger.testkit.history.proto.Attempt;
 import io.orgledger.testkit.history.proto.Kind;
 import io.orgledger.testkit.history.proto.Outcome;
 import java.io.IOException;
@@ -60,7 +61,7 @@ class HistoryCheckerTest {
 
   @Test
   void detectsLostWriteInVersion() throws IOException {
-    history.state.setVersion(5);
+    history.state.setVersion(7);
     assertViolations(Property.DURABILITY);
   }
 
@@ -73,10 +74,10 @@ class HistoryCheckerTest {
   @Test
   void detectsDoubleWriteInAnswers() throws IOException {
     history
-        .addAnswer(Kind.EVENT, Outcome.SAVED, 3, 7)
+        .addAnswer(Kind.EVENT, Outcome.SAVED, 3, 9)
         .setId(history.firstEvent.getId())
         .setStartMicros(SampleHistory.SETTLED_MICROS);
-    history.state.setVersion(7);
+    history.state.setVersion(9);
     assertViolations(Property.EXACTLY_ONCE);
   }
 
@@ -87,34 +88,61 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void acceptsRejectionBeforeAcknowledgementOfSameId() throws IOException {
-    // The balance is 0 at version 3, and 700 at version 6.
-    var rejection =
-        history
-            .addAnswer(Kind.TRANSACTION, Outcome.REJECTED, 2, 3)
-            .setStartMicros(history.overlappingInvoice.getStartMicros())
-            .setAmount(-100)
-            .setErrorCode("condition_failed");
+  void detectsWriteAppliedAfterItsRejection() throws IOException {
+    addRetry(history.excessCredit, Outcome.SAVED, 9).setAmount(-100).setResult(600);
+    history.excessCredit.setAmount(-100);
+    history.state.setVersion(9).setBalance(600);
+    assertThat(checkHistory().getFindings().getViolationCount(Property.EXACTLY_ONCE)).isPositive();
+  }
+
+  @Test
+  void detectsDelayedAttemptAppliedAfterItsRetryWasRejected() throws IOException {
+    history.excessCredit.setAmount(-701);
+    addRetry(history.excessCredit, Outcome.UNKNOWN, 0).setStartMicros(0);
     history
-        .addAnswer(Kind.TRANSACTION, Outcome.SAVED, 3, 7)
-        .setId(rejection.getId())
+        .addAnswer(Kind.TRANSACTION, Outcome.SAVED, 3, 9)
         .setStartMicros(SampleHistory.SETTLED_MICROS)
-        .setAmount(-100)
-        .setResult(600);
-    history.state.setVersion(7).setBalance(600);
+        .setAmount(100)
+        .setResult(800);
+    history.state.setVersion(9).setBalance(800);
     assertViolations();
+
+    history.state.setVersion(10).setBalance(99);
+    assertViolations(Property.CREDIT_LIMITS);
+  }
+
+  @Test
+  void acceptsRepeatedRejectionOnlyWithItsFirstVersion() throws IOException {
+    var retry =
+        addRetry(history.excessCredit, Outcome.REJECTED, 6).setErrorCode("condition_failed");
+    assertViolations();
+
+    retry.setVersion(8);
+    assertViolations(Property.EXACTLY_ONCE);
+  }
+
+  @Test
+  void detectsRejectionThatSharesVersionWithWrite() throws IOException {
+    history.excessCredit.setVersion(5);
+    assertViolations(Property.SINGLE_HISTORY);
+  }
+
+  @Test
+  void detectsRetryThatIsAnsweredAsSaved() throws IOException {
+    addRetry(history.lastEvent, Outcome.SAVED, 8);
+    assertViolations(Property.EXACTLY_ONCE);
   }
 
   @Test
   void detectsVersionThatNoClientWrote() throws IOException {
     history.deliveries.removeIf(delivery -> delivery.getKeyIndex() == 0);
-    history.state.setVersion(7).getInvoicesBuilder(0).setIsCollected(false);
+    history.state.setVersion(9).getInvoicesBuilder(0).setIsCollected(false);
     assertViolations(Property.EXACTLY_ONCE);
   }
 
   @Test
   void detectsFork() throws IOException {
-    history.addAnswer(Kind.EVENT, Outcome.SAVED, 3, 6).setStartMicros(SampleHistory.STABLE_MICROS);
+    history.addAnswer(Kind.EVENT, Outcome.SAVED, 3, 8).setStartMicros(SampleHistory.STABLE_MICROS);
     assertViolations(Property.SINGLE_HISTORY);
   }
 
@@ -326,8 +354,18 @@ class HistoryCheckerTest {
         .doesNotContain("<script", "http");
   }
 
+  /** Adds an attempt with the id of {@code first}, after all others. */
+  private Attempt.Builder addRetry(Attempt.Builder first, Outcome outcome, long version) {
+    return history
+        .addAnswer(first.getKind(), outcome, 3, version)
+        .setId(first.getId())
+        .setAmount(first.getAmount())
+        .setStartMicros(SampleHistory.SETTLED_MICROS);
+  }
+
   private CheckResult checkHistory() throws IOException {
-    return HistoryChecker.checkRun(history.writeFiles(directory), null, ATTEMPTS_PER_PASS);
+    return HistoryChecker.checkRun(
+        history.writeFiles(Files.createTempDirectory(directory, "run")), null, ATTEMPTS_PER_PASS);
   }
 
   private void assertViolations(Property... expected) throws IOException {

@@ -45,19 +45,19 @@ final class SampleHistory {
           .setInvoiceNumber(1)
           .setResult(11);
   final Attempt.Builder overlappingInvoice =
-      addAnswer(Kind.INVOICE, Outcome.REJECTED, 2, 3)
+      addAnswer(Kind.INVOICE, Outcome.REJECTED, 2, 4)
           .setInvoiceId("m-0")
           .setErrorCode("already_exists");
   final Attempt.Builder credit =
-      addAnswer(Kind.TRANSACTION, Outcome.SAVED, 2, 4).setAmount(700).setResult(700);
+      addAnswer(Kind.TRANSACTION, Outcome.SAVED, 2, 5).setAmount(700).setResult(700);
   final Attempt.Builder excessCredit =
-      addAnswer(Kind.TRANSACTION, Outcome.REJECTED, 2, 4)
+      addAnswer(Kind.TRANSACTION, Outcome.REJECTED, 2, 6)
           .setAmount(400)
           .setErrorCode("condition_failed");
   final Attempt.Builder secondInvoice =
-      addAnswer(Kind.INVOICE, Outcome.SAVED, 2, 5).setInvoiceId("m-1").setInvoiceNumber(2);
+      addAnswer(Kind.INVOICE, Outcome.SAVED, 2, 7).setInvoiceId("m-1").setInvoiceNumber(2);
   final Attempt.Builder lastEvent =
-      addAnswer(Kind.EVENT, Outcome.SAVED, 3, 6).setAmount(1_000).setStartMicros(STABLE_MICROS);
+      addAnswer(Kind.EVENT, Outcome.SAVED, 3, 8).setAmount(1_000).setStartMicros(STABLE_MICROS);
   final Attempt.Builder eventJob =
       addAnswer(Kind.JOB, Outcome.SAVED, 1, 1).setKeyIndex(1).setAmount(5);
   final Attempt.Builder webhookJob = addAnswer(Kind.JOB, Outcome.SAVED, 1, 1).setKeyIndex(2);
@@ -65,7 +65,7 @@ final class SampleHistory {
   final FinalState.Builder state =
       FinalState.newBuilder()
           .setRound(3)
-          .setVersion(6)
+          .setVersion(8)
           .setTotal(1_011)
           .setUnbilled(1_000)
           .setBalance(700)

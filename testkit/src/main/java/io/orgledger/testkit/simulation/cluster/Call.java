@@ -1,5 +1,6 @@
 package io.orgledger.testkit.simulation.cluster;
 
+import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.testkit.simulation.SimulatedWorld;
@@ -29,6 +30,7 @@ public final class Call {
     return response != null;
   }
 
+  /** Returns the response, with the status that an application would see. */
   public Response getResponse() {
     if (response == null) {
       throw new Violation(description + " has no response");
@@ -53,10 +55,10 @@ public final class Call {
 
   void complete(Response result) {
     Violation.check(response == null, "%s is answered twice", description);
-    response = result;
+    response = result.toBuilder().setStatus(Messages.getOutcome(result)).build();
     endNanos = world.getNanos();
     world.traceEvent(() -> "client receives " + this);
-    checker.accept(result);
+    checker.accept(getResponse());
   }
 
   @Override

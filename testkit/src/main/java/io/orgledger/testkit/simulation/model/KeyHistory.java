@@ -20,6 +20,8 @@ final class KeyHistory {
   private final Map<Long, Execution> executionsByDigest = new HashMap<>();
   private final Map<Long, Execution> savedRequestsById = new HashMap<>();
   private final Set<Long> refusedAttemptIds = new HashSet<>();
+  private final Map<Long, Long> rejectionVersionsById = new HashMap<>();
+  private final Map<Long, Long> rejectedIdsByVersion = new HashMap<>();
   private Execution lastSaved;
 
   /** One run of the command; the root of the tree has no action. */
@@ -100,6 +102,24 @@ final class KeyHistory {
     }
   }
 
+  /** Notes that the command's rejection of {@code action} is saved as {@code version}. */
+  void addRejection(Action action, long version) {
+    long firstVersion = rejectionVersionsById.computeIfAbsent(action.id(), id -> version);
+    addRefusal(action);
+    check(
+        firstVersion == version,
+        "final rejection: key=%s: %s is rejected at versions %d and %d",
+        key,
+        action,
+        firstVersion,
+        version);
+    check(
+        rejectedIdsByVersion.computeIfAbsent(version, unused -> action.id()) == action.id(),
+        "promise 3: key=%s: version %d holds two rejections",
+        key,
+        version);
+  }
+
   boolean hasPendingJobs() {
     return lastSaved.state != null && lastSaved.state.hasPendingJobs();
   }
@@ -145,6 +165,12 @@ final class KeyHistory {
   }
 
   private void checkNotRefused(Action action, long version) {
+    check(
+        !rejectionVersionsById.containsKey(action.id()),
+        "final rejection: key=%s: version %d applies %s, although an attempt of it was rejected",
+        key,
+        version,
+        action);
     check(
         !refusedAttemptIds.contains(action.attemptId()),
         "rule 5: key=%s: version %d applies %s, which was answered as not applied",

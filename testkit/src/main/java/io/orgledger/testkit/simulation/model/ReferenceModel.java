@@ -16,13 +16,17 @@ public final class ReferenceModel {
   private final StoreAudit audit;
   private final Map<String, KeyHistory> histories = new HashMap<>();
 
+  /** The key's saved version when the first attempt of a write began, by action id. */
+  private final Map<Long, Long> startVersionsById = new HashMap<>();
+
   public ReferenceModel(StoreAudit audit) {
     this.audit = audit;
   }
 
   /** Notes the start of a write attempt, and returns the checker of its response. */
   public Consumer<Response> startWrite(String key, Action action) {
-    long minVersion = audit.getSavedVersion(key);
+    long minVersion =
+        startVersionsById.computeIfAbsent(action.id(), id -> audit.getSavedVersion(key));
     return response -> {
       switch (response.getStatus()) {
         case STATUS_SAVED, STATUS_DUPLICATE -> checkSavedWrite(key, action, response);
@@ -96,6 +100,12 @@ public final class ReferenceModel {
         response.getStatus(),
         applied);
     long savedRound = audit.getSavedRound(key, observation.version());
+    check(
+        !isDuplicate || !action.equals(applied) || audit.getHead(key).getRound() > savedRound,
+        "first submission: key=%s: %s is a duplicate of itself, although round %d has not ended",
+        key,
+        action,
+        savedRound);
     long laterRoundCount = audit.getSavedRound(key, audit.getSavedVersion(key)) - savedRound;
     check(
         (isDuplicate && laterRoundCount >= REMEMBERED_ROUND_COUNT)
@@ -121,6 +131,16 @@ public final class ReferenceModel {
         response);
     Observation observation = Observation.parseHex(response.getErrorMessage());
     ModelState state = checkRead(key, observation, minVersion).state;
+    getHistory(key).addRejection(action, response.getVersion());
+    check(
+        response.getVersion() == observation.version() + 1,
+        "final rejection: key=%s: %s saw version %d, and is rejected at version %d",
+        key,
+        action,
+        observation.version(),
+        response.getVersion());
+    // The rejection's own version must be saved, and must change nothing.
+    observeSaved(key, new Observation(response.getVersion(), observation.digest(), 0));
     check(
         state != null && state.apply(action) == null,
         "key=%s: %s is rejected, but the model's %s allows it",

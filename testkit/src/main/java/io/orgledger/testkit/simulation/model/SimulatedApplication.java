@@ -87,7 +87,7 @@ public final class SimulatedApplication {
   }
 
   public Request encodeWrite(String key, RequestId requestId, Action action) {
-    return Messages.encodeWrite(Write.of(key, requestId, command, action));
+    return Messages.encodeSubmission(Write.of(key, requestId, command, action), action.attemptId());
   }
 
   public Request encodeRead(String key) {

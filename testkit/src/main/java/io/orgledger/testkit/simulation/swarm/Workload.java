@@ -35,6 +35,7 @@ final class Workload {
   private final double noTakeoverShare;
   private final double replayShare;
   private final double timestampShare;
+  private final double delayedShare;
   private final boolean hasReadOnlyReplicas;
   private boolean stopped;
 
@@ -68,6 +69,7 @@ final class Workload {
     noTakeoverShare = sampler.sampleElement(List.of(0.0, 0.0, 0.3, 0.8));
     replayShare = sampler.sampleElement(List.of(0.0, 0.05, 0.3));
     timestampShare = sampler.sampleElement(List.of(0.0, 0.5, 1.0));
+    delayedShare = sampler.sampleElement(List.of(0.0, 0.1, 0.5));
   }
 
   List<String> getKeys() {
@@ -116,6 +118,10 @@ final class Workload {
     } else {
       ClientWrite write = createWrite(key);
       pastWrites.add(write);
+      if (sampler.sampleBoolean(delayedShare)) {
+        // An attempt that the client has given up on arrives after the retry that follows here.
+        world.schedule(sampleTimeout().toNanos(), () -> sendAttempt(write, MAX_ATTEMPT_COUNT));
+      }
       sendAttempt(write, 1);
     }
   }

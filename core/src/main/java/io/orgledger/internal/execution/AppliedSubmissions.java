@@ -1,0 +1,85 @@
+package io.orgledger.internal.execution;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * The submissions that this replica has applied most recently. Replicas and Java clients resend a
+ * request whose answer is late or lost; this set tells such a resend from a caller's own retry,
+ * which has the same request id. A forgotten submission only turns "saved" into "duplicate".
+ *
+ * <p>It is a queue of hash tables, so that it forgets without deleting, and an insertion touches
+ * one cache line of a table that fits the processor's cache.
+ */
+final class AppliedSubmissions {
+  private static final int MIN_SLOT_COUNT = 1 << 6;
+  private static final int MAX_SLOT_COUNT = 1 << 17;
+  private static final int FULL_SIZE_TABLE_COUNT = 8;
+
+  /** Oldest first. Open addressing with linear probing; 0 is an empty slot. */
+  private final Deque<long[]> tables = new ArrayDeque<>();
+
+  private final int maxSlotCount;
+  private long[] newestTable = new long[MIN_SLOT_COUNT];
+  private int newestEntryCount;
+  private long totalSlotCount = MIN_SLOT_COUNT;
+
+  /** Uses at most {@code maxBytes}, or 8 MiB, and keeps at least one entry per 13 of them. */
+  AppliedSubmissions(long maxBytes) {
+    long slotCount = Long.highestOneBit(maxBytes / Long.BYTES / FULL_SIZE_TABLE_COUNT);
+    maxSlotCount = (int) Math.max(MIN_SLOT_COUNT, Math.min(MAX_SLOT_COUNT, slotCount));
+    tables.add(newestTable);
+  }
+
+  /** Records that {@code submissionId} has written {@code version} of its key in {@code round}. */
+  void add(long submissionId, long round, long version) {
+    if (submissionId == 0) {
+      return;
+    }
+    if (++newestEntryCount > newestTable.length / 4 * 3) {
+      startTable();
+    }
+    long entry = computeEntry(submissionId, round, version);
+    newestTable[findSlot(newestTable, entry)] = entry;
+  }
+
+  boolean contains(long submissionId, long round, long version) {
+    long entry = computeEntry(submissionId, round, version);
+    for (long[] table : tables) {
+      if (table[findSlot(table, entry)] != 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void startTable() {
+    newestTable = new long[Math.min(maxSlotCount, 2 * newestTable.length)];
+    newestEntryCount = 1;
+    tables.add(newestTable);
+    totalSlotCount += newestTable.length;
+    while (totalSlotCount > (long) FULL_SIZE_TABLE_COUNT * maxSlotCount) {
+      totalSlotCount -= tables.remove().length;
+    }
+  }
+
+  /**
+   * The round is part of the entry, since a fenced replica discards its unsaved writes, and another
+   * caller may then save the same request id at the same version.
+   */
+  private static long computeEntry(long submissionId, long round, long version) {
+    long entry = Hashing.komihash5_0().hashLongLongLongToLong(submissionId, round, version);
+    return entry == 0 ? 1 : entry;
+  }
+
+  /** Returns the slot that holds {@code entry}, or else the empty one where it belongs. */
+  private static int findSlot(long[] table, long entry) {
+    int mask = table.length - 1;
+    int slot = (int) entry & mask;
+    while (table[slot] != 0 && table[slot] != entry) {
+      slot = (slot + 1) & mask;
+    }
+    return slot;
+  }
+}
