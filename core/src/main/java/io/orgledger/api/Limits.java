@@ -2,7 +2,7 @@ package io.orgledger.api;
 
 /**
  * Size limits. Text is measured in UTF-8 bytes, and must not contain unpaired surrogates. A request
- * past a limit is rejected with {@link ErrorCodes#LIMIT_EXCEEDED} and changes nothing.
+ * past a limit is rejected with {@link ErrorCodes#LIMIT_EXCEEDED} and changes no entry.
  */
 public final class Limits {
   /** Length of a key. */

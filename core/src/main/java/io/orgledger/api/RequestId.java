@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every id is matched against all that the key received in the last 24 hours. An id with a
  * timestamp is matched for 35 days, and after that it is rejected with {@link
- * ErrorCodes#OUTSIDE_WINDOW}, so it is never applied twice. A retry must repeat the timestamp.
+ * ErrorCodes#OUTSIDE_WINDOW}, so it is never applied twice; that answer does not say whether the
+ * first attempt was saved. A retry must repeat the timestamp.
  *
  * @param fingerprintHigh the first 64 bits of the fingerprint
  * @param fingerprintLow the other 32 bits

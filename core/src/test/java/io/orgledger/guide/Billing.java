@@ -37,6 +37,9 @@ final class Billing {
             return balance;
           });
 
+  static final Command<Long, Long> DEBIT =
+      Command.of("debit", 1, Codec.LONG, Codec.LONG, CHARGE::execute).withAlias("charge");
+
   static final Query<Empty, Long> BALANCE =
       Query.of("balance", 1, Codec.EMPTY, Codec.LONG, (view, input) -> view.getLong("balance"));
 
