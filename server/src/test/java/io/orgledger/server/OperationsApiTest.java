@@ -53,6 +53,8 @@ class OperationsApiTest {
     }
     // An event has no result to decode, and is not a read.
     expectedCodes.removeAll(List.of(ErrorCodes.UNDECODABLE_RESULT, ErrorCodes.STORE_READ_FAILED));
+    // An unavailable event has the code of its cause.
+    expectedCodes.remove(ErrorCodes.UNAVAILABLE);
 
     String description =
         api.getJson("/openapi.json")
