@@ -231,6 +231,7 @@ final class Takeover {
       return;
     }
     int earlierCallCount = calls.size();
+    boolean wasOffered = !offers.isEmpty();
     long startNanos = owner.getNanos();
     getStore()
         .get(
@@ -240,6 +241,11 @@ final class Takeover {
                   owner.takeoverSlots.recordHeadRead(owner.getNanos() - startNanos);
                   if (result instanceof Found found) {
                     decodeHead(found);
+                  } else if (wasOffered) {
+                    fail("object " + headName + ": absent, but a log lists its key");
+                  } else if (!offers.isEmpty()) {
+                    // The key may have been created and offered while the response was on its way.
+                    readHead();
                   } else {
                     handleAbsentHead(earlierCallCount);
                   }
@@ -247,10 +253,6 @@ final class Takeover {
   }
 
   private void handleAbsentHead(int earlierCallCount) {
-    if (!offers.isEmpty()) {
-      fail("object " + headName + ": absent, but a log lists its key");
-      return;
-    }
 
     if (calls.stream().anyMatch(call -> call.isWrite() && !call.isAnswered())) {
       takeOver(EndedRound.ofAbsentHead(key));

@@ -1,5 +1,6 @@
 package io.orgledger.testkit.simulation;
 
+import java.time.Duration;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,12 @@ public final class HeldRequest {
 
   /** Applies the request now and returns its result, which a waiting client also receives. */
   public Object release() {
-    return getCall().applyAndRespond(0);
+    return release(Duration.ZERO);
+  }
+
+  /** The same, but the client receives the result after {@code responseDelay}. */
+  public Object release(Duration responseDelay) {
+    return getCall().applyAndRespond(responseDelay.toNanos());
   }
 
   boolean tryCapture(StoreCall<?> candidate) {
