@@ -3,6 +3,7 @@ package io.orgledger.client.internal;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.orgledger.internal.base.Backoff;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.placement.FleetThresholds;
 import io.orgledger.internal.placement.Member;
@@ -27,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Router {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(50);
-  private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(4);
-  private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(250);
+  private static final Backoff RETRY_NANOS =
+      new Backoff(MILLISECONDS.toNanos(4), MILLISECONDS.toNanos(250));
 
   /** A call that is older than this is retried together with others, in one frame per replica. */
   private static final long SLOW_CALL_NANOS = MILLISECONDS.toNanos(1000);
@@ -122,17 +123,16 @@ final class Router {
   }
 
   private void scheduleRetry(Call call) {
-    long limitNanos =
-        Math.min(MAX_BACKOFF_NANOS, MIN_BACKOFF_NANOS << Math.min(call.failureCount++, 16));
+    int retryCount = call.failureCount++;
     if (loop.getNanos() - call.firstAttemptNanos < SLOW_CALL_NANOS) {
       loop.schedule(
-          loop.getRandom().nextLong(limitNanos / 2, limitNanos),
+          RETRY_NANOS.sampleDelay(retryCount, loop.getRandom()),
           () -> dispatchCalls(List.of(call)));
       return;
     }
     if (slowCalls.isEmpty()) {
       loop.schedule(
-          MAX_BACKOFF_NANOS,
+          RETRY_NANOS.max(),
           () -> {
             List<Call> dueCalls = slowCalls;
             slowCalls = new ArrayList<>();

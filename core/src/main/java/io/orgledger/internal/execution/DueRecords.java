@@ -2,6 +2,7 @@ package io.orgledger.internal.execution;
 
 import io.orgledger.api.OutboxEntry;
 import io.orgledger.api.Timer;
+import io.orgledger.internal.base.Backoff;
 import io.orgledger.internal.proto.StoredOutboxEntry;
 import io.orgledger.internal.proto.StoredTimer;
 import java.time.Instant;
@@ -18,8 +19,7 @@ final class DueRecords {
 
   /** Returns the delay after failure number {@code failureCount}, which doubles up to a limit. */
   static long computeBackoffMillis(int failureCount, long initialMillis, long maxMillis) {
-    return (long)
-        Math.min((double) maxMillis, Math.scalb((double) initialMillis, failureCount - 1));
+    return new Backoff(initialMillis, maxMillis).getDelay(failureCount - 1);
   }
 
   static Timer decodeTimer(String id, StoredTimer timer) {

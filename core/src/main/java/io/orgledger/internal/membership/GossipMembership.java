@@ -4,6 +4,7 @@ import static io.orgledger.internal.membership.TickClock.NEVER;
 import static io.orgledger.internal.store.ObjectNames.formatLogId;
 import static java.util.Objects.requireNonNull;
 
+import io.orgledger.internal.base.Backoff;
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
@@ -38,8 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class GossipMembership implements Membership {
   private static final Logger LOGGER = LoggerFactory.getLogger(GossipMembership.class);
 
-  private static final int MIN_BACKOFF_TICKS = 2;
-  private static final int MAX_BACKOFF_TICKS = 32;
+  private static final Backoff REJOIN_TICKS = new Backoff(2, 32);
   private static final int MAX_RECOVERY_WAIT_TICKS = 200;
   private static final int BACKOFF_RESET_TICKS = 300;
 
@@ -83,7 +83,7 @@ public final class GossipMembership implements Membership {
   private boolean hasOpenedLog;
   private boolean draining;
 
-  private long backoffTicks;
+  private int repeatedFenceCount;
   private long lastFenceTick = NEVER;
 
   public GossipMembership(
@@ -403,13 +403,11 @@ public final class GossipMembership implements Membership {
       return;
     }
 
-    backoffTicks =
-        clock.getTicksSince(lastFenceTick) > BACKOFF_RESET_TICKS
-            ? MIN_BACKOFF_TICKS
-            : Math.min(MAX_BACKOFF_TICKS, 2 * backoffTicks);
+    repeatedFenceCount =
+        clock.getTicksSince(lastFenceTick) > BACKOFF_RESET_TICKS ? 0 : repeatedFenceCount + 1;
     lastFenceTick = clock.getTick();
     long winnerLogId = phase instanceof SelfSealing sealing ? sealing.winnerLogId() : 0;
-    long delayTicks = scheduler.getRandom().nextLong(backoffTicks / 2, backoffTicks) + 1;
+    long delayTicks = REJOIN_TICKS.sampleDelay(repeatedFenceCount, scheduler.getRandom()) + 1;
     // A large fleet recovers the keys in parallel and hands them back at a pace. A replica that was
     // sealed for being slow and rejoined at once would have to take them all on demand.
     delayTicks =

@@ -2,6 +2,7 @@ package io.orgledger.internal.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.orgledger.internal.base.Backoff;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.membership.Connectivity;
@@ -21,10 +22,10 @@ final class CallSweeper {
   static final long UNRESPONSIVE_NANOS = MILLISECONDS.toNanos(500);
 
   private static final long SWEEP_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
-  private static final long RESEND_NANOS = MILLISECONDS.toNanos(1500);
 
   /** Later resends wait longer, since a slow peer is more likely than repeated loss. */
-  private static final int MAX_RESEND_FACTOR = 2;
+  private static final Backoff RESEND_NANOS =
+      new Backoff(MILLISECONDS.toNanos(1500), MILLISECONDS.toNanos(3000));
 
   private final Scheduler scheduler;
   private final Membership membership;
@@ -102,7 +103,7 @@ final class CallSweeper {
         responder.expireCall(call, Refusals.TIMEOUT, false);
       } else {
         unresponsiveLogIds.add(call.targetLogId);
-        if (nowNanos - call.sentNanos > RESEND_NANOS * Math.min(call.attempt, MAX_RESEND_FACTOR)) {
+        if (nowNanos - call.sentNanos > RESEND_NANOS.getDelay(call.attempt - 1)) {
           router.accept(call);
         }
       }

@@ -3,6 +3,7 @@ package io.orgledger.internal.store;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.Backoff;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.store.ObjectStore.Accepted;
 import io.orgledger.internal.store.ObjectStore.Failed;
@@ -22,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * without a callback once {@code isActive} is false, which is how its owner cancels it.
  */
 public final class StoreClient {
-  private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(10);
-  private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(500);
+  private static final Backoff RETRY_NANOS =
+      new Backoff(MILLISECONDS.toNanos(10), MILLISECONDS.toNanos(500));
   private static final int MAX_DELETE_COUNT = 1000;
 
   private final ObjectStore store;
@@ -180,9 +181,9 @@ public final class StoreClient {
   }
 
   private void retryLater(int failureCount, Runnable attempt) {
-    long limit = Math.min(MAX_BACKOFF_NANOS, MIN_BACKOFF_NANOS << Math.min(failureCount, 16));
+
     scheduler.schedule(
-        scheduler.getRandom().nextLong(limit / 2, limit),
+        RETRY_NANOS.sampleDelay(failureCount, scheduler.getRandom()),
         () -> {
           if (isActive.getAsBoolean()) {
             attempt.run();

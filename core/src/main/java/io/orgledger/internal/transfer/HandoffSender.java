@@ -1,7 +1,9 @@
 package io.orgledger.internal.transfer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.orgledger.internal.base.Backoff;
 import io.orgledger.internal.key.HeldKey;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.Placement;
@@ -19,8 +21,9 @@ import java.util.Map;
  */
 final class HandoffSender {
   private static final int MAX_PROPOSED_KEYS = 4096;
-  private static final long PROPOSAL_INTERVAL_NANOS = MILLISECONDS.toNanos(1000);
-  private static final int MAX_INTERVAL_DOUBLINGS = 3;
+  private static final Backoff PROPOSAL_NANOS = new Backoff(SECONDS.toNanos(1), SECONDS.toNanos(8));
+  private static final Backoff DRAIN_PROPOSAL_NANOS =
+      new Backoff(SECONDS.toNanos(1), SECONDS.toNanos(2));
 
   /** With N members a holder waits up to N times this long, so a joiner meets 50 a second. */
   private static final long JOIN_SPREAD_NANOS = MILLISECONDS.toNanos(20);
@@ -126,9 +129,8 @@ final class HandoffSender {
 
   private void proposeMove(Move move, long nowNanos) {
     // The successor queues proposals, so repeating them only covers loss and differing views.
-    int maxDoublings = owner.isDraining() ? 1 : MAX_INTERVAL_DOUBLINGS;
-    move.nextProposalNanos =
-        nowNanos + (PROPOSAL_INTERVAL_NANOS << Math.min(move.proposalCount++, maxDoublings));
+    Backoff backoff = owner.isDraining() ? DRAIN_PROPOSAL_NANOS : PROPOSAL_NANOS;
+    move.nextProposalNanos = nowNanos + backoff.getDelay(move.proposalCount++);
     Proposal.Builder builder =
         Proposal.newBuilder().setKey(move.held.getKey()).setDraining(owner.isDraining());
     KeyState state = move.held.getListing().getState();

@@ -3,6 +3,7 @@ package io.orgledger.internal.transfer;
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.orgledger.internal.base.Backoff;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.log.LogImage;
 import io.orgledger.internal.log.LogImage.KeyListing;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogRecovery {
   private static final long URGENT_WITHIN_MILLIS = SECONDS.toMillis(10);
-  private static final long OFFER_TIMEOUT_NANOS = SECONDS.toNanos(3);
+
   private static final long FAILURE_PAUSE_NANOS = SECONDS.toNanos(5);
   private static final int MAX_OUTSTANDING_OFFERS = 512;
 
@@ -54,7 +55,10 @@ final class LogRecovery {
   private static final int MIN_FREE_OFFERS = 64;
 
   /** The successor queues an offer, so repeating one that is not urgent only covers its loss. */
-  private static final int MAX_TIMEOUT_DOUBLINGS = 2;
+  private static final Backoff OFFER_TIMEOUT_NANOS =
+      new Backoff(SECONDS.toNanos(3), SECONDS.toNanos(12));
+
+  private static final int LONGEST_TIMEOUT_REPEAT_COUNT = 2;
 
   private final Owner owner;
   private final long logId;
@@ -154,8 +158,8 @@ final class LogRecovery {
     for (Map.Entry<String, Outstanding> entry : outstandingOffers.entrySet()) {
       Outstanding offer = entry.getValue();
       KeyListing listing = offer.listing();
-      int doublings = isUrgent(listing) ? 0 : Math.min(offer.repeatCount(), MAX_TIMEOUT_DOUBLINGS);
-      if (nowNanos - offer.sentNanos() >= OFFER_TIMEOUT_NANOS << doublings
+      long timeoutNanos = OFFER_TIMEOUT_NANOS.getDelay(isUrgent(listing) ? 0 : offer.repeatCount());
+      if (nowNanos - offer.sentNanos() >= timeoutNanos
           || (viewChanged && offer.successorLogId() != getSuccessorLogId(listing))) {
         entry.setValue(
             new Outstanding(
@@ -219,7 +223,7 @@ final class LogRecovery {
   private void offerBatch(List<KeyListing> batch) {
     // Offers that are sent ahead stay queued for a long time, so they start with the longest
     // timeout.
-    int repeatCount = owner.getView().isInMassRecovery() ? MAX_TIMEOUT_DOUBLINGS : 0;
+    int repeatCount = owner.getView().isInMassRecovery() ? LONGEST_TIMEOUT_REPEAT_COUNT : 0;
     for (KeyListing listing : batch) {
       outstandingOffers.put(
           listing.key(),
