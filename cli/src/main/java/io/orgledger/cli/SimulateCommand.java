@@ -1,7 +1,6 @@
 package io.orgledger.cli;
 
 import io.orgledger.testkit.check.Property;
-import io.orgledger.testkit.simulation.cluster.RollingDeploy;
 import io.orgledger.testkit.simulation.swarm.SeedRunner;
 import io.orgledger.testkit.simulation.swarm.Simulation;
 import java.io.PrintWriter;
@@ -12,6 +11,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
@@ -28,7 +28,7 @@ import picocli.CommandLine.Spec;
       "Example:",
       "  orgledger simulate --seed 1 --count 1000",
       "  orgledger simulate --seed 17 --trace",
-      "  orgledger simulate --deploy 400"
+      "  orgledger simulate --deploy 100 --style replace --faults crash,pause,third"
     })
 final class SimulateCommand implements Callable<Integer> {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
@@ -61,11 +61,8 @@ final class SimulateCommand implements Callable<Integer> {
       description = "Print every request, message and fault of one seed, and the replicas' logs.")
   boolean trace;
 
-  @Option(
-      names = "--deploy",
-      paramLabel = "REPLICAS",
-      description = "Instead of random faults, run one rolling deploy with views up to 5 s late.")
-  @Nullable Integer deployReplicaCount;
+  @ArgGroup(exclusive = false, heading = "A fleet under load, with limited CPU:%n")
+  @Nullable DeploySimulationOptions deployOptions;
 
   @Spec CommandSpec spec;
 
@@ -93,8 +90,9 @@ final class SimulateCommand implements Callable<Integer> {
       // Thousands of replicas would log the faults that they are given on purpose.
       System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "off");
     }
-    if (deployReplicaCount != null) {
-      return runDeploy(firstSeed, deployReplicaCount);
+    if (deployOptions != null) {
+      Flags.checkUsage(spec, !trace && count == null, "--deploy excludes --trace and --count");
+      return deployOptions.runSimulation(spec, firstSeed);
     }
     startNanos = System.nanoTime();
     lastProgressNanos = startNanos;
@@ -129,37 +127,6 @@ final class SimulateCommand implements Callable<Integer> {
             Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(),
             digest);
     return failureCount == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
-  }
-
-  private int runDeploy(long deploySeed, int replicaCount) {
-    Flags.checkUsage(
-        spec,
-        replicaCount > 0 && !trace && count == null,
-        "--deploy needs a positive number, and excludes --trace and --count");
-    PrintWriter out = getOut();
-    out.printf("seed %d: replacing %d replicas%n", deploySeed, replicaCount);
-    RollingDeploy.Report report = new RollingDeploy(deploySeed, replicaCount).run();
-    out.printf(
-        "writes: %d, %d failed, p99 %d ms, max %d ms%n",
-        report.writeCount(),
-        report.failedWriteCount(),
-        report.p99Latency().toMillis(),
-        report.maxLatency().toMillis());
-    out.printf("seals of replicas that had not left: %d%n", report.suspicionSealCount());
-    out.printf(
-        "keys: %d, changes of preferred owner: %d, rounds: %d, rounds per change: %.2f%n",
-        report.keyCount(),
-        report.placementChangeCount(),
-        report.roundCount(),
-        (double) report.roundCount() / report.placementChangeCount());
-    out.println("store requests, in total and per round, including those of the load:");
-    report
-        .requestCounts()
-        .forEach(
-            (kind, total) ->
-                out.printf(
-                    "  %-18s %9d %8.3f%n", kind, total, (double) total / report.roundCount()));
-    return report.failedWriteCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
   private boolean recordResult(Simulation.Result result) {

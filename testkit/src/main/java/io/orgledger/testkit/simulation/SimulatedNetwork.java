@@ -35,6 +35,9 @@ public final class SimulatedNetwork {
   /** The one-way trips of the TCP and authentication handshakes, before the first message. */
   static final int HANDSHAKE_TRIP_COUNT = 4;
 
+  /** The share of a client's lost frames that TCP fails to retransmit in time. */
+  private static final double UNRECOVERED_LOSS_FRACTION = 0.1;
+
   private final SimulatedWorld world;
   private final RandomGenerator random;
   private final Map<String, SimulatedProcess> processesByAddress = new LinkedHashMap<>();
@@ -119,6 +122,23 @@ public final class SimulatedNetwork {
 
   long sampleLatencyNanos() {
     return (long) (1e6 * latency.sampleMillis(random));
+  }
+
+  /** Returns whether both processes have power, and both directions of their link work. */
+  boolean canConnect(SimulatedProcess source, SimulatedProcess target) {
+    return source.getState() != SimulatedProcess.State.POWERED_OFF
+        && target.getState() != SimulatedProcess.State.POWERED_OFF
+        && !isCut(source.getAddress(), target.getAddress())
+        && !isCut(target.getAddress(), source.getAddress());
+  }
+
+  long sampleFrameDelayNanos() {
+    return sampleLatencyNanos()
+        + (sampleFault(faults.delay()) ? random.nextLong(faults.maxDelay().toNanos()) : 0);
+  }
+
+  boolean sampleConnectionLoss() {
+    return sampleFault(faults.loss() * UNRECOVERED_LOSS_FRACTION);
   }
 
   /** Counts by reflection, so that a new kind of item has a cost too. */

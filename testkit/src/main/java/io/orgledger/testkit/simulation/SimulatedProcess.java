@@ -7,7 +7,10 @@ import io.orgledger.internal.network.Network;
 import io.orgledger.internal.store.ObjectStore;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,7 @@ public final class SimulatedProcess implements Scheduler {
   private final ObjectStore store;
   private final SimulatedNetwork.Endpoint endpoint;
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
+  private final Set<ConnectionEnd<?>> connectionEnds = new LinkedHashSet<>();
   private State state = State.RUNNING;
   private @Nullable SimulatedCpu cpu;
   private long wallOffsetMillis;
@@ -62,6 +66,11 @@ public final class SimulatedProcess implements Scheduler {
 
   SimulatedNetwork.Endpoint getEndpoint() {
     return endpoint;
+  }
+
+  /** Returns the open ends of connections between clients and replicas. */
+  Set<ConnectionEnd<?>> getConnectionEnds() {
+    return connectionEnds;
   }
 
   public State getState() {
@@ -117,6 +126,7 @@ public final class SimulatedProcess implements Scheduler {
     if (isAlive()) {
       transitionTo(State.CRASHED);
       world.getNetwork().closeConnections(this);
+      List.copyOf(connectionEnds).forEach(end -> end.close("the process has exited"));
     }
   }
 

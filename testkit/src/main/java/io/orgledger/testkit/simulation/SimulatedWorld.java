@@ -26,6 +26,7 @@ public final class SimulatedWorld {
   private final PriorityQueue<Event> queue = new PriorityQueue<>();
   private final SimulatedStore store;
   private final SimulatedNetwork network;
+  private final ClientPorts clientPorts = new ClientPorts(this);
   private @Nullable Consumer<String> traceSink;
   private long maxTaskDelayNanos;
   private long nowNanos;
@@ -64,6 +65,10 @@ public final class SimulatedWorld {
 
   public SimulatedNetwork getNetwork() {
     return network;
+  }
+
+  public ClientPorts getClientPorts() {
+    return clientPorts;
   }
 
   public RandomGenerator getRandom() {

@@ -8,6 +8,8 @@ import io.orgledger.internal.execution.ApplicationRunner;
 import io.orgledger.internal.execution.ExecutionSettings;
 import io.orgledger.internal.membership.GossipMembership;
 import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.runtime.ClientAccess;
+import io.orgledger.internal.runtime.ClientSession;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.model.Violation;
@@ -16,9 +18,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** One process that runs the production engine, membership, state and application runner. */
 public final class SimulatedReplica {
+  private static final ClientAccess CLIENT_ACCESS =
+      new ClientAccess(null, null, request -> ClientAccess.Level.API);
+
   private final SimulatedWorld world;
   private final String name;
   private final SimulatedProcess process;
@@ -27,6 +33,7 @@ public final class SimulatedReplica {
   private final LogEngine engine;
   private final Map<String, Long> heldRounds = new HashMap<>();
   private final List<Call> calls = new ArrayList<>();
+  private Consumer<String> acquisitionListener = key -> {};
   private boolean draining;
   private boolean fatalErrorAllowed;
 
@@ -101,6 +108,15 @@ public final class SimulatedReplica {
     return process.isAlive() && heldRounds.containsKey(key);
   }
 
+  public int getHeldKeyCount() {
+    return heldRounds.size();
+  }
+
+  /** Passes each key that the replica acquires from now on to {@code listener}. */
+  public void setAcquisitionListener(Consumer<String> listener) {
+    acquisitionListener = listener;
+  }
+
   public void setViewFilter(ViewFilter filter) {
     process.execute(() -> membership.setFilter(filter));
   }
@@ -109,7 +125,9 @@ public final class SimulatedReplica {
   public void drain(Duration timeout) {
     world.traceEvent(() -> getAddress() + " drains");
     draining = true;
-    process.execute(() -> engine.drain(timeout.toNanos(), this::exitProcess));
+    // The exit follows the tasks that send the last responses to Java clients.
+    process.execute(
+        () -> engine.drain(timeout.toNanos(), () -> process.execute(this::exitProcess)));
   }
 
   /** Makes a fatal error end the process, where it would otherwise fail the run. */
@@ -132,6 +150,7 @@ public final class SimulatedReplica {
     process.execute(
         () -> {
           calls.add(call);
+          process.chargeCpu(process.getCosts().requestNanos());
           engine.submit(request, timeout.toNanos(), call::complete);
         });
   }
@@ -145,6 +164,13 @@ public final class SimulatedReplica {
     @Override
     public void onReady() {
       world.traceEvent(() -> "%s is ready with log %016x".formatted(getAddress(), getLogId()));
+      world
+          .getClientPorts()
+          .openPort(
+              process,
+              channel ->
+                  new ClientSession(
+                      process, engine, CLIENT_ACCESS, ClientAccess.Level.API, channel));
     }
 
     @Override
@@ -156,6 +182,7 @@ public final class SimulatedReplica {
     @Override
     public void onKeyAcquired(String key, long round) {
       world.traceEvent(() -> getAddress() + " acquired " + key + " at round " + round);
+      acquisitionListener.accept(key);
       Long previous = heldRounds.put(key, round);
       Violation.check(
           previous == null,

@@ -1,0 +1,108 @@
+package io.orgledger.testkit.simulation.deploy;
+
+import static java.util.Objects.requireNonNull;
+
+import io.orgledger.testkit.simulation.Machine;
+import io.orgledger.testkit.simulation.SimulatedWorld;
+import io.orgledger.testkit.simulation.cluster.ClusterSettings;
+import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The replicas of a run, their machines, and the holder of each key. */
+final class Fleet {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(1);
+
+  /** Ends the routing rules for recent joins. */
+  private static final Duration SETTLE_PERIOD = Duration.ofSeconds(61);
+
+  private final SimulatedWorld world;
+  private final ClusterSettings settings;
+  private final RandomGenerator machineRandom;
+  private final List<SimulatedReplica> allReplicas = new ArrayList<>();
+  private final Map<String, Machine> machinesByName = new HashMap<>();
+  private final @Nullable SimulatedReplica[] holders;
+  private final long[] holderLogIds;
+  private final @Nullable MoveCause[] moveCauses;
+  private long moveCount;
+
+  /** Starts the replicas, whose work takes no time until {@link #enableCpuCosts}. */
+  Fleet(SimulatedWorld world, FleetSettings fleetSettings, RandomGenerator machineRandom) {
+    this.world = world;
+    this.machineRandom = machineRandom;
+    settings = ClusterSettings.DEFAULT.withMaxViewDelay(fleetSettings.maxViewDelay());
+    holders = new SimulatedReplica[fleetSettings.getKeyCount()];
+    holderLogIds = new long[holders.length];
+    moveCauses = new MoveCause[holders.length];
+    for (int index = 0; index < fleetSettings.replicaCount(); index++) {
+      startReplica("replica-" + index);
+    }
+    allReplicas.forEach(replica -> world.waitUntil(replica::isReady, START_TIMEOUT));
+    world.runFor(SETTLE_PERIOD);
+  }
+
+  /** Starts a process whose address is {@code name}. */
+  SimulatedReplica startReplica(String name) {
+    SimulatedReplica replica =
+        new SimulatedReplica(world, name, world.startProcess(name), settings, Counters.APPLICATION);
+    replica.setAcquisitionListener(key -> recordMove(KeyNames.parseIndex(key), replica));
+    allReplicas.add(replica);
+    return replica;
+  }
+
+  void enableCpuCosts() {
+    allReplicas.forEach(replica -> replica.getProcess().setMachine(getMachine(replica.getName())));
+  }
+
+  /** Returns the machine of all processes with {@code name}. */
+  Machine getMachine(String name) {
+    return machinesByName.computeIfAbsent(name, unused -> Machine.sampleReference(machineRandom));
+  }
+
+  /** Returns the replicas that are ready, oldest first. */
+  List<SimulatedReplica> getReadyReplicas() {
+    return allReplicas.stream().filter(SimulatedReplica::isReady).toList();
+  }
+
+  /** Returns the replica that acquired the key last, which may have stopped since. */
+  SimulatedReplica getHolder(int keyIndex) {
+    return requireNonNull(holders[keyIndex]);
+  }
+
+  MoveCause getLatestMoveCause(int keyIndex) {
+    return requireNonNull(moveCauses[keyIndex]);
+  }
+
+  long getMoveCount() {
+    return moveCount;
+  }
+
+  /** Returns the number of seals other than those of replicas that left. */
+  long countSeals() {
+    return sumMetric("seals_total") - sumMetric("seals_total{reason=\"left\"}");
+  }
+
+  long sumMetric(String prefix) {
+    return allReplicas.stream().mapToLong(replica -> replica.getMetric(prefix)).sum();
+  }
+
+  private void recordMove(int keyIndex, SimulatedReplica newHolder) {
+    SimulatedReplica previous = holders[keyIndex];
+    if (previous != null) {
+      moveCount++;
+      if (previous.isDraining()) {
+        moveCauses[keyIndex] = MoveCause.DRAIN;
+      } else {
+        boolean isLive = newHolder.getEngine().getView().isLive(holderLogIds[keyIndex]);
+        moveCauses[keyIndex] = isLive ? MoveCause.JOIN : MoveCause.FAILURE;
+      }
+    }
+    holders[keyIndex] = newHolder;
+    holderLogIds[keyIndex] = newHolder.getLogId();
+  }
+}

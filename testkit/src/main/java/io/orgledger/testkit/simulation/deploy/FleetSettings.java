@@ -1,0 +1,38 @@
+package io.orgledger.testkit.simulation.deploy;
+
+import java.time.Duration;
+
+/**
+ * The size and load of a simulated fleet.
+ *
+ * @param maxViewDelay bound of the random time by which a replica learns of each change late
+ */
+public record FleetSettings(
+    int replicaCount, int keysPerReplica, int writesPerReplicaSecond, Duration maxViewDelay) {
+  public static final int REFERENCE_KEYS_PER_REPLICA = 5000;
+  public static final int REFERENCE_WRITES_PER_REPLICA_SECOND = 375;
+
+  private static final int MAX_KEY_COUNT = 100_000_000;
+  private static final int REPLICAS_PER_CLIENT = 10;
+  private static final int MAX_CLIENT_COUNT = 30;
+
+  public FleetSettings {
+    if (replicaCount < 2
+        || keysPerReplica <= 0
+        || writesPerReplicaSecond <= 0
+        || (long) replicaCount * keysPerReplica > MAX_KEY_COUNT) {
+      throw new IllegalArgumentException(
+          "expected at least 2 replicas, 1 to %d keys in total and a positive write rate, got %d replicas with %d keys and %d writes/s each"
+              .formatted(MAX_KEY_COUNT, replicaCount, keysPerReplica, writesPerReplicaSecond));
+    }
+  }
+
+  int getKeyCount() {
+    return replicaCount * keysPerReplica;
+  }
+
+  /** The measured fleets of 100 and 400 replicas had 10 and 30 clients. */
+  int getClientCount() {
+    return Math.min(MAX_CLIENT_COUNT, 1 + (replicaCount - 1) / REPLICAS_PER_CLIENT);
+  }
+}

@@ -1,0 +1,159 @@
+package io.orgledger.testkit.simulation.deploy;
+
+import io.orgledger.testkit.simulation.SimulatedWorld;
+import io.orgledger.testkit.simulation.StoreRequest.Method;
+import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A fleet with default settings on the reference machines, which runs a sequence of phases under
+ * constant load. A lost or doubled write ends the run with an exception.
+ */
+public final class FleetSimulation {
+  private static final Duration WARM_UP_PERIOD = Duration.ofSeconds(1);
+  private static final Duration PAUSE_PERIOD = Duration.ofSeconds(3);
+
+  /** The failures that a phase can inject. */
+  public enum Fault {
+    /** One replica is killed. */
+    CRASH(Duration.ofSeconds(5)),
+    /** One replica stops for 3 s. */
+    PAUSE(Duration.ofSeconds(6)),
+    /** Every third replica is killed. */
+    THIRD(Duration.ofSeconds(15));
+
+    private final Duration period;
+
+    Fault(Duration period) {
+      this.period = period;
+    }
+  }
+
+  /**
+   * What happened in one phase. The figures of the writes are final after {@link #finish}.
+   *
+   * @param moveCount the number of takeovers
+   * @param sealCount seals other than those of replicas that left
+   * @param busyProfile of the replicas that were ready at the start of the phase
+   * @param deploy null unless the phase is a deploy
+   */
+  public record Phase(
+      String name,
+      Duration duration,
+      PhaseStatistics writes,
+      long moveCount,
+      long sealCount,
+      long putCount,
+      long getCount,
+      BusyProfile busyProfile,
+      @Nullable Deploy deploy) {}
+
+  private final SimulatedWorld world;
+  private final FleetSettings settings;
+  private final Fleet fleet;
+  private final Load load;
+
+  /** Starts the replicas, writes to every key, and starts the load. */
+  public FleetSimulation(long seed, FleetSettings settings) {
+    this.settings = settings;
+    world = new SimulatedWorld(seed);
+    // The machines and writes of a seed then stay the same when the protocol changes.
+    SplittableRandom random = new SplittableRandom(world.getRandom().nextLong());
+    fleet = new Fleet(world, settings, random.split());
+    load = new Load(world, settings, fleet, random.split());
+    load.preloadKeys();
+    load.start();
+    world.runFor(WARM_UP_PERIOD);
+    fleet.enableCpuCosts();
+  }
+
+  public Phase runSteadyLoad(Duration duration) {
+    return runPhase("steady", () -> world.runFor(duration), null);
+  }
+
+  /** Restarts {@code restartCount} replicas, one for each {@code interval}. */
+  public Phase runDeploy(Deploy.Style style, int restartCount, Duration interval) {
+    Deploy deploy = new Deploy(world, fleet, settings);
+    return runPhase("deploy", () -> deploy.run(style, restartCount, interval), deploy);
+  }
+
+  public Phase runFault(Fault fault) {
+    List<SimulatedReplica> replicas = fleet.getReadyReplicas();
+    List<SimulatedReplica> targets =
+        IntStream.range(0, fault == Fault.THIRD ? replicas.size() : 1)
+            .filter(index -> index % 3 == 0)
+            .mapToObj(replicas::get)
+            .toList();
+    return runPhase(
+        fault.name().toLowerCase(Locale.ROOT),
+        () -> {
+          load.reportFailure(targets);
+          for (SimulatedReplica target : targets) {
+            if (fault == Fault.PAUSE) {
+              target.getProcess().pause();
+              world.schedule(PAUSE_PERIOD.toNanos(), target.getProcess()::resume);
+            } else {
+              target.getProcess().crash();
+            }
+          }
+          world.runFor(fault.period);
+        },
+        null);
+  }
+
+  /** Makes the {@code replicaCount} oldest replicas {@code factor} times slower for a period. */
+  public Phase runSlowdown(int replicaCount, double factor, Duration duration) {
+    List<SimulatedReplica> targets = fleet.getReadyReplicas().subList(0, replicaCount);
+    return runPhase(
+        "slowdown",
+        () -> {
+          load.reportFailure(targets);
+          targets.forEach(target -> setSlowdown(target, factor));
+          world.runFor(duration);
+          targets.forEach(target -> setSlowdown(target, 1));
+        },
+        null);
+  }
+
+  /** Stops the load, waits for the pending writes, and checks the totals of all keys. */
+  public void finish() {
+    load.stop();
+  }
+
+  /** Returns a value that is equal for two runs only if they had the same events and puts. */
+  public long getDigest() {
+    return world.getDigest();
+  }
+
+  private void setSlowdown(SimulatedReplica replica, double factor) {
+    replica.getProcess().setMachine(fleet.getMachine(replica.getName()).multiplySlowdown(factor));
+  }
+
+  private Phase runPhase(String name, Runnable body, @Nullable Deploy deploy) {
+    long startNanos = world.getNanos();
+    long startMoveCount = fleet.getMoveCount();
+    long startSealCount = fleet.countSeals();
+    long startPutCount = world.getStore().getRequestCount(Method.PUT);
+    long startGetCount = world.getStore().getRequestCount(Method.GET);
+    PhaseStatistics writes = load.startPhase();
+    BusyProfile busyProfile = new BusyProfile(world, Long.MAX_VALUE);
+    fleet.getReadyReplicas().forEach(replica -> busyProfile.addProcess(replica.getProcess()));
+    body.run();
+    busyProfile.stopSampling();
+    return new Phase(
+        name,
+        Duration.ofNanos(world.getNanos() - startNanos),
+        writes,
+        fleet.getMoveCount() - startMoveCount,
+        fleet.countSeals() - startSealCount,
+        world.getStore().getRequestCount(Method.PUT) - startPutCount,
+        world.getStore().getRequestCount(Method.GET) - startGetCount,
+        busyProfile,
+        deploy);
+  }
+}

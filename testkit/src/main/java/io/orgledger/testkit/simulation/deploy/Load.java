@@ -1,0 +1,172 @@
+package io.orgledger.testkit.simulation.deploy;
+
+import static io.orgledger.testkit.simulation.model.Violation.check;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.base.Text;
+import io.orgledger.internal.placement.FleetThresholds;
+import io.orgledger.internal.placement.Placement;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.testkit.simulation.SimulatedWorld;
+import io.orgledger.testkit.simulation.cluster.SimulatedClient;
+import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
+import io.orgledger.testkit.simulation.deploy.Counters.Increment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** Open-loop writes to uniformly random keys, through Java clients that have CPU to spare. */
+final class Load {
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(20);
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(1);
+  private static final long FAULT_WINDOW_NANOS = SECONDS.toNanos(1);
+
+  /** The first writes that one replica has pending, well below the bounds of its queues. */
+  private static final int PRELOAD_BATCH_SIZE = 1000;
+
+  private final SimulatedWorld world;
+  private final FleetSettings settings;
+  private final Fleet fleet;
+  private final RandomGenerator random;
+  private final Counters counters;
+  private final HandoffRecorder handoffs;
+  private final List<SimulatedClient> clients = new ArrayList<>();
+  private PhaseStatistics phase = new PhaseStatistics();
+  private Set<SimulatedReplica> failedReplicas = Set.of();
+  private long faultNanos;
+  private long nextWriteNanos;
+  private long pendingCount;
+  private boolean stopped;
+
+  Load(SimulatedWorld world, FleetSettings settings, Fleet fleet, RandomGenerator random) {
+    this.world = world;
+    this.settings = settings;
+    this.fleet = fleet;
+    this.random = random;
+    counters = new Counters(settings.getKeyCount());
+    handoffs = new HandoffRecorder(settings.getKeyCount(), fleet::getLatestMoveCause);
+  }
+
+  /** Writes to each key once, at its preferred owner. */
+  void preloadKeys() {
+    List<SimulatedReplica> replicas = fleet.getReadyReplicas();
+    Placement placement = replicas.get(0).getEngine().getView().getPlacement();
+    Map<String, IntStream.Builder> keysByOwner = new HashMap<>();
+    replicas.forEach(replica -> keysByOwner.put(replica.getName(), IntStream.builder()));
+    for (int keyIndex = 0; keyIndex < settings.getKeyCount(); keyIndex++) {
+      long keyHash = Text.computeHash(KeyNames.formatKey(keyIndex));
+      String owner = requireNonNull(placement.findPreferredOwner(keyHash)).name();
+      requireNonNull(keysByOwner.get(owner)).add(keyIndex);
+    }
+    for (SimulatedReplica replica : replicas) {
+      preloadBatch(
+          replica, requireNonNull(keysByOwner.get(replica.getName())).build().toArray(), 0);
+    }
+    world.waitUntil(() -> pendingCount == 0, Duration.ofHours(1));
+    check(phase.getFailedWriteCount() == 0, "%d first writes failed", phase.getFailedWriteCount());
+  }
+
+  void start() {
+    for (int index = 0; index < settings.getClientCount(); index++) {
+      clients.add(new SimulatedClient(world, "client-" + index, FleetThresholds.DEFAULT));
+    }
+    nextWriteNanos = world.getNanos();
+    runTick();
+  }
+
+  /** Returns the statistics of the writes that begin between now and the next phase. */
+  PhaseStatistics startPhase() {
+    phase = new PhaseStatistics();
+    return phase;
+  }
+
+  /** Makes the next second's writes to the keys that {@code replicas} hold the fault writes. */
+  void reportFailure(List<SimulatedReplica> replicas) {
+    failedReplicas = Set.copyOf(replicas);
+    faultNanos = world.getNanos();
+  }
+
+  /** Waits for the pending writes, and checks the totals. */
+  void stop() {
+    stopped = true;
+    world.waitUntil(() -> pendingCount == 0, WRITE_TIMEOUT.multipliedBy(2));
+    handoffs.classifyWritesBefore(Long.MAX_VALUE);
+    counters.checkTotalsAreDistinct();
+  }
+
+  private void preloadBatch(SimulatedReplica replica, int[] keyIndexes, int startIndex) {
+    int endIndex = Math.min(keyIndexes.length, startIndex + PRELOAD_BATCH_SIZE);
+    int[] remainingCount = {endIndex - startIndex};
+    for (int index = startIndex; index < endIndex; index++) {
+      Increment increment = counters.startIncrement(keyIndexes[index], world.getWallMillis());
+      Consumer<Response> recorder = startWrite(increment);
+      replica
+          .getEngine()
+          .submit(
+              increment.request(),
+              WRITE_TIMEOUT.toNanos(),
+              response ->
+                  world.schedule(
+                      0,
+                      () -> {
+                        recorder.accept(response);
+                        if (--remainingCount[0] == 0) {
+                          preloadBatch(replica, keyIndexes, endIndex);
+                        }
+                      }));
+    }
+  }
+
+  private void runTick() {
+    if (stopped) {
+      return;
+    }
+    double meanGapNanos = 1e9 / settings.writesPerReplicaSecond() / settings.replicaCount();
+    while (nextWriteNanos <= world.getNanos()) {
+      nextWriteNanos += Math.round(meanGapNanos * random.nextExponential());
+      Increment increment =
+          counters.startIncrement(random.nextInt(settings.getKeyCount()), world.getWallMillis());
+      clients
+          .get(random.nextInt(clients.size()))
+          .submitRequest(increment.request(), WRITE_TIMEOUT, startWrite(increment));
+    }
+    world.schedule(TICK_NANOS, this::runTick);
+  }
+
+  /** Returns the recorder of the write's response. */
+  private Consumer<Response> startWrite(Increment increment) {
+    long startNanos = world.getNanos();
+    PhaseStatistics startPhase = phase;
+    boolean isFaultWrite =
+        !failedReplicas.isEmpty()
+            && startNanos - faultNanos < FAULT_WINDOW_NANOS
+            && failedReplicas.contains(fleet.getHolder(increment.keyIndex()));
+    pendingCount++;
+    return response -> {
+      pendingCount--;
+      boolean saved = counters.finishIncrement(increment, response);
+      long latencyNanos = world.getNanos() - startNanos;
+      startPhase.getAllWrites().addLatency(latencyNanos);
+      if (isFaultWrite) {
+        startPhase.getFaultWrites().addLatency(latencyNanos);
+      }
+      if (!saved) {
+        startPhase.countFailedWrite();
+      }
+      handoffs.addWrite(
+          increment.keyIndex(),
+          saved ? response.getRound() : 0,
+          startNanos,
+          world.getNanos(),
+          startPhase);
+    };
+  }
+}

@@ -1,0 +1,95 @@
+package io.orgledger.testkit.simulation.deploy;
+
+import io.orgledger.testkit.simulation.deploy.FleetSimulation.Phase;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+
+/** Formats the figures of a phase as text. */
+public final class PhaseReport {
+  /** The target for the p99 of handoffs. */
+  private static final Duration SLOW_WRITE = Duration.ofMillis(300);
+
+  private static final int MAX_PROFILE_SECONDS = 20;
+
+  private final StringBuilder text = new StringBuilder();
+
+  private PhaseReport() {}
+
+  public static String formatPhase(Phase phase) {
+    PhaseReport report = new PhaseReport();
+    report.appendPhase(phase);
+    return report.text.toString();
+  }
+
+  private void appendPhase(Phase phase) {
+    PhaseStatistics writes = phase.writes();
+    text.append(
+        String.format(
+            Locale.ROOT,
+            "%s, %.1f s: %d failed writes, %d over 300 ms, %d over 1 s; %d key moves, %d seals, %d PUT, %d GET%n",
+            phase.name(),
+            phase.duration().toMillis() / 1e3,
+            writes.getFailedWriteCount(),
+            writes.getAllWrites().countAbove(SLOW_WRITE),
+            writes.getAllWrites().countAbove(Duration.ofSeconds(1)),
+            phase.moveCount(),
+            phase.sealCount(),
+            phase.putCount(),
+            phase.getCount()));
+    appendLatencies("all", writes.getAllWrites());
+    appendLatencies("first second, failed keys", writes.getFaultWrites());
+    Deploy deploy = phase.deploy();
+    if (deploy == null) {
+      appendProfile("all", phase.busyProfile());
+      return;
+    }
+    appendHandoffs("handoff", writes.getHandoffWrites(), writes::getHandoffWrites);
+    appendHandoffs("bracketed", writes.getBracketedWrites(), writes::getBracketedWrites);
+    appendSeconds("SIGTERM to exit", deploy.getExitSeconds());
+    appendSeconds("ready to 95% of the keys", deploy.getJoinSeconds());
+    appendProfile("drain", deploy.getDrainProfile());
+    appendProfile("join", deploy.getJoinProfile());
+  }
+
+  private void appendHandoffs(String name, Latencies all, Function<MoveCause, Latencies> byCause) {
+    appendLatencies(name, all);
+    for (MoveCause cause : MoveCause.values()) {
+      appendLatencies(name + ", " + cause.name().toLowerCase(Locale.ROOT), byCause.apply(cause));
+    }
+  }
+
+  private void appendLatencies(String name, Latencies latencies) {
+    if (latencies.getCount() > 0) {
+      appendLine(name, latencies.toString());
+    }
+  }
+
+  private void appendSeconds(String name, Samples seconds) {
+    appendLine(
+        name,
+        String.format(
+            Locale.ROOT, "median %.1f s, max %.1f s", seconds.getMedian(), seconds.getMax()));
+  }
+
+  private void appendProfile(String name, BusyProfile profile) {
+    List<Samples> seconds = profile.getFractionsBySecond();
+    appendPercentages("% busy, " + name + ", median", seconds, Samples::getMedian);
+    appendPercentages("% busy, " + name + ", max", seconds, Samples::getMax);
+  }
+
+  private void appendPercentages(
+      String name, List<Samples> seconds, ToDoubleFunction<Samples> statistic) {
+    StringBuilder values = new StringBuilder();
+    for (Samples second : seconds.subList(0, Math.min(seconds.size(), MAX_PROFILE_SECONDS))) {
+      values.append(String.format(Locale.ROOT, "%4.0f", 100 * statistic.applyAsDouble(second)));
+    }
+    appendLine(name, values.toString());
+  }
+
+  private void appendLine(String name, String value) {
+    text.append(String.format(Locale.ROOT, "  %-26s %s%n", name, value));
+  }
+}
