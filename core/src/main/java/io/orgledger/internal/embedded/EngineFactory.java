@@ -1,31 +1,50 @@
 package io.orgledger.internal.embedded;
 
+import io.orgledger.api.Application;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.engine.LogEngine;
-import io.orgledger.internal.execution.OperationRunner;
+import io.orgledger.internal.execution.ApplicationRunner;
+import io.orgledger.internal.execution.ExecutionSettings;
 import io.orgledger.internal.membership.GossipMembership;
+import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.membership.MembershipSettings;
+import io.orgledger.internal.network.Network;
+import io.orgledger.internal.store.ObjectStore;
+import java.util.concurrent.Executor;
 
-/** Assembles the engine of an embedded replica. */
-final class EngineFactory {
-  private EngineFactory() {}
+/** Assembles a replica's protocol on its adapters, in production and in simulations alike. */
+public final class EngineFactory {
+  private final Scheduler scheduler;
+  private final ObjectStore store;
+  private final Network network;
+  private final Metrics metrics;
 
-  static LogEngine createEngine(
-      ReplicaSettings settings,
-      Environment.Adapters adapters,
-      OperationRunner runner,
-      Metrics metrics) {
-    Scheduler scheduler = adapters.scheduler();
-    MembershipSettings membership =
-        MembershipSettings.of(settings.name(), adapters.address())
-            .withMaxViewDelayNanos(settings.maxViewDelay().toNanos());
-    return new LogEngine(
-        scheduler,
-        adapters.store(),
-        new GossipMembership(scheduler, adapters.network(), adapters.store(), metrics, membership),
-        runner,
-        metrics,
-        settings.engine());
+  public EngineFactory(Scheduler scheduler, ObjectStore store, Network network, Metrics metrics) {
+    this.scheduler = scheduler;
+    this.store = store;
+    this.network = network;
+    this.metrics = metrics;
+  }
+
+  public Membership createMembership(MembershipSettings settings) {
+    return new GossipMembership(scheduler, network, store, metrics, settings);
+  }
+
+  /**
+   * Returns an engine that runs {@code application}, whose handlers use {@code callbackExecutor}.
+   */
+  public LogEngine createEngine(
+      Membership membership,
+      Application application,
+      Executor callbackExecutor,
+      ExecutionSettings execution,
+      EngineSettings settings) {
+    var runner =
+        new ApplicationRunner(application, scheduler, metrics, callbackExecutor, execution);
+    var engine = new LogEngine(scheduler, store, membership, runner, metrics, settings);
+    runner.setSubmitter(engine::submit);
+    return engine;
   }
 }

@@ -14,7 +14,7 @@ import io.orgledger.internal.direct.StoreWorker;
 import io.orgledger.internal.direct.StoreWorkers;
 import io.orgledger.internal.engine.Engine;
 import io.orgledger.internal.engine.LogEngine;
-import io.orgledger.internal.execution.ApplicationRunner;
+import io.orgledger.internal.membership.MembershipSettings;
 import io.orgledger.internal.runtime.Callbacks;
 import io.orgledger.internal.runtime.EventLoop;
 import io.orgledger.internal.runtime.PendingFutures;
@@ -81,15 +81,18 @@ final class RunningReplica implements Engine.Listener {
     loop = environment.createLoop(error -> fail("internal error: " + error, error));
     try {
       adapters = environment.openAdapters(loop, metrics);
-      var runner =
-          new ApplicationRunner(
+      var factory =
+          new EngineFactory(adapters.scheduler(), adapters.store(), adapters.network(), metrics);
+      MembershipSettings membership =
+          MembershipSettings.of(settings.name(), adapters.address())
+              .withMaxViewDelayNanos(settings.maxViewDelay().toNanos());
+      engine =
+          factory.createEngine(
+              factory.createMembership(membership),
               settings.application(),
-              adapters.scheduler(),
-              metrics,
               callbackExecutor,
-              settings.execution());
-      engine = EngineFactory.createEngine(settings, adapters, runner, metrics);
-      runner.setSubmitter(engine::submit);
+              settings.execution(),
+              settings.engine());
     } catch (RuntimeException e) {
       loop.close();
       throw e;

@@ -21,10 +21,10 @@ import java.util.Set;
 final class Checkpointer {
   private static final int MAX_CONCURRENCY = 48;
 
-  /** The pause between two scans for each held key, which keeps scanning below 1% of a core. */
-  private static final long SCAN_PAUSE_NANOS_PER_KEY = MICROSECONDS.toNanos(100);
-
-  /** The same while the log is over its limit and no checkpoint is queued, or states load fast. */
+  /**
+   * The pause between two scans for each held key while the log is over its limit and no checkpoint
+   * is queued, or states load fast.
+   */
   private static final long URGENT_SCAN_PAUSE_NANOS_PER_KEY = MICROSECONDS.toNanos(10);
 
   private static final long FAILURE_PAUSE_NANOS = SECONDS.toNanos(5);
@@ -111,7 +111,7 @@ final class Checkpointer {
     long keyCount = keys.size();
 
     long pauseNanos =
-        evictor.isLoadingFast() ? URGENT_SCAN_PAUSE_NANOS_PER_KEY : SCAN_PAUSE_NANOS_PER_KEY;
+        evictor.isLoadingFast() ? URGENT_SCAN_PAUSE_NANOS_PER_KEY : settings.scanPauseNanosPerKey();
     if (nowNanos - lastScanNanos >= pauseNanos * keyCount) {
       lastScanNanos = nowNanos;
       scanKeys(nowNanos);

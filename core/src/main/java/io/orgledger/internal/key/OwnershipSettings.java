@@ -1,5 +1,6 @@
 package io.orgledger.internal.key;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -17,6 +18,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param maxDirectlyReadLogs number of sealed logs above which a successor asks their recoverers
  *     for byte ranges, and reads no indexes
  * @param maxHeldKeys number of held keys at which keys that have never had a holder are refused
+ * @param scanPauseNanosPerKey pause between two scans for due checkpoints and excess memory, for
+ *     each held key
  */
 public record OwnershipSettings(
     long checkpointPeriodNanos,
@@ -28,7 +31,11 @@ public record OwnershipSettings(
     int recoveryKeysPerSecond,
     int maxOfferBytes,
     int maxDirectlyReadLogs,
-    int maxHeldKeys) {
+    int maxHeldKeys,
+    long scanPauseNanosPerKey) {
+
+  /** Keeps scanning below 1% of a core. */
+  public static final long DEFAULT_SCAN_PAUSE_NANOS_PER_KEY = MICROSECONDS.toNanos(100);
 
   /** Returns the defaults for a replica that may use {@code heapBytes}. */
   public static OwnershipSettings forHeap(long heapBytes) {
@@ -42,7 +49,8 @@ public record OwnershipSettings(
         500,
         4 << 20,
         8,
-        (int) Math.min(heapBytes >> 12, Integer.MAX_VALUE));
+        (int) Math.min(heapBytes >> 12, Integer.MAX_VALUE),
+        DEFAULT_SCAN_PAUSE_NANOS_PER_KEY);
   }
 
   public OwnershipSettings withCheckpointPeriodNanos(long nanos) {
@@ -56,6 +64,22 @@ public record OwnershipSettings(
         recoveryKeysPerSecond,
         maxOfferBytes,
         maxDirectlyReadLogs,
-        maxHeldKeys);
+        maxHeldKeys,
+        scanPauseNanosPerKey);
+  }
+
+  public OwnershipSettings withScanPauseNanosPerKey(long nanos) {
+    return new OwnershipSettings(
+        checkpointPeriodNanos,
+        checkpointBytes,
+        maxLogBytes,
+        maxMemoryBytes,
+        maxPendingRequests,
+        settleNanos,
+        recoveryKeysPerSecond,
+        maxOfferBytes,
+        maxDirectlyReadLogs,
+        maxHeldKeys,
+        nanos);
   }
 }

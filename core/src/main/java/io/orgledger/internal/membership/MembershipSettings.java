@@ -3,6 +3,7 @@ package io.orgledger.internal.membership;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.orgledger.internal.placement.FleetThresholds;
 import java.util.List;
 
 /**
@@ -23,7 +24,8 @@ public record MembershipSettings(
     long suspicionTimeoutNanos,
     long sealWaitNanos,
     long listIntervalNanos,
-    long maxViewDelayNanos) {
+    long maxViewDelayNanos,
+    FleetThresholds thresholds) {
   public MembershipSettings {
     if (name.isEmpty() || address.isEmpty()) {
       throw new IllegalArgumentException(
@@ -55,7 +57,8 @@ public record MembershipSettings(
         MILLISECONDS.toNanos(300),
         MILLISECONDS.toNanos(800),
         SECONDS.toNanos(60),
-        0);
+        0,
+        FleetThresholds.DEFAULT);
   }
 
   public MembershipSettings withMaxViewDelayNanos(long delayNanos) {
@@ -66,6 +69,7 @@ public record MembershipSettings(
         suspicionTimeoutNanos,
         sealWaitNanos,
         listIntervalNanos,
-        delayNanos);
+        delayNanos,
+        thresholds);
   }
 }

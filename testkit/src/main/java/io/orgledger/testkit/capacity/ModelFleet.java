@@ -1,12 +1,10 @@
 package io.orgledger.testkit.capacity;
 
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.embedded.EngineFactory;
 import io.orgledger.internal.engine.Engine;
 import io.orgledger.internal.engine.EngineSettings;
-import io.orgledger.internal.engine.LogEngine;
-import io.orgledger.internal.execution.ApplicationRunner;
 import io.orgledger.internal.execution.ExecutionSettings;
-import io.orgledger.internal.membership.GossipMembership;
 import io.orgledger.internal.membership.MembershipSettings;
 import io.orgledger.ledger.Ledger;
 import io.orgledger.testkit.simulation.SimulatedProcess;
@@ -34,18 +32,14 @@ final class ModelFleet {
   private static Node startNode(SimulatedProcess process, EngineSettings settings) {
     String name = process.getAddress();
     Metrics metrics = new Metrics();
-    ApplicationRunner runner =
-        new ApplicationRunner(
-            Ledger.newApplication(), process, metrics, process::execute, ExecutionSettings.DEFAULT);
-    GossipMembership membership =
-        new GossipMembership(
-            process,
-            process.getNetwork(),
-            process.getStore(),
-            metrics,
-            MembershipSettings.of(name, name));
+    var factory = new EngineFactory(process, process.getStore(), process.getNetwork(), metrics);
     Engine engine =
-        new LogEngine(process, process.getStore(), membership, runner, metrics, settings);
+        factory.createEngine(
+            factory.createMembership(MembershipSettings.of(name, name)),
+            Ledger.newApplication(),
+            process::execute,
+            ExecutionSettings.DEFAULT,
+            settings);
     process.execute(() -> engine.start(new FailOnErrorListener()));
     return new Node(name, process, engine, metrics);
   }

@@ -22,8 +22,4 @@ public record Machine(CpuCosts costs, double slowdown) {
   public static Machine sampleReference(RandomGenerator random) {
     return new Machine(CpuCosts.REFERENCE, REFERENCE_SLOWDOWN.sampleMillis(random));
   }
-
-  public Machine multiplySlowdown(double factor) {
-    return new Machine(costs, slowdown * factor);
-  }
 }

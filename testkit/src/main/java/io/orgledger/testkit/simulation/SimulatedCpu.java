@@ -29,7 +29,8 @@ final class SimulatedCpu {
   private final Queue<Input> inputs = new ArrayDeque<>();
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Runnable runTurn = this::runTurn;
-  private Machine machine;
+  private final Machine machine;
+  private double contention = 1;
   private double coldOverhead;
   private long busyUntilNanos;
   private long busyNanos;
@@ -50,8 +51,8 @@ final class SimulatedCpu {
     return machine.costs();
   }
 
-  void setMachine(Machine machine) {
-    this.machine = machine;
+  void setContention(double factor) {
+    contention = factor;
   }
 
   void resetJvm() {
@@ -68,7 +69,7 @@ final class SimulatedCpu {
   }
 
   void chargeWork(long costNanos) {
-    long elapsedNanos = (long) (costNanos * machine.slowdown() * (1 + coldOverhead));
+    long elapsedNanos = (long) (costNanos * machine.slowdown() * contention * (1 + coldOverhead));
     coldOverhead /= 1 + costNanos / WARM_UP_WORK_NANOS;
     busyUntilNanos = Math.max(busyUntilNanos, world.getNanos()) + elapsedNanos;
     busyNanos += elapsedNanos;

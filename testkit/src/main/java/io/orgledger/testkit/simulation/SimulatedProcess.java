@@ -81,19 +81,24 @@ public final class SimulatedProcess implements Scheduler {
     return state == State.RUNNING || state == State.PAUSED;
   }
 
-  /** Makes all later work take time on {@code machine}, which may replace an earlier one. */
+  /** Makes all later work take time on {@code machine}. Call it at most once. */
   public void setMachine(Machine machine) {
     world.traceEvent(() -> address + " runs at a slowdown of " + machine.slowdown());
-    if (cpu == null) {
-      cpu = new SimulatedCpu(world, this, machine);
-    }
-    cpu.setMachine(machine);
+    cpu = new SimulatedCpu(world, this, machine);
   }
 
   /** Like {@link #setMachine}, with a JVM that has yet to compile the code. */
   public void setColdMachine(Machine machine) {
     setMachine(machine);
     requireNonNull(cpu).resetJvm();
+  }
+
+  /** Leaves a process that has a machine one part in {@code factor} of its core; initially 1. */
+  public void setContention(double factor) {
+    if (cpu != null) {
+      world.traceEvent(() -> address + " has a contention of " + factor);
+      cpu.setContention(factor);
+    }
   }
 
   public CpuCosts getCosts() {

@@ -46,7 +46,8 @@ class MemoryBoundTest {
                       500,
                       4 << 20,
                       /* maxDirectlyReadLogs= */ 6,
-                      /* maxHeldKeys= */ Integer.MAX_VALUE),
+                      /* maxHeldKeys= */ Integer.MAX_VALUE,
+                      OwnershipSettings.DEFAULT_SCAN_PAUSE_NANOS_PER_KEY),
                   StateSettings.DEFAULT),
               ClusterSettings.DEFAULT.listInterval(),
               Duration.ZERO));

@@ -7,11 +7,16 @@ import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.log.LogSettings;
 import io.orgledger.internal.membership.MembershipSettings;
+import io.orgledger.internal.placement.FleetThresholds;
 import io.orgledger.internal.state.StateSettings;
 import java.time.Duration;
 
 /** The settings that all replicas of a simulated cluster share. */
-public record ClusterSettings(EngineSettings engine, Duration listInterval, Duration maxViewDelay) {
+public record ClusterSettings(
+    EngineSettings engine,
+    Duration listInterval,
+    Duration maxViewDelay,
+    FleetThresholds thresholds) {
   /** The production defaults for a heap of 512 MB. */
   public static final ClusterSettings DEFAULT =
       new ClusterSettings(
@@ -35,13 +40,18 @@ public record ClusterSettings(EngineSettings engine, Duration listInterval, Dura
                   500,
                   4 << 20,
                   /* maxDirectlyReadLogs= */ 6,
-                  /* maxHeldKeys= */ Integer.MAX_VALUE),
+                  /* maxHeldKeys= */ Integer.MAX_VALUE,
+                  OwnershipSettings.DEFAULT_SCAN_PAUSE_NANOS_PER_KEY),
               StateSettings.TINY),
           DEFAULT.listInterval,
           Duration.ZERO);
 
+  public ClusterSettings(EngineSettings engine, Duration listInterval, Duration maxViewDelay) {
+    this(engine, listInterval, maxViewDelay, FleetThresholds.DEFAULT);
+  }
+
   public ClusterSettings withMaxViewDelay(Duration delay) {
-    return new ClusterSettings(engine, listInterval, delay);
+    return new ClusterSettings(engine, listInterval, delay, thresholds);
   }
 
   MembershipSettings createMembershipSettings(String name, String address) {
@@ -53,6 +63,7 @@ public record ClusterSettings(EngineSettings engine, Duration listInterval, Dura
         defaults.suspicionTimeoutNanos(),
         defaults.sealWaitNanos(),
         listInterval.toNanos(),
-        maxViewDelay.toNanos());
+        maxViewDelay.toNanos(),
+        thresholds);
   }
 }

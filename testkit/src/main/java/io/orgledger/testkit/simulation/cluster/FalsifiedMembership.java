@@ -55,7 +55,7 @@ final class FalsifiedMembership implements Membership {
           members.add(shown);
         }
       }
-      falsifiedView = new View(members);
+      falsifiedView = new View(members, view.getThresholds());
     }
     return falsifiedView;
   }

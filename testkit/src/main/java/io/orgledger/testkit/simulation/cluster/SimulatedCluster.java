@@ -14,6 +14,7 @@ import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.PutCondition;
+import io.orgledger.testkit.simulation.Machine;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.model.Action;
@@ -27,6 +28,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicas, clients and checkers of one simulation. Every response, store read, delivery and
@@ -35,6 +38,8 @@ import java.util.function.Consumer;
 public final class SimulatedCluster {
   /** The address of the process that does store reads. */
   public static final String READER_ADDRESS = "reader";
+
+  public static final String JAVA_CLIENT_ADDRESS = "java-client";
 
   private final SimulatedWorld world;
   private final ClusterSettings settings;
@@ -45,6 +50,9 @@ public final class SimulatedCluster {
   private final SimulatedReader reader;
   private final List<SimulatedReplica> replicas = new ArrayList<>();
   private Application otherDefinitions = Application.newBuilder().build();
+  private @Nullable Supplier<Machine> machineSampler;
+  private @Nullable SimulatedClient javaClient;
+  private double javaClientShare;
   private double deliveryFailureProbability;
   private boolean damageAllowed;
   private long nextActionId = 1;
@@ -70,6 +78,10 @@ public final class SimulatedCluster {
     return world;
   }
 
+  public ClusterSettings getSettings() {
+    return settings;
+  }
+
   public StoreAudit getAudit() {
     return audit;
   }
@@ -87,12 +99,29 @@ public final class SimulatedCluster {
     otherDefinitions = definitions;
   }
 
+  /** Gives each replica that starts later a cold JVM on a machine from {@code sampler}. */
+  public void setMachineSampler(Supplier<Machine> sampler) {
+    machineSampler = sampler;
+  }
+
+  /**
+   * Sends {@code share} of the later requests through the Java client, whichever replica they name.
+   */
+  public void startJavaClient(double share) {
+    javaClient = new SimulatedClient(world, JAVA_CLIENT_ADDRESS, settings.thresholds());
+    javaClientShare = share;
+  }
+
   public SimulatedReplica startReplica(String name, String address) {
+    SimulatedProcess process = world.startProcess(address);
+    if (machineSampler != null) {
+      process.setColdMachine(machineSampler.get());
+    }
     SimulatedReplica replica =
         new SimulatedReplica(
             world,
             name,
-            world.startProcess(address),
+            process,
             settings,
             Application.newBuilder()
                 .addAll(application.createDefinitions(this::deliverMessage))
@@ -152,6 +181,15 @@ public final class SimulatedCluster {
       Request request,
       Duration timeout,
       Consumer<Response> checker) {
+    // The client has no read without takeover.
+    if (javaClient != null
+        && !request.getNoTakeover()
+        && world.getRandom().nextDouble() < javaClientShare) {
+      Call call =
+          new Call(world, name + " of " + request.getKey() + " via the Java client", checker);
+      javaClient.submitRequest(request, timeout, call::complete);
+      return call;
+    }
     Call call =
         new Call(world, name + " of " + request.getKey() + " via " + replica.getAddress(), checker);
     replica.submit(request, timeout, call);

@@ -2,11 +2,10 @@ package io.orgledger.testkit.simulation.cluster;
 
 import io.orgledger.api.Application;
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.embedded.EngineFactory;
 import io.orgledger.internal.engine.Engine;
 import io.orgledger.internal.engine.LogEngine;
-import io.orgledger.internal.execution.ApplicationRunner;
 import io.orgledger.internal.execution.ExecutionSettings;
-import io.orgledger.internal.membership.GossipMembership;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.runtime.ClientAccess;
 import io.orgledger.internal.runtime.ClientSession;
@@ -46,20 +45,18 @@ public final class SimulatedReplica {
     this.world = world;
     this.name = name;
     this.process = process;
-    ApplicationRunner runner =
-        new ApplicationRunner(
-            application, process, metrics, process::execute, ExecutionSettings.DEFAULT);
+    var factory = new EngineFactory(process, process.getStore(), process.getNetwork(), metrics);
     membership =
         new FalsifiedMembership(
-            new GossipMembership(
-                process,
-                process.getNetwork(),
-                process.getStore(),
-                metrics,
+            factory.createMembership(
                 settings.createMembershipSettings(name, process.getAddress())));
     engine =
-        new LogEngine(process, process.getStore(), membership, runner, metrics, settings.engine());
-    runner.setSubmitter(engine::submit);
+        factory.createEngine(
+            membership,
+            application,
+            process::execute,
+            ExecutionSettings.DEFAULT,
+            settings.engine());
     process.execute(() -> engine.start(new Listener()));
   }
 

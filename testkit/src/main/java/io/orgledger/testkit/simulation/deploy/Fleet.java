@@ -2,6 +2,8 @@ package io.orgledger.testkit.simulation.deploy;
 
 import static java.util.Objects.requireNonNull;
 
+import io.orgledger.internal.engine.EngineSettings;
+import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.testkit.simulation.Machine;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.cluster.ClusterSettings;
@@ -21,6 +23,13 @@ final class Fleet {
   /** Ends the routing rules for recent joins. */
   private static final Duration SETTLE_PERIOD = Duration.ofSeconds(61);
 
+  /**
+   * Fifty times the default, at which measuring all states took 40% of a run. No run is long enough
+   * for a scan to find a due checkpoint or excess memory.
+   */
+  private static final long SCAN_PAUSE_NANOS_PER_KEY =
+      50 * OwnershipSettings.DEFAULT_SCAN_PAUSE_NANOS_PER_KEY;
+
   private final SimulatedWorld world;
   private final ClusterSettings settings;
   private final RandomGenerator machineRandom;
@@ -35,7 +44,15 @@ final class Fleet {
   Fleet(SimulatedWorld world, FleetSettings fleetSettings, RandomGenerator machineRandom) {
     this.world = world;
     this.machineRandom = machineRandom;
-    settings = ClusterSettings.DEFAULT.withMaxViewDelay(fleetSettings.maxViewDelay());
+    EngineSettings engine = ClusterSettings.DEFAULT.engine();
+    settings =
+        new ClusterSettings(
+            new EngineSettings(
+                engine.log(),
+                engine.ownership().withScanPauseNanosPerKey(SCAN_PAUSE_NANOS_PER_KEY),
+                engine.state()),
+            ClusterSettings.DEFAULT.listInterval(),
+            fleetSettings.maxViewDelay());
     holders = new SimulatedReplica[fleetSettings.getKeyCount()];
     holderLogIds = new long[holders.length];
     moveCauses = new MoveCause[holders.length];

@@ -1,5 +1,6 @@
 package io.orgledger.testkit.simulation.deploy;
 
+import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.StoreRequest.Method;
 import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
@@ -66,7 +67,10 @@ public final class FleetSimulation {
     SplittableRandom random = new SplittableRandom(world.getRandom().nextLong());
     fleet = new Fleet(world, settings, random.split());
     load = new Load(world, settings, fleet, random.split());
+    // Without latency one replica's batch runs to its end before the next, and stays in the cache.
+    world.getStore().setLatency(LatencyModel.NONE);
     load.preloadKeys();
+    world.getStore().setLatency(LatencyModel.S3_STANDARD);
     load.start();
     world.runFor(WARM_UP_PERIOD);
     fleet.enableCpuCosts();
@@ -113,9 +117,9 @@ public final class FleetSimulation {
         "slowdown",
         () -> {
           load.reportFailure(targets);
-          targets.forEach(target -> setSlowdown(target, factor));
+          targets.forEach(target -> target.getProcess().setContention(factor));
           world.runFor(duration);
-          targets.forEach(target -> setSlowdown(target, 1));
+          targets.forEach(target -> target.getProcess().setContention(1));
         },
         null);
   }
@@ -128,10 +132,6 @@ public final class FleetSimulation {
   /** Returns a value that is equal for two runs only if they had the same events and puts. */
   public long getDigest() {
     return world.getDigest();
-  }
-
-  private void setSlowdown(SimulatedReplica replica, double factor) {
-    replica.getProcess().setMachine(fleet.getMachine(replica.getName()).multiplySlowdown(factor));
   }
 
   private Phase runPhase(String name, Runnable body, @Nullable Deploy deploy) {

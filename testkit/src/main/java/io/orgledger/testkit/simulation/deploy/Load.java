@@ -32,6 +32,8 @@ final class Load {
   /** The first writes that one replica has pending, well below the bounds of its queues. */
   private static final int PRELOAD_BATCH_SIZE = 1000;
 
+  private static final Duration PRELOAD_STAGGER = Duration.ofMillis(1);
+
   private final SimulatedWorld world;
   private final FleetSettings settings;
   private final Fleet fleet;
@@ -69,6 +71,7 @@ final class Load {
     for (SimulatedReplica replica : replicas) {
       preloadBatch(
           replica, requireNonNull(keysByOwner.get(replica.getName())).build().toArray(), 0);
+      world.runFor(PRELOAD_STAGGER);
     }
     world.waitUntil(() -> pendingCount == 0, Duration.ofHours(1));
     check(phase.getFailedWriteCount() == 0, "%d first writes failed", phase.getFailedWriteCount());

@@ -7,6 +7,8 @@ enum Fault {
   /** Most or all replicas die at once. */
   MASS_FAILURE,
   PAUSE,
+  /** A replica gets a small fraction of its core. Has no effect unless work takes CPU time. */
+  SLOWDOWN,
   /** The replica that next puts a head or a root dies or pauses before it sees the response. */
   STOP_AT_PUT,
   DRAIN,

@@ -103,6 +103,7 @@ final class FaultInjector {
       case MASS_FAILURE ->
           sampler.sampleSubset(cluster.getLiveReplicas(), 0.8).forEach(processes::killReplica);
       case PAUSE -> pauseProcess(target.getProcess());
+      case SLOWDOWN -> slowProcess(target.getProcess());
       case STOP_AT_PUT -> stopAtPutPrefix = sampler.sampleElement(OBJECT_PREFIXES);
       case DRAIN -> processes.drainReplica(target);
       case JOIN -> processes.startNewReplica();
@@ -143,6 +144,11 @@ final class FaultInjector {
     scheduleUndo(process::resume);
   }
 
+  private void slowProcess(SimulatedProcess process) {
+    process.setContention(sampler.sampleMagnitude(3, 100));
+    scheduleUndo(() -> process.setContention(1));
+  }
+
   private void stopAtPut(StoreRequest request) {
     if (stopped || stopAtPutPrefix == null || !request.isPut(stopAtPutPrefix)) {
       return;
@@ -170,7 +176,8 @@ final class FaultInjector {
   }
 
   private void cutLinks(Fault fault) {
-    List<String> addresses = getAddresses();
+    List<String> addresses = new ArrayList<>(getAddresses());
+    addresses.add(SimulatedCluster.JAVA_CLIENT_ADDRESS);
     List<String> side = sampler.sampleSubset(addresses, 0.5);
     List<String> otherSide = addresses.stream().filter(address -> !side.contains(address)).toList();
     switch (fault) {

@@ -5,7 +5,9 @@ import io.orgledger.emulator.admin.LatencyModel.Lognormal;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.log.LogSettings;
+import io.orgledger.internal.placement.FleetThresholds;
 import io.orgledger.internal.state.StateSettings;
+import io.orgledger.testkit.simulation.Machine;
 import io.orgledger.testkit.simulation.Sampler;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.cluster.ClusterSettings;
@@ -40,16 +42,35 @@ final class SwarmSettings {
         sampler.sampleBoolean(0.1)
             ? ClusterSettings.DEFAULT.engine()
             : new EngineSettings(
-                sampleLog(sampler), sampleOwnership(sampler), sampleState(sampler));
+                sampleLog(sampler),
+                sampleOwnership(
+                    sampler, /* mayRefuseKeys= */ !Simulation.runsLedger(world.getSeed())),
+                sampleState(sampler));
     ClusterSettings settings =
         new ClusterSettings(
             engine,
             sampler.sampleBoolean(0.5)
                 ? ClusterSettings.DEFAULT.listInterval()
                 : sampler.sampleMillis(1000, 10_000),
-            sampler.sampleBoolean(0.7) ? Duration.ZERO : sampler.sampleMillis(100, 5000));
+            sampler.sampleBoolean(0.7) ? Duration.ZERO : sampler.sampleMillis(100, 5000),
+            sampler.sampleBoolean(0.6) ? FleetThresholds.DEFAULT : sampleThresholds(sampler));
     world.traceEvent(() -> settings + " " + latency);
-    return new SimulatedCluster(world, settings);
+    SimulatedCluster cluster = new SimulatedCluster(world, settings);
+    if (sampler.sampleBoolean(0.25)) {
+      cluster.setMachineSampler(() -> Machine.sampleReference(sampler.random()));
+    }
+    if (sampler.sampleBoolean(0.35)) {
+      cluster.startJavaClient(sampler.sampleElement(List.of(0.3, 0.9)));
+    }
+    return cluster;
+  }
+
+  /** Most clusters then are large fleets, and some become one or cease to be one during the run. */
+  private static FleetThresholds sampleThresholds(Sampler sampler) {
+    return new FleetThresholds(
+        /* largeFleetSize= */ sampler.random().nextInt(4),
+        /* membersPerSealedLog= */ sampler.sampleElement(List.of(1, 4, 16)),
+        /* membersPerJoin= */ sampler.sampleElement(List.of(1, 2, 8)));
   }
 
   private static LogSettings sampleLog(Sampler sampler) {
@@ -62,7 +83,7 @@ final class SwarmSettings {
         /* mergeIntervalNanos= */ sampler.sampleMillis(1, 1000).toNanos());
   }
 
-  private static OwnershipSettings sampleOwnership(Sampler sampler) {
+  private static OwnershipSettings sampleOwnership(Sampler sampler, boolean mayRefuseKeys) {
     return new OwnershipSettings(
         /* checkpointPeriodNanos= */ sampler.sampleMillis(50, 60_000).toNanos(),
         /* checkpointBytes= */ sampler.sampleMagnitude(50, 50_000),
@@ -73,7 +94,10 @@ final class SwarmSettings {
         /* recoveryKeysPerSecond= */ sampler.sampleMagnitude(5, 500),
         /* maxOfferBytes= */ sampler.sampleElement(MAX_OFFER_SIZES),
         /* maxDirectlyReadLogs= */ sampler.sampleElement(List.of(0, 1, 6)),
-        /* maxHeldKeys= */ Integer.MAX_VALUE);
+        /* maxHeldKeys= */ mayRefuseKeys && sampler.sampleBoolean(0.2)
+            ? sampler.sampleMagnitude(1, 12)
+            : Integer.MAX_VALUE,
+        OwnershipSettings.DEFAULT_SCAN_PAUSE_NANOS_PER_KEY);
   }
 
   private static StateSettings sampleState(Sampler sampler) {

@@ -218,7 +218,8 @@ class RegressionScenarioTest {
             limits.recoveryKeysPerSecond(),
             limits.maxOfferBytes(),
             limits.maxDirectlyReadLogs(),
-            maxHeldKeys);
+            maxHeldKeys,
+            limits.scanPauseNanosPerKey());
     return new ClusterSettings(
         new EngineSettings(engine.log(), ownership, engine.state()),
         base.listInterval(),
