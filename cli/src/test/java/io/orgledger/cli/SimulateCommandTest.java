@@ -21,11 +21,22 @@ final class SimulateCommandTest {
   }
 
   @Test
-  void reportsRoundsAndRequestsOfDeploy() {
-    CommandResult result = runCommand("simulate --seed 1 --deploy 2");
+  void reportsEachPhaseOfDeploy() {
+    CommandResult result =
+        runCommand(
+            "simulate --seed 1 --deploy 3 --style replace --restarts 1 --keys-per-replica 100"
+                + " --rate-per-replica 50 --faults crash");
 
     assertThat(result.exitCode()).isZero();
-    assertThat(result.out()).contains("0 failed", "rounds per change", "PUT heads");
+    assertThat(result.out())
+        .containsSubsequence(
+            "steady",
+            "deploy",
+            "bracketed, drain",
+            "bracketed, join",
+            "crash",
+            "first second",
+            "no write lost or doubled");
   }
 
   @ParameterizedTest
@@ -33,7 +44,10 @@ final class SimulateCommandTest {
     "--count 0, must be positive",
     "--threads 0, must be positive",
     "--count 2 --trace, needs one seed",
-    "--deploy 0, positive number"
+    "--deploy 0, at least 2 replicas",
+    "--deploy 4 --restarts 5, from 0 to the 4 replicas",
+    "--deploy 4 --count 2, excludes",
+    "--style replace, Missing required"
   })
   void refusesInvalidFlags(String flags, String message) {
     CommandResult result = runCommand("simulate " + flags);

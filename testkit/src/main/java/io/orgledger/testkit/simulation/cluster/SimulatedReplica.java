@@ -33,6 +33,7 @@ public final class SimulatedReplica {
   private final Map<String, Long> heldRounds = new HashMap<>();
   private final List<Call> calls = new ArrayList<>();
   private Consumer<String> acquisitionListener = key -> {};
+  private int peakKeyCount;
   private boolean draining;
   private boolean fatalErrorAllowed;
 
@@ -109,6 +110,11 @@ public final class SimulatedReplica {
     return heldRounds.size();
   }
 
+  /** Returns the most keys that the replica has held at once. */
+  public int getPeakKeyCount() {
+    return peakKeyCount;
+  }
+
   /** Passes each key that the replica acquires from now on to {@code listener}. */
   public void setAcquisitionListener(Consumer<String> listener) {
     acquisitionListener = listener;
@@ -181,6 +187,7 @@ public final class SimulatedReplica {
       world.traceEvent(() -> getAddress() + " acquired " + key + " at round " + round);
       acquisitionListener.accept(key);
       Long previous = heldRounds.put(key, round);
+      peakKeyCount = Math.max(peakKeyCount, heldRounds.size());
       Violation.check(
           previous == null,
           "%s acquired key=%s at round %d without losing round %s",

@@ -2,6 +2,7 @@ package io.orgledger.testkit.simulation.swarm;
 
 import static io.orgledger.testkit.simulation.model.Violation.check;
 
+import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Response;
@@ -45,12 +46,14 @@ final class LivenessCheck {
   private final SimulatedWorld world;
   private final StoreAudit audit;
   private final Sampler sampler;
+
+  /** Excludes the keys that are rightly refused because their owner holds too many. */
   private final List<String> keys;
 
   LivenessCheck(SimulatedCluster cluster, Sampler sampler, List<String> keys) {
     this.cluster = cluster;
     this.sampler = sampler;
-    this.keys = keys;
+    this.keys = new ArrayList<>(keys);
     world = cluster.getWorld();
     audit = cluster.getAudit();
   }
@@ -73,6 +76,7 @@ final class LivenessCheck {
     // A write would wake a key whose timer is orphaned, so keys with jobs get theirs afterwards.
     List<String> keysWithJobs = keys.stream().filter(this::hasJobs).toList();
     checkWrites(keys.stream().filter(key -> !keysWithJobs.contains(key)).toList());
+    waitUntilResolved(this::findReplicaAwaitingRecovery, CLEANUP_TIMEOUT);
     // An idle replica finds a seal that nobody has announced only at its next commit.
     waitUntilResolved(() -> findReplica(replica -> !replica.isReady(), "not ready"), WRITE_TIMEOUT);
     waitForJobs();
@@ -113,6 +117,14 @@ final class LivenessCheck {
       names.add(replica.getName());
     }
     return null;
+  }
+
+  /** A fenced replica of a large fleet rejoins only after a mass recovery has ended. */
+  private @Nullable String findReplicaAwaitingRecovery() {
+    return cluster.getLiveReplicas().stream()
+            .anyMatch(replica -> replica.getEngine().getView().isInMassRecovery())
+        ? findReplica(replica -> !replica.isReady(), "awaiting the end of a mass recovery")
+        : null;
   }
 
   private @Nullable String findReplica(Predicate<SimulatedReplica> filter, String problem) {
@@ -161,7 +173,23 @@ final class LivenessCheck {
       waitIfBatchIsFull(calls);
     }
     waitForResponses(calls);
-    calls.forEach(call -> check(call.isAcknowledged(), "promise 5: %s", call));
+    for (int index = 0; index < calls.size(); index++) {
+      Call call = calls.get(index);
+      if (isRefusedAtKeyLimit(targetKeys.get(index), call)) {
+        keys.remove(targetKeys.get(index));
+      } else {
+        check(call.isAcknowledged(), "promise 5: %s", call);
+      }
+    }
+  }
+
+  /** Only a key that has never had a holder may be refused, and only by a replica at the limit. */
+  private boolean isRefusedAtKeyLimit(String key, Call call) {
+    int maxHeldKeys = cluster.getSettings().engine().ownership().maxHeldKeys();
+    return call.getResponse().getErrorCode().equals(ErrorCodes.TOO_MANY_KEYS)
+        && audit.getHead(key).getRound() == 0
+        && cluster.getAllReplicas().stream()
+            .anyMatch(replica -> replica.getPeakKeyCount() >= maxHeldKeys);
   }
 
   private void checkReads(Function<String, Call> sender) {
