@@ -1,6 +1,7 @@
 package io.orgledger.testkit.simulation;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.MessageLite;
@@ -20,10 +21,15 @@ import org.jspecify.annotations.Nullable;
  * @param <T> the type of the received frames
  */
 final class ConnectionEnd<T> implements FrameChannel {
+  private static final long NEVER = Long.MIN_VALUE;
+
   /**
    * The time after which the production transport closes a connection that acknowledges nothing.
    */
   private static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+  /** The longest time for which the production transport delays an acknowledgement. */
+  private static final long ACKNOWLEDGEMENT_DELAY_NANOS = MILLISECONDS.toNanos(750);
 
   private final SimulatedWorld world;
   private final SimulatedProcess process;
@@ -32,6 +38,10 @@ final class ConnectionEnd<T> implements FrameChannel {
   private final List<MessageLite> framesBeforeHandshake = new ArrayList<>();
   private @Nullable ConnectionEnd<?> peer;
   private long lastArrivalNanos;
+
+  /** When the latest frame was sent, unless a frame of the peer has arrived since. */
+  private long unansweredSendNanos = NEVER;
+
   private boolean stalled;
   private boolean closed;
 
@@ -71,6 +81,7 @@ final class ConnectionEnd<T> implements FrameChannel {
       framesBeforeHandshake.add(frame);
     } else if (!closed) {
       process.chargeCpu(process.getCosts().packetNanos());
+      unansweredSendNanos = world.getNanos();
       scheduleArrival(() -> deliverFrame(frame));
     }
     return true;
@@ -89,6 +100,20 @@ final class ConnectionEnd<T> implements FrameChannel {
     }
   }
 
+  /** Loses all that this end sends from now on, including the acknowledgements that it owes. */
+  void stallOutput() {
+    if (!stalled
+        && peer != null
+        && peer.unansweredSendNanos > world.getNanos() - ACKNOWLEDGEMENT_DELAY_NANOS) {
+      peer.scheduleStallTimeout();
+    }
+    stalled = true;
+  }
+
+  private void scheduleStallTimeout() {
+    world.schedule(STALL_TIMEOUT_NANOS, () -> close("no acknowledgement"));
+  }
+
   private void scheduleArrival(Runnable arrival) {
     long delayNanos = process.getLeadNanos() + world.getNetwork().sampleFrameDelayNanos();
     lastArrivalNanos = Math.max(lastArrivalNanos, world.getNanos() + delayNanos);
@@ -97,9 +122,9 @@ final class ConnectionEnd<T> implements FrameChannel {
 
   private void deliverFrame(MessageLite frame) {
     ConnectionEnd<?> target = requireNonNull(peer);
-    stalled |= !canReach(target) || world.getNetwork().sampleConnectionLoss();
-    if (stalled) {
-      world.schedule(STALL_TIMEOUT_NANOS, () -> close("no acknowledgement"));
+    if (stalled || !canReach(target) || world.getNetwork().sampleConnectionLoss()) {
+      stallOutput();
+      scheduleStallTimeout();
     } else if (target.closed) {
       target.sendClose();
     } else {
@@ -108,7 +133,7 @@ final class ConnectionEnd<T> implements FrameChannel {
         world.schedule(
             STALL_TIMEOUT_NANOS,
             () -> {
-              if (target.isPaused()) {
+              if (target.process.getState() != SimulatedProcess.State.RUNNING) {
                 close("no acknowledgement");
               }
             });
@@ -117,6 +142,7 @@ final class ConnectionEnd<T> implements FrameChannel {
   }
 
   private void receiveFrame(MessageLite frame) {
+    unansweredSendNanos = NEVER;
     process.receiveInput(
         process.getCosts().packetNanos(),
         /* urgent= */ false,

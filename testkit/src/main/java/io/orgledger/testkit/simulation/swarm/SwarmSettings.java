@@ -25,6 +25,8 @@ final class SwarmSettings {
   private static final List<Integer> MAX_OFFER_SIZES =
       List.of(0, 0, 200, 4 << 20, 4 << 20, 4 << 20);
 
+  private static final int MAX_SAMPLED_KEY_LIMIT = 12;
+
   private SwarmSettings() {}
 
   static SimulatedCluster createCluster(SimulatedWorld world, Sampler sampler) {
@@ -59,7 +61,8 @@ final class SwarmSettings {
     if (sampler.sampleBoolean(0.25)) {
       cluster.setMachineSampler(() -> Machine.sampleReference(sampler.random()));
     }
-    if (sampler.sampleBoolean(0.35)) {
+    // The client retries a refused key until its timeout, and its last attempt may hide the cause.
+    if (engine.ownership().maxHeldKeys() > MAX_SAMPLED_KEY_LIMIT && sampler.sampleBoolean(0.35)) {
       cluster.startJavaClient(sampler.sampleElement(List.of(0.3, 0.9)));
     }
     return cluster;
@@ -95,7 +98,7 @@ final class SwarmSettings {
         /* maxOfferBytes= */ sampler.sampleElement(MAX_OFFER_SIZES),
         /* maxDirectlyReadLogs= */ sampler.sampleElement(List.of(0, 1, 6)),
         /* maxHeldKeys= */ mayRefuseKeys && sampler.sampleBoolean(0.2)
-            ? sampler.sampleMagnitude(1, 12)
+            ? sampler.sampleMagnitude(1, MAX_SAMPLED_KEY_LIMIT)
             : Integer.MAX_VALUE,
         OwnershipSettings.DEFAULT_SCAN_PAUSE_NANOS_PER_KEY);
   }
