@@ -2,17 +2,12 @@ package io.orgledger.cli;
 
 import io.orgledger.api.StoreLocation;
 import io.orgledger.api.StoreReader;
-import io.orgledger.api.StoreWriter;
-import io.orgledger.internal.direct.DirectStoreWriter;
-import io.orgledger.internal.direct.StoreWorkers;
-import io.orgledger.internal.store.InMemoryObjectStore;
 import io.orgledger.server.transfer.Importer;
 import io.orgledger.server.transfer.Totals;
 import io.orgledger.server.transfer.Totals.Count;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,7 +21,8 @@ import picocli.CommandLine.Spec;
     name = "import",
     description = {
       "Create organizations from a migration file or an export. Needs no replica.",
-      "Run it again to resume. Exits with 1 if a line or an organization was left out."
+      "Run it again to resume. Exits with 1 if a line or an organization was left out.",
+      "A damaged or incomplete export is refused before anything is written."
     },
     footer = {
       "",
@@ -42,8 +38,14 @@ final class ImportCommand implements Callable<Integer> {
 
   @Option(
       names = "--dry-run",
-      description = "Check every line and print the totals, but import nothing.")
+      description = "Check every line and print the totals, but write nothing.")
   boolean dryRun;
+
+  @Option(
+      names = "--allow-incomplete",
+      description =
+          "Import the intact organizations of a damaged or incomplete export. Still exits with 1.")
+  boolean incompleteAllowed;
 
   @Spec CommandSpec spec;
 
@@ -52,28 +54,17 @@ final class ImportCommand implements Callable<Integer> {
     StoreLocation location = store.getLocation();
     Flags.checkUsage(
         spec, Files.isRegularFile(file), "FILE must be an existing regular file, got " + file);
-    try (StoreWriter writer = openWriter(location)) {
-      Totals totals = new Importer(writer, transfer.concurrency, dryRun, transfer).importFile(file);
-      if (!dryRun && totals.getCount(Count.TIMERS) + totals.getCount(Count.OUTBOX_ENTRIES) > 0) {
-        spec.commandLine()
-            .getErr()
-            .println("Imported jobs and webhooks are paused until you run 'orgledger resume'.");
-      }
-      return transfer.reportTotals(totals);
-    }
-  }
-
-  /** A dry run must neither create a cluster nor upgrade one, so its writer has no bucket. */
-  private StoreWriter openWriter(StoreLocation location) {
-    if (!dryRun) {
-      return StoreWriter.open(location, transfer.getSettings());
-    }
-    if (location.getClusterId() != null) {
+    if (dryRun && location.getClusterId() != null) {
       StoreReader.open(location).close();
     }
-    return new DirectStoreWriter(
-        StoreWorkers.open(
-            transfer.getSettings(),
-            (loop, index) -> new InMemoryObjectStore(new TreeMap<>(), loop, 1)));
+    Importer importer = new Importer(transfer.getSettings(), transfer);
+    Totals totals =
+        dryRun ? importer.checkFile(file) : importer.importFile(file, location, incompleteAllowed);
+    if (!dryRun && totals.getCount(Count.TIMERS) + totals.getCount(Count.OUTBOX_ENTRIES) > 0) {
+      spec.commandLine()
+          .getErr()
+          .println("Imported jobs and webhooks are paused until you run 'orgledger resume'.");
+    }
+    return transfer.reportTotals(totals);
   }
 }

@@ -136,7 +136,7 @@ class ExportCommandTest {
     assertThat(target.importText(String.join("\n", lines.subList(0, 2))).err())
         .contains("part 3 does not follow");
     assertThat(target.importText(Files.readString(backup).replace("\"large\"", "'other'")).err())
-        .contains("cannot be renamed");
+        .contains("the checksum is wrong");
     assertThat(
             expectJson(0, target.runCommand("import", "--json", backup.toString()))
                 .get("created_orgs")
@@ -192,8 +192,8 @@ class ExportCommandTest {
   private static List<String> readItems(Path file) throws IOException {
     List<String> items = new ArrayList<>();
     for (String line : Files.readAllLines(file)) {
-      JsonNode snapshot = ReplicaApi.MAPPER.readTree(line).get("snapshot");
-      snapshot.get("items").forEach(item -> items.add(snapshot.get("version") + " " + item));
+      JsonNode snapshot = ReplicaApi.MAPPER.readTree(line).path("snapshot");
+      snapshot.path("items").forEach(item -> items.add(snapshot.get("version") + " " + item));
     }
     return items;
   }

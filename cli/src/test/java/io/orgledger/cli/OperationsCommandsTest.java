@@ -18,6 +18,7 @@ import io.orgledger.ledger.proto.Webhook;
 import io.orgledger.ledger.proto.WorkStatus;
 import io.orgledger.ledger.storage.Codecs;
 import io.orgledger.ledger.storage.EntryNames;
+import io.orgledger.ledger.storage.LedgerOperations;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -172,8 +173,12 @@ class OperationsCommandsTest {
             .setStatus(WorkStatus.WORK_STATUS_SCHEDULED)
             .setNextRunAtMillis(dueTime.toEpochMilli())
             .build();
-    transaction.put(EntryNames.ofJob(id), Codecs.JOB, job);
-    transaction.setTimer(id, dueTime, Jobs.FIRE, Empty.INSTANCE);
+    transaction.runInNamespace(
+        LedgerOperations.NAMESPACE,
+        () -> {
+          transaction.put(EntryNames.ofJob(id), Codecs.JOB, job);
+          transaction.setTimer(id, dueTime, Jobs.FIRE, Empty.INSTANCE);
+        });
   }
 
   private static void putParkedEntry(
@@ -181,6 +186,13 @@ class OperationsCommandsTest {
     Instant dayAgo = transaction.getTime().minus(Duration.ofDays(1));
     transaction.restoreOutboxEntry(
         new OutboxEntry(
-            outbox, outbox, webhook.build().toByteArray(), dayAgo, 9, dayAgo, null, "timeout"));
+            LedgerOperations.NAMESPACE.qualifyName(outbox),
+            outbox,
+            webhook.build().toByteArray(),
+            dayAgo,
+            9,
+            dayAgo,
+            null,
+            "timeout"));
   }
 }

@@ -1,5 +1,7 @@
 package io.orgledger.api;
 
+import java.util.function.Consumer;
+
 /** The initially empty state of an imported key. {@link Limits#MAX_WRITE_BYTES} does not apply. */
 public interface ImportTransaction extends Transaction {
   /** Sets the key's version, which is 1 by default. The next write gets {@code version + 1}. */
@@ -19,6 +21,15 @@ public interface ImportTransaction extends Transaction {
 
   /** Restores an exported request id. Its 24 hours start again. */
   void restoreRequest(SavedRequest request);
+
+  /**
+   * Restores an entry from an export of format 1, which does not say whether the entry is the
+   * ledger's or the application's. {@link #put} restores the entries of a {@link KeyVisitor}.
+   */
+  void restoreFormat1Entry(Entry entry);
+
+  /** Passes the entries written so far to {@code consumer}, as a {@link KeyVisitor} gets them. */
+  void forEachEntry(Consumer<Entry> consumer);
 
   /** Restores an exported timer. */
   void restoreTimer(Timer timer);

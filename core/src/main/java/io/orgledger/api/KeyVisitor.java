@@ -13,13 +13,16 @@ public interface KeyVisitor {
    */
   void onStart(long round, long version, boolean paused, long requestFloorMillis);
 
-  /** Receives the entries, by name. */
+  /**
+   * Receives the entries, those of the application by name. The name of an entry in a namespace is
+   * {@linkplain Namespace#qualifyName qualified}, and {@link ImportTransaction#put} accepts it.
+   */
   void onEntry(Entry entry);
 
-  /** Receives the timers, by id. */
+  /** Receives the timers, by id. The id of one in a namespace is qualified. */
   void onTimer(Timer timer);
 
-  /** Receives the outbox entries, by id. */
+  /** Receives the outbox entries, by id. The id of one in a namespace is qualified. */
   void onOutboxEntry(OutboxEntry entry);
 
   /** Receives the request ids, in no particular order. */

@@ -2,11 +2,12 @@ package io.orgledger.api;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One key's state: entries sorted by name, timers, and outbox entries, each with its own namespace.
- * A view is valid only during the call that received it, on that thread.
+ * One key's state: entries sorted by name, timers, and outbox entries, each with its own names. A
+ * view is valid only during the call that received it, on that thread.
  *
  * <p>Any method may abort the function with an unchecked exception, so that it runs again when a
  * page is loaded. Catching that exception is harmless: the run is discarded all the same. A
@@ -21,6 +22,27 @@ public interface StateView {
 
   /** Returns the wall clock at the start of this run. It can move backward between runs. */
   Instant getTime();
+
+  /**
+   * Returns the result of {@code function}, during which this view has only the entries, timers and
+   * outbox entries of {@code namespace}. Outside such a call it has only the application's. A
+   * library wraps its commands, queries and completions in this call.
+   */
+  default <R extends @Nullable Object> R callInNamespace(
+      Namespace namespace, Supplier<R> function) {
+    // Only implementations outside this library, such as test doubles, use this body.
+    return function.get();
+  }
+
+  /** Like {@link #callInNamespace}, for an action without a result. */
+  default void runInNamespace(Namespace namespace, Runnable action) {
+    callInNamespace(
+        namespace,
+        () -> {
+          action.run();
+          return Empty.INSTANCE;
+        });
+  }
 
   /** Returns a copy of the value of {@code name}, or null if there is no such entry. */
   byte @Nullable [] get(String name);

@@ -1,6 +1,7 @@
 package io.orgledger.api;
 
 import io.orgledger.internal.direct.DirectStoreWriter;
+import io.orgledger.internal.direct.DryRunWriter;
 import io.orgledger.internal.direct.StoreWorkers;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -27,6 +28,14 @@ public interface StoreWriter extends AutoCloseable {
    */
   static StoreWriter open(StoreLocation location, StoreAccessSettings settings) {
     return new DirectStoreWriter(StoreWorkers.open(location, settings, /* writable= */ true));
+  }
+
+  /**
+   * Returns a writer without a store. It runs each import's function and validates the content,
+   * then reports {@link ImportStatus#CREATED}.
+   */
+  static StoreWriter openDryRun(StoreAccessSettings settings) {
+    return new DryRunWriter(settings);
   }
 
   /** The outcome of an import. */

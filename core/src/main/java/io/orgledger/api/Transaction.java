@@ -39,10 +39,20 @@ public interface Transaction extends StateView {
   }
 
   /**
-   * Removes all entries, timers and outbox entries, and ends a pause, in constant time. The key
-   * keeps its round, version and request ids.
+   * Removes the caller's entries, timers and outbox entries. On a key that has no {@link Namespace}
+   * this is {@link #clearKey}. On any other it deletes them one by one, up to 100,000, and leaves
+   * the pause and the other namespaces unchanged.
    */
   void clear();
+
+  /**
+   * Removes the entries, timers and outbox entries of the application and of all namespaces, and
+   * ends a pause, in constant time. The key keeps its round, version and request ids.
+   */
+  default void clearKey() {
+    // Only implementations outside this library, such as test doubles, use this body.
+    clear();
+  }
 
   /**
    * Schedules {@code command} to run once at or after {@code dueTime}, replacing any timer with the

@@ -1,5 +1,8 @@
 package io.orgledger.ledger;
 
+import static io.orgledger.ledger.storage.LedgerOperations.newCommand;
+import static io.orgledger.ledger.storage.LedgerOperations.newQuery;
+
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
@@ -14,7 +17,7 @@ public final class Organizations {
    * erasure count.
    */
   public static final Command<Empty, Empty> ERASE =
-      Command.of(
+      newCommand(
               "org.erase",
               1,
               Codec.EMPTY,
@@ -29,7 +32,7 @@ public final class Organizations {
   public static final Command<Empty, Empty> RESUME = newPauseCommand("org.resume", false);
 
   public static final Query<Empty, Boolean> IS_PAUSED =
-      Query.of(
+      newQuery(
           "org.paused",
           1,
           Codec.EMPTY,
@@ -41,7 +44,7 @@ public final class Organizations {
   private static Empty eraseState(Transaction transaction) {
     long lastNumber = transaction.getLong(EntryNames.LAST_INVOICE_NUMBER);
     long erasureCount = transaction.getLong(EntryNames.ERASURE_COUNT);
-    transaction.clear();
+    transaction.clearKey();
     transaction.put(EntryNames.ERASURE_COUNT, Codec.LONG, erasureCount + 1);
     if (lastNumber != 0) {
       transaction.put(EntryNames.LAST_INVOICE_NUMBER, Codec.LONG, lastNumber);
@@ -50,7 +53,7 @@ public final class Organizations {
   }
 
   private static Command<Empty, Empty> newPauseCommand(String name, boolean paused) {
-    return Command.of(
+    return newCommand(
         name,
         1,
         Codec.EMPTY,

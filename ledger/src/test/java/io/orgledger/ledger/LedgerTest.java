@@ -22,6 +22,7 @@ import io.orgledger.ledger.proto.PageRequest;
 import io.orgledger.ledger.proto.TransactionRequest;
 import io.orgledger.ledger.proto.UnitPrice;
 import io.orgledger.ledger.storage.EntryNames;
+import io.orgledger.ledger.storage.LedgerOperations;
 import io.orgledger.ledger.usage.Usage;
 import io.orgledger.ledger.usage.UsageEvent;
 import java.time.Duration;
@@ -178,7 +179,14 @@ class LedgerTest {
 
   /** Runs many commands in one transaction, which is faster than submitting each. */
   private void importState(Consumer<Transaction> content) {
-    cluster.getStoreWriter().importKey(ORG, content::accept).join();
+    cluster
+        .getStoreWriter()
+        .importKey(
+            ORG,
+            transaction ->
+                transaction.runInNamespace(
+                    LedgerOperations.NAMESPACE, () -> content.accept(transaction)))
+        .join();
   }
 
   private List<Invoice> listInvoices() {

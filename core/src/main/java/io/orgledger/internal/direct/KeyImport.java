@@ -51,6 +51,13 @@ final class KeyImport {
         });
   }
 
+  /** Completes the operation without a store request. */
+  void validateContent() {
+    if (createContent() != null) {
+      operation.complete(ImportStatus.CREATED);
+    }
+  }
+
   private ImportedState.@Nullable Content createContent() {
     try {
       KeyState emptyState = operation.session.states.openEmptyState(key);

@@ -1,13 +1,13 @@
 package io.orgledger.internal.direct;
 
-import io.orgledger.api.Entry;
 import io.orgledger.api.KeyVisitor;
 import io.orgledger.api.NameRange;
 import io.orgledger.api.OutboxEntry;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.SavedRequest;
-import io.orgledger.api.StateView;
 import io.orgledger.api.Timer;
+import io.orgledger.internal.execution.EntryCursor;
+import io.orgledger.internal.execution.StateReader;
 import io.orgledger.internal.state.StoredRequest;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,7 +22,7 @@ final class KeyScan {
   private final KeyVisitor visitor;
 
   private interface Lister<T> {
-    List<T> list(StateView view, NameRange range, int limit);
+    List<T> list(StateReader view, NameRange range, int limit);
   }
 
   /** One namespace of the key, and what follows it. */
@@ -43,25 +43,28 @@ final class KeyScan {
         paused ->
             operation.runCallback(
                 () -> visitor.onStart(stored.round, version, paused, floorMillis),
-                this::scanEntries));
+                () -> scanEntries(EntryCursor.START)));
   }
 
-  private void scanEntries() {
-    scanSection(
-        new Section<>(StateView::scan, Entry::name, visitor::onEntry, this::scanTimers),
-        NameRange.ALL);
+  private void scanEntries(EntryCursor position) {
+    stored.read(
+        (view, pins) -> position.readBatch(view, BATCH_SIZE),
+        batch ->
+            operation.runCallback(
+                () -> batch.entries().forEach(visitor::onEntry),
+                () -> batch.next().ifPresentOrElse(this::scanEntries, this::scanTimers)));
   }
 
   private void scanTimers() {
     scanSection(
-        new Section<>(StateView::listTimers, Timer::id, visitor::onTimer, this::scanOutbox),
+        new Section<>(StateReader::listAllTimers, Timer::id, visitor::onTimer, this::scanOutbox),
         NameRange.ALL);
   }
 
   private void scanOutbox() {
     scanSection(
         new Section<>(
-            StateView::listOutboxEntries,
+            StateReader::listAllOutboxEntries,
             OutboxEntry::id,
             visitor::onOutboxEntry,
             () -> scanRequests(0)),
@@ -78,7 +81,7 @@ final class KeyScan {
                   if (batch.size() < BATCH_SIZE) {
                     section.next.run();
                   } else {
-                    String lastName = section.nameGetter.apply(batch.get(BATCH_SIZE - 1));
+                    String lastName = section.nameGetter.apply(batch.get(batch.size() - 1));
                     scanSection(section, range.after(lastName));
                   }
                 }));

@@ -1,16 +1,21 @@
 package io.orgledger.internal.execution;
 
+import static java.util.Objects.requireNonNull;
+
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
 import io.orgledger.api.Codec;
+import io.orgledger.api.Entry;
 import io.orgledger.api.ImportTransaction;
 import io.orgledger.api.Limits;
 import io.orgledger.api.NameRange;
+import io.orgledger.api.Namespace;
 import io.orgledger.api.OutboxEntry;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.SavedRequest;
 import io.orgledger.api.Timer;
+import io.orgledger.internal.state.EntryNames;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.Mutation;
 import io.orgledger.internal.state.PagePins;
@@ -19,15 +24,20 @@ import io.orgledger.internal.state.StateImage;
 import io.orgledger.internal.state.StateSettings;
 import io.orgledger.internal.state.StoredRequest;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the content of an imported key on top of an empty state. */
 public final class ImportedState extends StateTransaction implements ImportTransaction {
   /** Leaves half of the versions for later writes. */
   private static final long MAX_IMPORTED_VERSION = StateSettings.MAX_VERSION / 2;
+
+  private static final int SCAN_BATCH_SIZE = 4096;
 
   /** Keyed by fingerprint, so that an id listed twice is stored once. */
   private final Map<RequestId, StoredRequest> requests = new LinkedHashMap<>();
@@ -102,6 +112,34 @@ public final class ImportedState extends StateTransaction implements ImportTrans
   }
 
   @Override
+  public void put(String name, byte[] value) {
+    Namespace owner = namespace == null ? Namespace.findByQualifiedName(name) : null;
+    if (owner == null) {
+      super.put(name, value);
+    } else {
+      runInNamespace(owner, () -> super.put(requireNonNull(owner.findLocalName(name)), value));
+    }
+  }
+
+  @Override
+  public void restoreFormat1Entry(Entry entry) {
+    overlay.set(
+        StoredNames.escapeName(StoredNames.checkName("entry name", entry.name())),
+        ByteString.copyFrom(checkValueSize("entry value", entry.value())));
+    checkWriteSize();
+  }
+
+  @Override
+  public void forEachEntry(Consumer<Entry> consumer) {
+    Optional<EntryCursor> cursor = Optional.of(EntryCursor.START);
+    while (cursor.isPresent()) {
+      EntryCursor.Batch batch = cursor.get().readBatch(this, SCAN_BATCH_SIZE);
+      batch.entries().forEach(consumer);
+      cursor = batch.next();
+    }
+  }
+
+  @Override
   public void restoreTimer(Timer timer) {
     putTimer(timer);
   }
@@ -119,8 +157,8 @@ public final class ImportedState extends StateTransaction implements ImportTrans
   /** Validates the content and ends the transaction. */
   public Content finish() {
     if (!pauseChosen
-        && !(listTimers(NameRange.ALL, 1).isEmpty()
-            && listOutboxEntries(NameRange.ALL, 1).isEmpty())) {
+        && !(listAllTimers(NameRange.ALL, 1).isEmpty()
+            && listAllOutboxEntries(NameRange.ALL, 1).isEmpty())) {
       setPaused(true);
     }
     long nextDueMillis = computeNextDueMillis();
@@ -154,7 +192,16 @@ public final class ImportedState extends StateTransaction implements ImportTrans
 
   private long hashContent(List<StateEntry> entries) {
     HashStream64 stream = Hashing.komihash5_0().hashStream().putLong(version);
-    for (StateEntry entry : entries) {
+    // Without their prefix, so that an import of format 1 is recognized when it is repeated.
+    List<StateEntry> unprefixed = new ArrayList<>(entries);
+    unprefixed.replaceAll(
+        entry ->
+            entry.name().startsWith(StoredNames.CONTESTED_PREFIX)
+                ? new StateEntry(
+                    entry.name().substring(StoredNames.CONTESTED_PREFIX.length()), entry.value())
+                : entry);
+    unprefixed.sort(Comparator.comparing(StateEntry::name, EntryNames.ORDER));
+    for (StateEntry entry : unprefixed) {
       stream.putString(entry.name()).putByteArray(entry.value().toByteArray());
     }
     // A sum, because the order of the ids has no meaning.

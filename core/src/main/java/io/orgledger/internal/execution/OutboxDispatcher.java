@@ -126,7 +126,7 @@ final class OutboxDispatcher {
       var delivery =
           new Delivery<>(
               attempt.key(),
-              attempt.id(),
+              ScheduledItems.toLocalId(attempt.id()),
               attempt.round(),
               attempt.entry().getAttemptCount(),
               message);

@@ -160,7 +160,7 @@ final class OutboxTransitions {
     if (completion != null) {
       M message = outbox.messageCodec().decode(encodedMessage.toByteArray());
       A answer = outbox.answerCodec().decode(report.getAnswer().toByteArray());
-      completion.complete(transaction, report.getId(), message, answer);
+      completion.complete(transaction, ScheduledItems.toLocalId(report.getId()), message, answer);
     }
   }
 

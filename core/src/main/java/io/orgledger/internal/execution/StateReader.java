@@ -1,24 +1,29 @@
 package io.orgledger.internal.execution;
 
+import static io.orgledger.internal.execution.ScheduledItems.OUTBOX;
+import static io.orgledger.internal.execution.ScheduledItems.TIMERS;
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Entry;
 import io.orgledger.api.NameRange;
+import io.orgledger.api.Namespace;
 import io.orgledger.api.Outbox;
 import io.orgledger.api.OutboxEntry;
 import io.orgledger.api.StateView;
 import io.orgledger.api.Timer;
+import io.orgledger.internal.execution.ScheduledItems.Item;
 import io.orgledger.internal.proto.StoredOutboxEntry;
 import io.orgledger.internal.proto.StoredTimer;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.KeyState.Direction;
 import io.orgledger.internal.state.PagePins;
-import io.orgledger.internal.state.StateEntry;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The view of a key's state during one run of a query, and the read half of a transaction. */
@@ -26,13 +31,18 @@ public class StateReader implements StateView {
   final EntryOverlay overlay;
   final KeyState state;
   final long nowMillis;
+  final EntryTable entries;
   private final String key;
+
+  /** Null while the application's own code runs. */
+  @Nullable Namespace namespace;
 
   public StateReader(String key, KeyState state, PagePins pins, long nowMillis) {
     this.key = key;
     this.state = state;
     this.nowMillis = nowMillis;
     overlay = new EntryOverlay(state, pins);
+    entries = new EntryTable(overlay);
   }
 
   @Override
@@ -51,18 +61,26 @@ public class StateReader implements StateView {
   }
 
   @Override
+  public <R extends @Nullable Object> R callInNamespace(
+      Namespace innerNamespace, Supplier<R> function) {
+    Namespace outerNamespace = namespace;
+    namespace = requireNonNull(innerNamespace, "namespace");
+    try {
+      return function.get();
+    } finally {
+      namespace = outerNamespace;
+    }
+  }
+
+  @Override
   public byte @Nullable [] get(String name) {
-    ByteString value = overlay.get(toStoredName(name));
+    ByteString value = entries.get(namespace, name);
     return value == null ? null : value.toByteArray();
   }
 
   @Override
   public void prefetch(List<String> names) {
-    List<String> storedNames = new ArrayList<>(names.size());
-    for (String name : names) {
-      storedNames.add(toStoredName(name));
-    }
-    overlay.prefetch(storedNames);
+    entries.prefetch(namespace, names);
   }
 
   @Override
@@ -77,45 +95,72 @@ public class StateReader implements StateView {
 
   @Override
   public @Nullable Timer findTimer(String id) {
-    StoredTimer timer = DueTable.TIMERS.find(overlay, id);
-    return timer == null ? null : DueRecords.decodeTimer(id, timer);
+    Item<StoredTimer> timer = findTimerItem(namespace, id);
+    return timer == null ? null : DueRecords.decodeTimer(id, timer.value());
   }
 
   @Override
   public List<Timer> listTimers(NameRange range, int limit) {
-    return DueTable.TIMERS.list(overlay, range, checkLimit(limit), DueRecords::decodeTimer);
+    return TIMERS.listItems(this, namespace, checkRange(range), checkLimit(limit)).stream()
+        .map(item -> DueRecords.decodeTimer(item.id(), item.value()))
+        .toList();
+  }
+
+  /** Lists the timers of all namespaces, with their stored ids. */
+  public List<Timer> listAllTimers(NameRange range, int limit) {
+    return DueTable.TIMERS.list(overlay, range, limit, DueRecords::decodeTimer);
   }
 
   @Override
   public @Nullable OutboxEntry findOutboxEntry(Outbox<?, ?> outbox, String id) {
-    StoredOutboxEntry entry = OutboxRecords.findEntry(overlay, outbox.name(), id);
-    return entry == null ? null : DueRecords.decodeOutboxEntry(id, entry);
+    return decodeFirst(findOutboxItems(outbox, id));
   }
 
   @Override
   public @Nullable Instant findAttemptDeadline(Outbox<?, ?> outbox, String id) {
-    StoredOutboxEntry entry = OutboxRecords.findEntry(overlay, outbox.name(), id);
+    List<Item<StoredOutboxEntry>> items = findOutboxItems(outbox, id);
     long deadlineMillis =
-        entry == null ? 0 : Delays.adjustToClock(entry, nowMillis).getAttemptDeadlineMillis();
+        items.isEmpty()
+            ? 0
+            : Delays.adjustToClock(items.get(0).value(), nowMillis).getAttemptDeadlineMillis();
     return deadlineMillis > Math.max(0, nowMillis) ? Instant.ofEpochMilli(deadlineMillis) : null;
   }
 
   @Override
   public @Nullable OutboxEntry findOutboxEntry(String id) {
-    List<StoredOutboxEntry> entries = OutboxRecords.findEntries(overlay, id);
-    return entries.isEmpty() ? null : DueRecords.decodeOutboxEntry(id, entries.get(0));
+    return decodeFirst(findOutboxItems(null, id));
   }
 
   @Override
   public List<OutboxEntry> listOutboxEntries(NameRange range, int limit) {
-    List<OutboxEntry> entries = new ArrayList<>();
-    for (var record : DueTable.OUTBOX.list(overlay, range, checkLimit(limit), Map::entry)) {
-      if (entries.size() < limit) {
-        OutboxRecords.getEntries(record.getValue())
-            .forEach(entry -> entries.add(DueRecords.decodeOutboxEntry(record.getKey(), entry)));
-      }
-    }
-    return entries;
+    return OUTBOX.listItems(this, namespace, checkRange(range), checkLimit(limit)).stream()
+        .map(item -> DueRecords.decodeOutboxEntry(item.id(), item.value()))
+        .toList();
+  }
+
+  /** Lists the outbox entries of all namespaces, with their stored ids. */
+  public List<OutboxEntry> listAllOutboxEntries(NameRange range, int limit) {
+    return OUTBOX.listStored(this, range, limit, item -> true).stream()
+        .map(item -> DueRecords.decodeOutboxEntry(item.storedId(), item.value()))
+        .toList();
+  }
+
+  final @Nullable Item<StoredTimer> findTimerItem(@Nullable Namespace owner, String id) {
+    List<Item<StoredTimer>> items = TIMERS.findItems(this, owner, id);
+    return items.isEmpty() ? null : items.get(0);
+  }
+
+  /** Returns this namespace's entries with {@code id}, in any outbox if that is null. */
+  final List<Item<StoredOutboxEntry>> findOutboxItems(@Nullable Outbox<?, ?> outbox, String id) {
+    List<Item<StoredOutboxEntry>> items = OUTBOX.findItems(this, namespace, id);
+    items.removeIf(item -> outbox != null && !item.value().getOutbox().equals(outbox.name()));
+    return items;
+  }
+
+  private static @Nullable OutboxEntry decodeFirst(List<Item<StoredOutboxEntry>> items) {
+    return items.isEmpty()
+        ? null
+        : DueRecords.decodeOutboxEntry(items.get(0).id(), items.get(0).value());
   }
 
   @Override
@@ -136,21 +181,21 @@ public class StateReader implements StateView {
     overlay.close();
   }
 
-  static String toStoredName(String name) {
-    return StoredNames.encodeEntryName(StoredNames.checkName("entry name", name));
+  private List<Entry> scanEntries(NameRange range, Direction direction, int limit) {
+    List<Entry> found = new ArrayList<>();
+    for (EntryTable.Row row :
+        entries.scan(namespace, checkRange(range), direction, checkLimit(limit))) {
+      found.add(row.toEntry());
+    }
+    return found;
   }
 
-  private List<Entry> scanEntries(NameRange range, Direction direction, int limit) {
-    String from = StoredNames.encodeEntryName(StoredNames.checkBound(range.from()));
-    String to =
-        range.to() == null ? null : StoredNames.encodeEntryName(StoredNames.checkBound(range.to()));
-    List<StateEntry> stored = overlay.scan(from, to, direction, checkLimit(limit));
-    List<Entry> entries = new ArrayList<>(stored.size());
-    for (StateEntry entry : stored) {
-      entries.add(
-          new Entry(StoredNames.decodeEntryName(entry.name()), entry.value().toByteArray()));
+  private static NameRange checkRange(NameRange range) {
+    StoredNames.checkBound(range.from());
+    if (range.to() != null) {
+      StoredNames.checkBound(range.to());
     }
-    return entries;
+    return range;
   }
 
   private static int checkLimit(int limit) {

@@ -1,5 +1,8 @@
 package io.orgledger.internal.execution;
 
+import static io.orgledger.internal.execution.ScheduledItems.OUTBOX;
+import static io.orgledger.internal.execution.ScheduledItems.TIMERS;
+
 import com.google.protobuf.ByteString;
 import io.orgledger.api.Command;
 import io.orgledger.api.ErrorCodes;
@@ -9,6 +12,7 @@ import io.orgledger.api.OutboxEntry;
 import io.orgledger.api.RejectedException;
 import io.orgledger.api.Timer;
 import io.orgledger.api.Transaction;
+import io.orgledger.internal.execution.ScheduledItems.Item;
 import io.orgledger.internal.execution.TimeIndex.Position;
 import io.orgledger.internal.proto.StoredOutboxEntry;
 import io.orgledger.internal.proto.StoredTimer;
@@ -36,17 +40,26 @@ class StateTransaction extends StateReader implements Transaction {
   @Override
   public void put(String name, byte[] value) {
     // Copied, because a command that reuses its buffer would otherwise alter saved state.
-    overlay.set(toStoredName(name), ByteString.copyFrom(checkValueSize("entry value", value)));
+    entries.set(namespace, name, ByteString.copyFrom(checkValueSize("entry value", value)));
     checkWriteSize();
   }
 
   @Override
   public void delete(String name) {
-    overlay.set(toStoredName(name), null);
+    entries.set(namespace, name, null);
   }
 
   @Override
   public void clear() {
+    if (namespace == null && !NamespaceCleaner.hasNamespaces(this)) {
+      clearKey();
+    } else {
+      NamespaceCleaner.removeAll(this);
+    }
+  }
+
+  @Override
+  public void clearKey() {
     ByteString importHash = overlay.get(StoredNames.IMPORT_HASH);
     overlay.clear();
     if (importHash != null) {
@@ -57,18 +70,29 @@ class StateTransaction extends StateReader implements Transaction {
 
   @Override
   public <I> void setTimer(String id, Instant dueTime, Command<I, ?> command, I input) {
-    putTimer(createTimer(id, dueTime, command, input));
+    putTimer(createTimer(prepareTimerId(id), dueTime, command, input));
   }
 
   @Override
   public <I> void setTimerAfter(String id, Duration delay, Command<I, ?> command, I input) {
-    Timer timer = createTimer(id, getTime().plus(delay), command, input);
+    Timer timer = createTimer(prepareTimerId(id), getTime().plus(delay), command, input);
     putTimer(
-        id,
+        timer.id(),
         DueRecords.encodeTimer(timer).toBuilder()
             .setRelative(true)
             .setDelayStartMillis(DueRecords.toQueueMillis(nowMillis))
             .build());
+  }
+
+  /** Returns the stored id of a new timer, after moving any job's timer of format 1 from it. */
+  private String prepareTimerId(String id) {
+    String storedId = TIMERS.toStoredId(namespace, id);
+    StoredTimer unqualified = DueTable.TIMERS.find(overlay, id);
+    if (unqualified != null && findTimerItem(null, id) == null) {
+      setStoredTimer(id, null);
+      setStoredTimer(StoredNames.LEDGER.qualifyName(id), unqualified);
+    }
+    return storedId;
   }
 
   private static <I> Timer createTimer(String id, Instant dueTime, Command<I, ?> command, I input) {
@@ -79,19 +103,20 @@ class StateTransaction extends StateReader implements Transaction {
 
   @Override
   public boolean cancelTimer(String id) {
-    boolean exists = DueTable.TIMERS.find(overlay, id) != null;
-    if (exists) {
-      setStoredTimer(id, null);
+    Item<StoredTimer> timer = findTimerItem(namespace, id);
+    if (timer != null) {
+      setStoredTimer(timer.storedId(), null);
     }
-    return exists;
+    return timer != null;
   }
 
   @Override
   public boolean retryTimer(String id) {
-    StoredTimer timer = DueTable.TIMERS.find(overlay, id);
+    Item<StoredTimer> timer = findTimerItem(namespace, id);
     if (timer != null) {
-      long queueMillis = DueRecords.toQueueMillis(timer.getDueMillis());
-      setStoredTimer(id, timer.toBuilder().setNextAttemptMillis(queueMillis).build());
+      long queueMillis = DueRecords.toQueueMillis(timer.value().getDueMillis());
+      setStoredTimer(
+          timer.storedId(), timer.value().toBuilder().setNextAttemptMillis(queueMillis).build());
     }
     return timer != null;
   }
@@ -103,48 +128,56 @@ class StateTransaction extends StateReader implements Transaction {
 
   @Override
   public <M> boolean enqueue(Outbox<M, ?> outbox, String id, M message) {
-    if (OutboxRecords.findEntry(overlay, outbox.name(), id) != null) {
+    if (!findOutboxItems(outbox, id).isEmpty()) {
       return false;
     }
     byte[] encoded = outbox.messageCodec().encode(message);
     Instant now = getTime();
     var entry =
-        new OutboxEntry(id, outbox.name(), outbox.version(), encoded, now, 0, null, now, "");
+        new OutboxEntry(
+            OUTBOX.toStoredId(namespace, id),
+            outbox.name(),
+            outbox.version(),
+            encoded,
+            now,
+            0,
+            null,
+            now,
+            "");
     putOutboxEntry(entry, DueRecords.toQueueMillis(nowMillis));
     return true;
   }
 
   @Override
   public boolean cancelOutboxEntry(Outbox<?, ?> outbox, String id) {
-    boolean exists = OutboxRecords.findEntry(overlay, outbox.name(), id) != null;
-    if (exists) {
-      removeStoredOutboxEntry(outbox.name(), id);
-    }
-    return exists;
+    return cancelOutboxItems(findOutboxItems(outbox, id));
   }
 
   @Override
   public boolean cancelOutboxEntry(String id) {
-    List<StoredOutboxEntry> entries = OutboxRecords.findEntries(overlay, id);
-    entries.forEach(entry -> removeStoredOutboxEntry(entry.getOutbox(), id));
-    return !entries.isEmpty();
+    return cancelOutboxItems(findOutboxItems(null, id));
+  }
+
+  private boolean cancelOutboxItems(List<Item<StoredOutboxEntry>> items) {
+    items.forEach(item -> removeStoredOutboxEntry(item.value().getOutbox(), item.storedId()));
+    return !items.isEmpty();
   }
 
   @Override
   public boolean retryOutboxEntry(Outbox<?, ?> outbox, String id) {
-    StoredOutboxEntry entry = OutboxRecords.findEntry(overlay, outbox.name(), id);
-    if (entry != null) {
-      putStoredOutboxEntry(id, OutboxTransitions.retryEntry(entry, nowMillis));
-    }
-    return entry != null;
+    return retryOutboxItems(findOutboxItems(outbox, id));
   }
 
   @Override
   public boolean retryOutboxEntry(String id) {
-    List<StoredOutboxEntry> entries = OutboxRecords.findEntries(overlay, id);
-    entries.forEach(
-        entry -> putStoredOutboxEntry(id, OutboxTransitions.retryEntry(entry, nowMillis)));
-    return !entries.isEmpty();
+    return retryOutboxItems(findOutboxItems(null, id));
+  }
+
+  private boolean retryOutboxItems(List<Item<StoredOutboxEntry>> items) {
+    for (Item<StoredOutboxEntry> item : items) {
+      putStoredOutboxEntry(item.storedId(), OutboxTransitions.retryEntry(item.value(), nowMillis));
+    }
+    return !items.isEmpty();
   }
 
   @Override
@@ -154,9 +187,9 @@ class StateTransaction extends StateReader implements Transaction {
   }
 
   /** Removes {@code timer}, whose command is about to run in this transaction. */
-  final void startFiring(Timer timer) {
-    firedTimer = timer;
-    setStoredTimer(timer.id(), null);
+  final void startFiring(String storedId, StoredTimer timer) {
+    firedTimer = DueRecords.decodeTimer(ScheduledItems.toLocalId(storedId), timer);
+    setStoredTimer(storedId, null);
   }
 
   final void putTimer(Timer timer) {
@@ -242,7 +275,7 @@ class StateTransaction extends StateReader implements Transaction {
     }
   }
 
-  private static byte[] checkValueSize(String subject, byte[] value) {
+  static byte[] checkValueSize(String subject, byte[] value) {
     checkSize(subject, value.length, Limits.MAX_VALUE_BYTES);
     return value;
   }

@@ -2,13 +2,15 @@ package io.orgledger.internal.execution;
 
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Limits;
+import io.orgledger.api.Namespace;
 import io.orgledger.api.RejectedException;
 import io.orgledger.internal.base.Text;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The namespaces within a key's sorted map. The library's entries start with U+0000 and a letter
- * below {@code u}. An application's name is stored unchanged, unless it is empty or starts with
- * U+0000: then it gets the prefix {@link #ESCAPE}, which preserves the order.
+ * The regions of a key's sorted map. Each prefix is U+0000 and a letter up to {@code u}. An
+ * application's name has no prefix, unless it starts with U+0000 or is {@linkplain Format1Entries
+ * contested}. {@link #ESCAPE} is the last prefix, so it preserves the order of such names.
  */
 final class StoredNames {
   /** The content hash of the import that created the key. It survives a clear. */
@@ -24,21 +26,69 @@ final class StoredNames {
   static final String OUTBOX_PREFIX = "\0o";
   static final String TIMER_PREFIX = "\0t";
 
+  static final Namespace LEDGER = new Namespace("ledger");
+
+  /** Short, because the name of a meter goes to the log with every event. */
+  static final String LEDGER_PREFIX = "\0l";
+
+  /** Followed by the name of any other namespace, and a slash. */
+  static final String NAMESPACE_PREFIX = "\0n";
+
+  /** The application's entries with contested names. */
+  static final String CONTESTED_PREFIX = "\0r";
+
   private static final String ESCAPE = "\0u";
 
   private StoredNames() {}
 
-  static String encodeEntryName(String name) {
+  /** Validates {@code name}; a null {@code namespace} is the application's. */
+  static String encodeEntryName(@Nullable Namespace namespace, String name) {
+    checkName("entry name", name);
+    if (namespace == null) {
+      return Format1Entries.isContested(name)
+          ? CONTESTED_PREFIX.concat(name)
+          : escapeName(checkUnqualified("entry name", name));
+    }
+    return Format1Entries.isUsageHistory(name) && namespace.equals(LEDGER)
+        ? name
+        : getEntryPrefix(namespace).concat(name);
+  }
+
+  static String getEntryPrefix(@Nullable Namespace namespace) {
+    if (namespace == null) {
+      return CONTESTED_PREFIX;
+    }
+    return namespace.equals(LEDGER) ? LEDGER_PREFIX : NAMESPACE_PREFIX + namespace.name() + "/";
+  }
+
+  /** Returns the qualified name of an entry under the prefix of a namespace. */
+  static String toQualifiedName(String storedName) {
+    return storedName.startsWith(LEDGER_PREFIX)
+        ? LEDGER.qualifyName(storedName.substring(LEDGER_PREFIX.length()))
+        : Namespace.QUALIFIER_PREFIX + storedName.substring(NAMESPACE_PREFIX.length());
+  }
+
+  /** Rejects a name of the application that an export could not tell from a namespace's. */
+  static String checkUnqualified(String parameter, String name) {
+    if (name.startsWith(Namespace.QUALIFIER_PREFIX)) {
+      throw new RejectedException(
+          ErrorCodes.INVALID, parameter + " must not start with U+0000 and \"orgledger/\"");
+    }
+    return name;
+  }
+
+  static String escapeName(String name) {
     return name.isEmpty() || name.charAt(0) == 0 ? ESCAPE + name : name;
   }
 
-  static String decodeEntryName(String storedName) {
+  static String unescapeName(String storedName) {
     return storedName.charAt(0) == 0 ? storedName.substring(ESCAPE.length()) : storedName;
   }
 
   /** Returns the lowest name above all that start with one of the prefixes of this class. */
   static String getPrefixEnd(String prefix) {
-    return "\0" + (char) (prefix.charAt(1) + 1);
+    int lastIndex = prefix.length() - 1;
+    return prefix.substring(0, lastIndex) + (char) (prefix.charAt(lastIndex) + 1);
   }
 
   /** Returns {@code name}, or rejects the request if it is malformed or too long. */

@@ -49,7 +49,7 @@ final class TimerRunner {
               + ": "
               + OperationTable.describeUnsupported(timer.getCommand(), timer.getCommandVersion());
     } else {
-      transaction.startFiring(DueRecords.decodeTimer(id, timer));
+      transaction.startFiring(id, timer);
       try {
         if (Writes.applyCommand(command, transaction, timer.getInput(), null, pins) == null) {
           return false;

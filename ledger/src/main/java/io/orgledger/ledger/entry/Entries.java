@@ -1,5 +1,8 @@
 package io.orgledger.ledger.entry;
 
+import static io.orgledger.ledger.storage.LedgerOperations.NAMESPACE;
+import static io.orgledger.ledger.storage.LedgerOperations.newQuery;
+
 import io.orgledger.api.Codec;
 import io.orgledger.api.Empty;
 import io.orgledger.api.Entry;
@@ -19,27 +22,31 @@ import org.jspecify.annotations.Nullable;
 /** Reads and stores the application's entries: JSON values by name. */
 public final class Entries {
   public static final Query<String, ApplicationEntry> GET =
-      Query.of("entry.get", 1, Codec.STRING, Codecs.APPLICATION_ENTRY, Entries::getEntry);
+      newQuery("entry.get", 1, Codec.STRING, Codecs.APPLICATION_ENTRY, Entries::getEntry);
 
   /** Lists the entries with a prefix, in code point order. */
   public static final Query<PageRequest, Page> LIST =
-      Query.of("entry.list", 1, Codecs.PAGE_REQUEST, Codecs.PAGE, Entries::listEntries);
+      newQuery("entry.list", 1, Codecs.PAGE_REQUEST, Codecs.PAGE, Entries::listEntries);
 
   /** Returns all entries of one version. For a store read: it has no limit on the size. */
   public static final Query<Empty, Page> READ_ALL =
-      Query.of("entry.all", 1, Codec.EMPTY, Codecs.PAGE, (view, none) -> readAllEntries(view));
+      newQuery("entry.all", 1, Codec.EMPTY, Codecs.PAGE, (view, none) -> readAllEntries(view));
 
   private Entries() {}
 
   /** Sets the entry {@code name} to {@code valueJson}, which must be one valid JSON value. */
   public static void putEntry(Transaction transaction, String name, String valueJson) {
-    transaction.put(
-        EntryNames.ofApplicationEntry(name),
-        Codecs.APPLICATION_ENTRY,
-        ApplicationEntry.newBuilder()
-            .setValueJson(valueJson)
-            .setVersion(transaction.getVersion())
-            .build());
+    transaction.runInNamespace(
+        NAMESPACE,
+        () -> {
+          transaction.put(
+              EntryNames.ofApplicationEntry(name),
+              Codecs.APPLICATION_ENTRY,
+              ApplicationEntry.newBuilder()
+                  .setValueJson(valueJson)
+                  .setVersion(transaction.getVersion())
+                  .build());
+        });
   }
 
   /** Returns the stored form of an entry, which has no name. */

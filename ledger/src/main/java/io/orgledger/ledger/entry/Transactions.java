@@ -1,5 +1,7 @@
 package io.orgledger.ledger.entry;
 
+import static io.orgledger.ledger.storage.LedgerOperations.newCommand;
+
 import io.orgledger.api.Command;
 import io.orgledger.api.Limits;
 import io.orgledger.api.RejectedException;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class Transactions {
   /** Checks all conditions, then applies the operations in order; or changes nothing. */
   public static final Command<TransactionRequest, TransactionResult> APPLY =
-      Command.of(
+      newCommand(
           "transaction",
           1,
           Codecs.of(TransactionRequest::parseFrom),

@@ -3,6 +3,7 @@ package io.orgledger.ledger.invoice;
 import static io.orgledger.ledger.invoice.InvoiceStore.editInvoice;
 import static io.orgledger.ledger.invoice.InvoiceStore.newStatusError;
 import static io.orgledger.ledger.invoice.InvoiceStore.putInvoice;
+import static io.orgledger.ledger.storage.LedgerOperations.newCompletion;
 
 import io.orgledger.api.Outbox;
 import io.orgledger.api.RejectedException;
@@ -30,8 +31,8 @@ final class InvoiceCollection {
               "collect",
               Deliveries.WEBHOOK_CODEC,
               Codecs.of(CollectionAnswer::parseFrom),
-              InvoiceCollection::applyAnswer)
-          .withLateCompletion(InvoiceCollection::applyLateAnswer);
+              newCompletion(InvoiceCollection::applyAnswer))
+          .withLateCompletion(newCompletion(InvoiceCollection::applyLateAnswer));
 
   private InvoiceCollection() {}
 

@@ -2,6 +2,9 @@ package io.orgledger.ledger.invoice;
 
 import static io.orgledger.ledger.invoice.InvoiceStore.editInvoice;
 import static io.orgledger.ledger.invoice.InvoiceStore.putInvoice;
+import static io.orgledger.ledger.storage.LedgerOperations.NAMESPACE;
+import static io.orgledger.ledger.storage.LedgerOperations.newCommand;
+import static io.orgledger.ledger.storage.LedgerOperations.newQuery;
 
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
@@ -42,7 +45,7 @@ public final class Invoices {
       InvoiceCollection.OUTBOX;
 
   public static final Command<InvoiceRequest, Invoice> CREATE =
-      Command.of(
+      newCommand(
           "invoice.create",
           1,
           Codecs.of(InvoiceRequest::parseFrom),
@@ -76,7 +79,7 @@ public final class Invoices {
    * is refused while an attempt is in flight.
    */
   public static final Command<Settlement, Invoice> SETTLE =
-      Command.of(
+      newCommand(
           "invoice.settle",
           1,
           Codecs.of(Settlement::parseFrom),
@@ -84,11 +87,11 @@ public final class Invoices {
           InvoiceCollection::settleInvoice);
 
   public static final Query<String, Invoice> GET =
-      Query.of("invoice.get", 1, Codec.STRING, Codecs.INVOICE, InvoiceStore::getInvoice);
+      newQuery("invoice.get", 1, Codec.STRING, Codecs.INVOICE, InvoiceStore::getInvoice);
 
   /** Lists invoices, newest first. */
   public static final Query<PageRequest, Page> LIST =
-      Query.of("invoice.list", 1, Codecs.PAGE_REQUEST, Codecs.PAGE, Invoices::listInvoices);
+      newQuery("invoice.list", 1, Codecs.PAGE_REQUEST, Codecs.PAGE, Invoices::listInvoices);
 
   private Invoices() {}
 
@@ -99,35 +102,44 @@ public final class Invoices {
       long number,
       Status status,
       long createdAtMillis) {
-    InvoiceDraft.checkRequest(request);
-    checkNumber("number", number);
-    Rejections.checkUnique(!hasInvoice(transaction, request.getId()), "invoice", request.getId());
-    Rejections.checkUnique(
-        transaction.get(EntryNames.ofInvoice(number)) == null,
-        "invoice number",
-        Long.toString(number));
-    transaction.put(EntryNames.ofInvoiceId(request.getId()), Codec.LONG, number);
-    long lastNumber = Math.max(number, transaction.getLong(EntryNames.LAST_INVOICE_NUMBER));
-    transaction.put(EntryNames.LAST_INVOICE_NUMBER, Codec.LONG, lastNumber);
-    return putInvoice(
-        transaction,
-        InvoiceDraft.buildInvoice(transaction, request)
-            .setNumber(number)
-            .setStatus(status)
-            .setCreatedAtMillis(createdAtMillis));
+    return transaction.callInNamespace(
+        NAMESPACE,
+        () -> {
+          InvoiceDraft.checkRequest(request);
+          checkNumber("number", number);
+          Rejections.checkUnique(
+              !hasInvoice(transaction, request.getId()), "invoice", request.getId());
+          Rejections.checkUnique(
+              transaction.get(EntryNames.ofInvoice(number)) == null,
+              "invoice number",
+              Long.toString(number));
+          transaction.put(EntryNames.ofInvoiceId(request.getId()), Codec.LONG, number);
+          long lastNumber = Math.max(number, transaction.getLong(EntryNames.LAST_INVOICE_NUMBER));
+          transaction.put(EntryNames.LAST_INVOICE_NUMBER, Codec.LONG, lastNumber);
+          return putInvoice(
+              transaction,
+              InvoiceDraft.buildInvoice(transaction, request)
+                  .setNumber(number)
+                  .setStatus(status)
+                  .setCreatedAtMillis(createdAtMillis));
+        });
   }
 
   /** Sets the number of the next invoice. Call it after the last {@link #importInvoice}. */
   public static void importNextNumber(Transaction transaction, long nextNumber) {
-    checkNumber("next_invoice_number", nextNumber);
-    long lastNumber = transaction.getLong(EntryNames.LAST_INVOICE_NUMBER);
-    if (nextNumber <= lastNumber) {
-      throw new InvalidInputException(
-          "next_invoice_number",
-          "exceed the highest invoice number " + lastNumber,
-          Long.toString(nextNumber));
-    }
-    transaction.put(EntryNames.LAST_INVOICE_NUMBER, Codec.LONG, nextNumber - 1);
+    transaction.runInNamespace(
+        NAMESPACE,
+        () -> {
+          checkNumber("next_invoice_number", nextNumber);
+          long lastNumber = transaction.getLong(EntryNames.LAST_INVOICE_NUMBER);
+          if (nextNumber <= lastNumber) {
+            throw new InvalidInputException(
+                "next_invoice_number",
+                "exceed the highest invoice number " + lastNumber,
+                Long.toString(nextNumber));
+          }
+          transaction.put(EntryNames.LAST_INVOICE_NUMBER, Codec.LONG, nextNumber - 1);
+        });
   }
 
   private static void checkNumber(String field, long number) {
@@ -137,7 +149,7 @@ public final class Invoices {
   }
 
   public static boolean hasInvoice(StateView view, String id) {
-    return view.getLong(EntryNames.ofInvoiceId(id)) != 0;
+    return view.callInNamespace(NAMESPACE, () -> view.getLong(EntryNames.ofInvoiceId(id)) != 0);
   }
 
   /** Returns the name of {@code status} in the HTTP API and in messages. */
@@ -147,7 +159,7 @@ public final class Invoices {
 
   private static Command<String, Invoice> newOpenInvoiceCommand(
       String name, BiFunction<Transaction, Invoice.Builder, Invoice> function) {
-    return Command.of(
+    return newCommand(
         name,
         1,
         Codec.STRING,

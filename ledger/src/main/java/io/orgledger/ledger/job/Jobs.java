@@ -1,5 +1,9 @@
 package io.orgledger.ledger.job;
 
+import static io.orgledger.ledger.storage.LedgerOperations.NAMESPACE;
+import static io.orgledger.ledger.storage.LedgerOperations.newCommand;
+import static io.orgledger.ledger.storage.LedgerOperations.newQuery;
+
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
@@ -45,26 +49,26 @@ public final class Jobs {
 
   /** Creates or replaces a job. Repeating the definition of a job does not run it again. */
   public static final Command<JobDefinition, Job> PUT =
-      Command.of("job.put", 1, Codecs.of(JobDefinition::parseFrom), Codecs.JOB, Jobs::putJob);
+      newCommand("job.put", 1, Codecs.of(JobDefinition::parseFrom), Codecs.JOB, Jobs::putJob);
 
   public static final Command<String, Job> CANCEL =
-      Command.of("job.cancel", 1, Codec.STRING, Codecs.JOB, Jobs::cancelJob);
+      newCommand("job.cancel", 1, Codec.STRING, Codecs.JOB, Jobs::cancelJob);
 
   /** Ends the backoff of a failed job. */
   public static final Command<String, Job> RETRY =
-      Command.of("job.retry", 1, Codec.STRING, Codecs.JOB, Jobs::retryJob);
+      newCommand("job.retry", 1, Codec.STRING, Codecs.JOB, Jobs::retryJob);
 
   /** The command of every job's timer. A request cannot run it. */
   public static final Command<Empty, Empty> FIRE =
-      Command.of(
+      newCommand(
           "job.fire", 1, Codec.EMPTY, Codec.EMPTY, (transaction, none) -> fireJob(transaction));
 
   public static final Query<String, Job> GET =
-      Query.of(
+      newQuery(
           "job.get", 1, Codec.STRING, Codecs.JOB, (view, id) -> addStatus(view, getJob(view, id)));
 
   public static final Query<PageRequest, Page> LIST =
-      Query.of("job.list", 1, Codecs.PAGE_REQUEST, Codecs.PAGE, Jobs::listJobs);
+      newQuery("job.list", 1, Codecs.PAGE_REQUEST, Codecs.PAGE, Jobs::listJobs);
 
   /** Missed runs of one job are this far apart, so catching up leaves room for live writes. */
   private static final Duration CATCH_UP_INTERVAL = Duration.ofMillis(100);
@@ -83,17 +87,21 @@ public final class Jobs {
    */
   public static void importJob(
       Transaction transaction, JobDefinition definition, @Nullable Instant nextRun) {
-    String id = definition.getId();
-    Rejections.checkUnique(transaction.get(EntryNames.ofJob(id)) == null, "job", id);
-    if (nextRun != null && !definition.hasCron()) {
-      throw new InvalidInputException("next_run_at requires cron");
-    }
-    Instant now = transaction.getTime();
-    scheduleRun(
-        transaction,
-        Job.newBuilder().setDefinition(definition).setUpdatedAtMillis(now.toEpochMilli()),
-        getValidatedFirstRun(definition, nextRun == null ? now : nextRun.minusSeconds(1)),
-        now);
+    transaction.runInNamespace(
+        NAMESPACE,
+        () -> {
+          String id = definition.getId();
+          Rejections.checkUnique(transaction.get(EntryNames.ofJob(id)) == null, "job", id);
+          if (nextRun != null && !definition.hasCron()) {
+            throw new InvalidInputException("next_run_at requires cron");
+          }
+          Instant now = transaction.getTime();
+          scheduleRun(
+              transaction,
+              Job.newBuilder().setDefinition(definition).setUpdatedAtMillis(now.toEpochMilli()),
+              getValidatedFirstRun(definition, nextRun == null ? now : nextRun.minusSeconds(1)),
+              now);
+        });
   }
 
   private static Instant getValidatedFirstRun(JobDefinition definition, Instant now) {

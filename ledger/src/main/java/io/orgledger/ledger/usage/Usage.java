@@ -1,5 +1,9 @@
 package io.orgledger.ledger.usage;
 
+import static io.orgledger.ledger.storage.LedgerOperations.NAMESPACE;
+import static io.orgledger.ledger.storage.LedgerOperations.newCommand;
+import static io.orgledger.ledger.storage.LedgerOperations.newQuery;
+
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
@@ -28,11 +32,11 @@ public final class Usage {
 
   /** Adds one event to its meter. Build the write with {@link #newWrite}. */
   public static final Command<UsageEvent, Empty> RECORD =
-      Command.of("usage", 1, UsageEvent.CODEC, Codec.EMPTY, Usage::recordEvent);
+      newCommand("usage", 1, UsageEvent.CODEC, Codec.EMPTY, Usage::recordEvent);
 
   /** Reads the totals of all meters. */
   public static final Query<Empty, UsageReport> READ =
-      Query.of("usage.read", 1, Codec.EMPTY, UsageReport.CODEC, (view, none) -> readReport(view));
+      newQuery("usage.read", 1, Codec.EMPTY, UsageReport.CODEC, (view, none) -> readReport(view));
 
   private Usage() {}
 
@@ -44,15 +48,19 @@ public final class Usage {
   /** Creates {@code meter} with {@code total}, of which the events {@code unbilled} are a part. */
   public static void importMeter(
       Transaction transaction, String meter, BigDecimal total, List<UsageEvent> unbilled) {
-    String name = EntryNames.ofMeter(Identifiers.checkIdentifier("a meter", meter));
-    Rejections.checkUnique(transaction.get(name) == null, "meter", meter);
-    countNewMeter(transaction);
-    BigDecimal billed = total;
-    for (UsageEvent event : unbilled) {
-      billed = billed.subtract(event.quantity());
-    }
-    transaction.put(name, new MeterEntry(billed).encode());
-    unbilled.forEach(event -> recordEvent(transaction, event));
+    transaction.runInNamespace(
+        NAMESPACE,
+        () -> {
+          String name = EntryNames.ofMeter(Identifiers.checkIdentifier("a meter", meter));
+          Rejections.checkUnique(transaction.get(name) == null, "meter", meter);
+          countNewMeter(transaction);
+          BigDecimal billed = total;
+          for (UsageEvent event : unbilled) {
+            billed = billed.subtract(event.quantity());
+          }
+          transaction.put(name, new MeterEntry(billed).encode());
+          unbilled.forEach(event -> recordEvent(transaction, event));
+        });
   }
 
   /** Decodes the value of an entry named by {@link EntryNames#ofMeter}. */

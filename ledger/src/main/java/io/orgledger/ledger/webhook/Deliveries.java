@@ -1,5 +1,7 @@
 package io.orgledger.ledger.webhook;
 
+import static io.orgledger.ledger.storage.LedgerOperations.newCommand;
+import static io.orgledger.ledger.storage.LedgerOperations.newQuery;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.orgledger.api.Codec;
@@ -33,14 +35,14 @@ public final class Deliveries {
 
   /** Makes a webhook due now, with the same id. A parked one gets another 20 hours. */
   public static final Command<String, Delivery> RETRY =
-      Command.of("delivery.retry", 1, Codec.STRING, DELIVERY_CODEC, Deliveries::retryDelivery);
+      newCommand("delivery.retry", 1, Codec.STRING, DELIVERY_CODEC, Deliveries::retryDelivery);
 
   /** Gives up a job's webhook. A collection is ended by {@code Invoices.SETTLE} instead. */
   public static final Command<String, Delivery> CANCEL =
-      Command.of("delivery.cancel", 1, Codec.STRING, DELIVERY_CODEC, Deliveries::cancelDelivery);
+      newCommand("delivery.cancel", 1, Codec.STRING, DELIVERY_CODEC, Deliveries::cancelDelivery);
 
   public static final Query<PageRequest, Page> LIST =
-      Query.of("delivery.list", 1, Codecs.PAGE_REQUEST, Codecs.PAGE, Deliveries::listDeliveries);
+      newQuery("delivery.list", 1, Codecs.PAGE_REQUEST, Codecs.PAGE, Deliveries::listDeliveries);
 
   private Deliveries() {}
 

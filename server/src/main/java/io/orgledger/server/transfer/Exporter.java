@@ -26,9 +26,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Exports all organizations to one file. The output is {@code FILE.partial} until the listing has
- * ended, so an interrupted export cannot be mistaken for a backup.
+ * ended and the manifest is written, so an interrupted export cannot be mistaken for a backup.
  */
 public final class Exporter {
+  static final String PARTIAL_SUFFIX = ".partial";
+
   private final StoreReader reader;
   private final int concurrency;
   private final int pageSize;
@@ -48,7 +50,7 @@ public final class Exporter {
     this.pageSize = pageSize;
     this.listener = listener;
     this.file = file.toAbsolutePath();
-    partialFile = Path.of(this.file + ".partial");
+    partialFile = Path.of(this.file + PARTIAL_SUFFIX);
     checkpointFile = Path.of(this.file + ".checkpoint");
   }
 
@@ -66,7 +68,8 @@ public final class Exporter {
       ExportCheckpoint start =
           resume
               ? readCheckpoint(source, channel.size())
-              : new ExportCheckpoint(source, null, 0, new Totals(Count.EXPORTED_ORGS));
+              : new ExportCheckpoint(
+                  source, null, 0, new Totals(Count.EXPORTED_ORGS), Manifest.EMPTY);
       start.writeFile(checkpointFile);
       channel.truncate(start.byteCount()).position(start.byteCount());
       exportPages(start, channel);
@@ -100,23 +103,28 @@ public final class Exporter {
 
   private void exportPages(ExportCheckpoint start, FileChannel channel)
       throws IOException, InterruptedException {
-    OutputStream output = new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 20);
+    OutputStream stream = new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 20);
+    ExportOutput output = new ExportOutput(stream, start.manifest());
     CompletableFuture<KeyPage> nextPage = reader.listKeys(start.cursor(), pageSize);
     while (nextPage != null) {
       KeyPage page = nextPage.join();
       String cursor = page.nextCursor();
       nextPage = cursor == null ? null : reader.listKeys(cursor, pageSize);
       exportOrgs(page.keys(), output, start.totals());
-      output.flush();
+      if (cursor == null) {
+        stream.write(output.getManifest().formatLine(start.totals()));
+      }
+      stream.flush();
       channel.force(/* metaData= */ true);
       if (cursor != null) {
-        new ExportCheckpoint(start.source(), cursor, channel.position(), start.totals())
+        new ExportCheckpoint(
+                start.source(), cursor, channel.position(), start.totals(), output.getManifest())
             .writeFile(checkpointFile);
       }
     }
   }
 
-  private void exportOrgs(List<String> orgs, OutputStream output, Totals totals)
+  private void exportOrgs(List<String> orgs, ExportOutput output, Totals totals)
       throws IOException, InterruptedException {
     int startedCount = 0;
     for (int finishedCount = 0; finishedCount < orgs.size(); finishedCount++) {
@@ -128,7 +136,7 @@ public final class Exporter {
         if (scan.failure() == null) {
           totals.addTotals(spool.writeLines(output));
         } else {
-          reportFailure(scan.org(), scan.failure());
+          reportFailure(scan.org(), scan.failure(), output);
           totals.addCount(Count.UNREADABLE_ORGS, 1);
         }
       }
@@ -146,7 +154,8 @@ public final class Exporter {
   }
 
   /** Damage to one organization must not prevent a backup of the others; an outage ends the run. */
-  private void reportFailure(String org, Throwable failure) throws IOException {
+  private void reportFailure(String org, Throwable failure, ExportOutput output)
+      throws IOException {
     Throwable cause =
         failure instanceof CompletionException
             ? Objects.requireNonNull(failure.getCause())
@@ -157,5 +166,6 @@ public final class Exporter {
       throw new IOException(cause.getMessage() + "; continue with --resume", cause);
     }
     listener.onProblem("org " + InvalidInputException.quoteText(org) + ": " + cause.getMessage());
+    output.writeLine(SnapshotFormat.formatUnreadableLine(org, String.valueOf(cause.getMessage())));
   }
 }

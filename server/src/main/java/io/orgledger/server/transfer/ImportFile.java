@@ -2,6 +2,7 @@ package io.orgledger.server.transfer;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.orgledger.ledger.value.InvalidInputException;
+import io.orgledger.server.json.JsonFields;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,40 +18,88 @@ import java.util.stream.LongStream;
  */
 final class ImportFile {
   private final Path file;
-  private final Consumer<String> onBadLine;
-  private final List<Part> parts = new ArrayList<>();
+  private final Set<Long> repeatedOrgs = new HashSet<>();
+  private final List<String> manifestProblems = new ArrayList<>();
+  private final ExportVerifier verifier = new ExportVerifier(manifestProblems::add);
+  private boolean validLineFound;
 
-  ImportFile(Path file, Consumer<String> onBadLine) {
+  /** Reads {@code file} once, for what depends on all of its lines. */
+  ImportFile(Path file) throws IOException {
     this.file = file;
-    this.onBadLine = onBadLine;
+    // Sorts hashes, which take 16 MB for 2 million organizations.
+    LongStream.Builder builder = LongStream.builder();
+    readParts(
+        reportedInSecondPass -> {},
+        part -> {
+          validLineFound = true;
+          verifier.addLine(part);
+          if (part.kind() != Part.Kind.MANIFEST && part.number() == 1) {
+            builder.add(hashOrg(part.org()));
+          }
+        });
+    verifier.finishFile();
+    if (hasFormat1Lines() && file.toString().endsWith(Exporter.PARTIAL_SUFFIX)) {
+      manifestProblems.add("the file's name is that of an interrupted export");
+    }
+    long[] hashes = builder.build().sorted().toArray();
+    for (int index = 1; index < hashes.length; index++) {
+      if (hashes[index] == hashes[index - 1]) {
+        repeatedOrgs.add(hashes[index]);
+      }
+    }
+  }
+
+  Path getPath() {
+    return file;
+  }
+
+  boolean hasValidLine() {
+    return validLineFound;
+  }
+
+  boolean isExport() {
+    return verifier.isExport();
+  }
+
+  boolean hasFormat1Lines() {
+    return verifier.hasFormat1Lines();
   }
 
   /** Passes the parts of each organization to {@code onOrg}, in the order of the file. */
-  void readOrgs(Consumer<List<Part>> onOrg) throws IOException {
-    Set<Long> repeatedOrgs = findRepeatedOrgs();
+  void readOrgs(Consumer<String> onBadLine, Consumer<List<Part>> onOrg) throws IOException {
+    List<Part> parts = new ArrayList<>();
     readParts(
         onBadLine,
         part -> {
-          if (repeatedOrgs.contains(hashOrg(part.org()))) {
+          if (part.kind() == Part.Kind.MANIFEST) {
+            discardParts(parts, onBadLine);
+          } else if (part.kind() == Part.Kind.UNREADABLE) {
+            onBadLine.accept(
+                part.formatProblem(
+                    "the export is incomplete, because it could not read this organization: "
+                        + JsonFields.parseObject(part.json())
+                            .getText(SnapshotFormat.UNREADABLE_MEMBER)));
+          } else if (repeatedOrgs.contains(hashOrg(part.org()))) {
             onBadLine.accept(
                 part.formatProblem(
                     "the organization starts on several lines; merge them, or number them with part and more"));
-          } else if (addPart(part) && !part.hasMore()) {
+          } else if (addPart(parts, part, onBadLine) && !part.hasMore()) {
             onOrg.accept(List.copyOf(parts));
             parts.clear();
           }
         });
-    discardParts();
+    discardParts(parts, onBadLine);
+    manifestProblems.forEach(onBadLine);
   }
 
   static long hashOrg(String org) {
     return Hashing.xxh3_64().hashCharsToLong(org);
   }
 
-  private boolean addPart(Part part) {
+  private static boolean addPart(List<Part> parts, Part part, Consumer<String> onBadLine) {
     if (!parts.isEmpty()
         && (part.number() != parts.size() + 1 || !part.org().equals(parts.get(0).org()))) {
-      discardParts();
+      discardParts(parts, onBadLine);
     }
     if (part.number() != parts.size() + 1) {
       onBadLine.accept(
@@ -61,7 +110,7 @@ final class ImportFile {
     return true;
   }
 
-  private void discardParts() {
+  private static void discardParts(List<Part> parts, Consumer<String> onBadLine) {
     if (!parts.isEmpty()) {
       onBadLine.accept(
           parts
@@ -69,26 +118,6 @@ final class ImportFile {
               .formatProblem("more is true, but part " + (parts.size() + 1) + " does not follow"));
       parts.clear();
     }
-  }
-
-  /** Sorts hashes, which take 16 MB for 2 million organizations. */
-  private Set<Long> findRepeatedOrgs() throws IOException {
-    LongStream.Builder builder = LongStream.builder();
-    readParts(
-        reportedInSecondPass -> {},
-        part -> {
-          if (part.number() == 1) {
-            builder.add(hashOrg(part.org()));
-          }
-        });
-    long[] hashes = builder.build().sorted().toArray();
-    Set<Long> repeated = new HashSet<>();
-    for (int index = 1; index < hashes.length; index++) {
-      if (hashes[index] == hashes[index - 1]) {
-        repeated.add(hashes[index]);
-      }
-    }
-    return repeated;
   }
 
   private void readParts(Consumer<String> onError, Consumer<Part> onPart) throws IOException {

@@ -1,160 +1,90 @@
 package io.orgledger.server.transfer;
 
-import io.orgledger.api.Entry;
-import io.orgledger.api.ImportTransaction;
-import io.orgledger.api.NameRange;
 import io.orgledger.api.OrgledgerException;
+import io.orgledger.api.StoreAccessSettings;
+import io.orgledger.api.StoreLocation;
 import io.orgledger.api.StoreWriter;
-import io.orgledger.api.StoreWriter.ImportStatus;
-import io.orgledger.server.json.JsonFields;
-import io.orgledger.server.transfer.Totals.Count;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Imports one file. It keeps no checkpoint: the store records what was imported, so running it
- * again resumes it.
+ * Imports a file. It keeps no checkpoint: the store records what was imported, so running it again
+ * resumes it.
  */
 public final class Importer {
-  private static final int MAX_IN_FLIGHT_BYTES = 64 << 20;
-  private static final int SCAN_BATCH_SIZE = 4096;
-
-  private final StoreWriter writer;
-  private final int concurrency;
-  private final boolean dryRun;
+  private final StoreAccessSettings settings;
   private final TransferListener listener;
-  private final Semaphore inFlightBytes = new Semaphore(MAX_IN_FLIGHT_BYTES);
-  private final AtomicLong processedCount = new AtomicLong();
-  private final Totals totals =
-      new Totals(
-          Count.CREATED_ORGS, Count.ALREADY_IMPORTED_ORGS, Count.CONFLICTING_ORGS, Count.BAD_LINES);
-  private volatile @Nullable OrgledgerException storeFailure;
 
-  /** Aborts an organization's import before anything is written. */
-  private static final class Abort extends RuntimeException {
-    private static final long serialVersionUID = 1;
-
-    /** {@code problem} is null if the organization is valid, in a dry run. */
-    Abort(@Nullable String problem) {
-      super(problem, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
-    }
+  public Importer(StoreAccessSettings settings, TransferListener listener) {
+    this.settings = settings;
+    this.listener = listener;
   }
 
-  /** With {@code dryRun}, validates and sums the organizations without reading or writing them. */
-  public Importer(StoreWriter writer, int concurrency, boolean dryRun, TransferListener listener) {
-    this.writer = writer;
-    this.concurrency = concurrency;
-    this.dryRun = dryRun;
-    this.listener = listener;
+  /** Validates and sums the organizations of {@code path}, without a store. */
+  public Totals checkFile(Path path) throws IOException {
+    return checkOrgs(openFile(path));
   }
 
   /**
    * Returns the totals of the organizations that this or an earlier run has imported.
    *
+   * @param incompleteAllowed whether to import the intact organizations of a damaged export
+   * @throws IOException if the file is such an export otherwise; the store is then untouched
    * @throws OrgledgerException if the store stops answering
    */
-  public Totals importFile(Path file) throws IOException {
-    new ImportFile(file, problem -> reportProblem(Count.BAD_LINES, problem))
-        .readOrgs(this::startImport);
-    acquireBytes(MAX_IN_FLIGHT_BYTES);
-    if (processedCount.get() == 0 && totals.isComplete()) {
-      throw new IOException(file + " has no organization");
+  public Totals importFile(Path path, StoreLocation location, boolean incompleteAllowed)
+      throws IOException {
+    ImportFile file = openFile(path);
+    if (!file.hasValidLine()) {
+      return checkOrgs(file);
     }
-    return totals;
-  }
-
-  private void startImport(List<Part> parts) {
-    long byteCount = parts.stream().mapToLong(part -> part.json().length).sum();
-    int permits =
-        (int) Math.min(MAX_IN_FLIGHT_BYTES, Math.max(byteCount, MAX_IN_FLIGHT_BYTES / concurrency));
-    acquireBytes(permits);
-    Part first = parts.get(0);
-    Totals orgTotals = new Totals();
-    var unused =
-        writer
-            .importKey(first.org(), transaction -> applyParts(parts, transaction, orgTotals))
-            .whenComplete(
-                (status, failure) -> {
-                  try {
-                    recordOutcome(first, orgTotals, status, failure);
-                    listener.onProgress(processedCount.incrementAndGet());
-                  } finally {
-                    inFlightBytes.release(permits);
-                  }
-                });
-  }
-
-  private void acquireBytes(int byteCount) {
-    inFlightBytes.acquireUninterruptibly(byteCount);
-    OrgledgerException failure = storeFailure;
-    if (failure != null) {
-      throw new OrgledgerException(
-          failure.getReason(),
-          failure.getMessage() + "; run the same import again to resume it",
-          failure);
+    if (file.isExport() && !incompleteAllowed && !isIntact(file)) {
+      throw new IOException(
+          path
+              + " is a damaged or incomplete export, so nothing was imported;"
+              + " --allow-incomplete imports its intact organizations");
+    }
+    try (StoreWriter writer = StoreWriter.open(location, settings)) {
+      return new ImportPass(writer, settings.concurrency(), /* dryRun= */ false, listener)
+          .importOrgs(file);
     }
   }
 
-  private void applyParts(List<Part> parts, ImportTransaction transaction, Totals orgTotals) {
-    MigrationFormat migration = new MigrationFormat(transaction, orgTotals);
-    for (Part part : parts) {
-      try {
-        JsonFields line = JsonFields.parseObject(part.json());
-        if (line.has("snapshot")) {
-          SnapshotFormat.applyLine(line, transaction, orgTotals);
-        } else {
-          migration.applyLine(line, !part.hasMore());
-        }
-      } catch (RuntimeException e) {
-        throw new Abort(part.formatProblem(e.getMessage()));
+  private ImportFile openFile(Path path) throws IOException {
+    ImportFile file = new ImportFile(path);
+    if (file.hasFormat1Lines()) {
+      listener.onProblem(
+          "warning: an export of format 1 has no checksums and no manifest, so missing lines and"
+              + " some damage cannot be detected; compare the totals with those of the export");
+    }
+    return file;
+  }
+
+  private boolean isIntact(ImportFile file) throws IOException {
+    if (file.hasFormat1Lines()) {
+      return checkOrgs(file).isComplete();
+    }
+    // The checksums prove the content, so no state needs to be built.
+    AtomicBoolean intact = new AtomicBoolean(true);
+    file.readOrgs(
+        problem -> {
+          intact.set(false);
+          listener.onProblem(problem);
+        },
+        parts -> {});
+    return intact.get();
+  }
+
+  private Totals checkOrgs(ImportFile file) throws IOException {
+    try (StoreWriter writer = StoreWriter.openDryRun(settings)) {
+      Totals totals =
+          new ImportPass(writer, settings.concurrency(), /* dryRun= */ true, listener)
+              .importOrgs(file);
+      if (!file.hasValidLine() && totals.isComplete()) {
+        throw new IOException(file.getPath() + " has no organization");
       }
+      return totals;
     }
-    List<Entry> batch = transaction.scan(NameRange.ALL, SCAN_BATCH_SIZE);
-    while (!batch.isEmpty()) {
-      batch.forEach(orgTotals::addEntry);
-      batch =
-          transaction.scan(
-              NameRange.ALL.after(batch.get(batch.size() - 1).name()), SCAN_BATCH_SIZE);
-    }
-    if (dryRun) {
-      throw new Abort(null);
-    }
-  }
-
-  private void recordOutcome(
-      Part first, Totals orgTotals, @Nullable ImportStatus status, @Nullable Throwable failure) {
-    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-    if (status == ImportStatus.CONFLICT) {
-      reportProblem(
-          Count.CONFLICTING_ORGS,
-          first.formatProblem("already has other data, and was left unchanged"));
-    } else if (cause == null) {
-      orgTotals.addCount(
-          status == ImportStatus.CREATED ? Count.CREATED_ORGS : Count.ALREADY_IMPORTED_ORGS, 1);
-      totals.addTotals(orgTotals);
-    } else if (cause instanceof OrgledgerException storeError) {
-      if (storeError.getReason() == OrgledgerException.Reason.CORRUPT) {
-        reportProblem(Count.UNREADABLE_ORGS, first.formatProblem(cause.getMessage()));
-      } else {
-        storeFailure = storeError;
-      }
-    } else if (!(cause instanceof Abort)) {
-      reportProblem(Count.BAD_LINES, first.formatProblem(cause.getMessage()));
-    } else if (cause.getMessage() != null) {
-      reportProblem(Count.BAD_LINES, cause.getMessage());
-    } else {
-      orgTotals.addCount(Count.VALID_ORGS, 1);
-      totals.addTotals(orgTotals);
-    }
-  }
-
-  private void reportProblem(Count count, String message) {
-    totals.addCount(count, 1);
-    listener.onProblem(message);
   }
 }

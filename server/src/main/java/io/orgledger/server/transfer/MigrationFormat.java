@@ -7,7 +7,6 @@ import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.job.Jobs;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceRequest;
-import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.usage.Usage;
 import io.orgledger.ledger.usage.UsageEvent;
 import io.orgledger.ledger.value.Identifiers;
@@ -19,14 +18,17 @@ import io.orgledger.server.json.JsonFields;
 import io.orgledger.server.transfer.Totals.Count;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the lines of one organization that a person or another system has written. */
 final class MigrationFormat {
   private final ImportTransaction transaction;
   private final Totals totals;
+  private final Set<String> entryNames = new HashSet<>();
   private long contentHash;
   private @Nullable Long nextInvoiceNumber;
 
@@ -134,8 +136,7 @@ final class MigrationFormat {
   private void importEntries(JsonFields entries) {
     for (String name : entries.getNames()) {
       Identifiers.checkIdentifier("the name of an entry", name);
-      Rejections.checkUnique(
-          transaction.get(EntryNames.ofApplicationEntry(name)) == null, "entry", name);
+      Rejections.checkUnique(entryNames.add(name), "entry", name);
       Entries.putEntry(transaction, name, entries.getJson(name));
     }
   }

@@ -17,8 +17,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param number counts the lines of {@code org} from 1
  * @param hasMore whether another line of {@code org} follows
+ * @param org empty for a manifest
+ * @param checksum the verified checksum, if the line has one
  */
-record Part(long lineNumber, String org, int number, boolean hasMore, byte[] json) {
+record Part(
+    long lineNumber,
+    Kind kind,
+    String org,
+    int number,
+    boolean hasMore,
+    @Nullable Long checksum,
+    byte[] json) {
+  enum Kind {
+    MIGRATION,
+    SNAPSHOT,
+    /** An organization that the export could not read. */
+    UNREADABLE,
+    MANIFEST
+  }
+
   private static final JsonFactory FACTORY = JsonSyntax.newFactory(Decimals.MAX_TEXT_LENGTH);
 
   /** Checks the syntax without building a tree. Returns null for a blank line. */
@@ -53,6 +70,8 @@ record Part(long lineNumber, String org, int number, boolean hasMore, byte[] jso
     String org = null;
     int number = 1;
     boolean hasMore = false;
+    Kind kind = Kind.MIGRATION;
+    boolean hasChecksum = false;
     for (String name; (name = parser.nextFieldName()) != null; ) {
       JsonToken token = parser.nextToken();
       if (token == JsonToken.VALUE_NULL) {
@@ -77,16 +96,22 @@ record Part(long lineNumber, String org, int number, boolean hasMore, byte[] jso
             throw new InvalidInputException("more", "be true or false", parser.getText());
           }
         }
-        default -> parser.skipChildren();
+        case SnapshotFormat.SNAPSHOT_MEMBER -> kind = Kind.SNAPSHOT;
+        case SnapshotFormat.UNREADABLE_MEMBER -> kind = Kind.UNREADABLE;
+        case Manifest.MEMBER -> kind = Kind.MANIFEST;
+        case LineChecksum.MEMBER -> hasChecksum = true;
+        default -> {}
       }
+      parser.skipChildren();
     }
     if (parser.nextToken() != null) {
       throw new InvalidInputException("a line must be one JSON object, but another value follows");
     }
-    if (org == null) {
+    Long checksum = hasChecksum || kind == Kind.MANIFEST ? LineChecksum.verifyLine(line) : null;
+    if (org == null && kind != Kind.MANIFEST) {
       throw new InvalidInputException("org is required");
     }
-    return new Part(lineNumber, org, number, hasMore, line);
+    return new Part(lineNumber, kind, org == null ? "" : org, number, hasMore, checksum, line);
   }
 
   /** Returns {@code cause} with this line's position. */

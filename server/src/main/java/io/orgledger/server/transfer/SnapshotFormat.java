@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  * 64-bit hashes are hexadecimal, because tools such as jq round large numbers.
  */
 final class SnapshotFormat {
-  private static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
+  static final String SNAPSHOT_MEMBER = "snapshot";
+  static final String UNREADABLE_MEMBER = "unreadable";
+
   private static final HexFormat HEX = HexFormat.of();
 
   private SnapshotFormat() {}
@@ -34,7 +37,7 @@ final class SnapshotFormat {
         .beginObject()
         .putText("org", header.org())
         .putNumber("part", partNumber)
-        .beginObject("snapshot")
+        .beginObject(SNAPSHOT_MEMBER)
         .putNumber("format", FORMAT_VERSION)
         .putText("org_hash", formatOrgHash(header.org()))
         .putNumber("version", header.version())
@@ -43,13 +46,21 @@ final class SnapshotFormat {
         .beginArray("items");
   }
 
-  static byte[] endLine(JsonWriter json, boolean hasMore) {
-    return json.endArray()
-        .endObject()
-        .putBoolean("more", hasMore)
-        .endObject()
-        .endLine()
-        .toByteArray();
+  static LineChecksum.Line endLine(JsonWriter json, boolean hasMore) {
+    return LineChecksum.endLine(json.endArray().endObject().putBoolean("more", hasMore));
+  }
+
+  static LineChecksum.Line formatUnreadableLine(String org, String reason) {
+    return LineChecksum.endLine(
+        new JsonWriter().beginObject().putText("org", org).putText(UNREADABLE_MEMBER, reason));
+  }
+
+  static long parseFormat(JsonFields fields) {
+    long format = fields.getInteger("format");
+    if (format < 1 || format > FORMAT_VERSION) {
+      throw fields.newChoiceError("format", "from 1 to " + FORMAT_VERSION);
+    }
+    return format;
   }
 
   static void putEntry(JsonWriter json, Entry entry) {
@@ -99,9 +110,12 @@ final class SnapshotFormat {
   }
 
   static void applyLine(JsonFields line, ImportTransaction transaction, Totals totals) {
-    JsonFields snapshot = line.allowOnly("org", "part", "more", "snapshot").getObject("snapshot");
-    if (snapshot.getInteger("format") != FORMAT_VERSION) {
-      throw snapshot.newChoiceError("format", Integer.toString(FORMAT_VERSION));
+    JsonFields snapshot =
+        line.allowOnly("org", "part", "more", SNAPSHOT_MEMBER, LineChecksum.MEMBER)
+            .getObject(SNAPSHOT_MEMBER);
+    long format = parseFormat(snapshot);
+    if (format > 1 && !line.has(LineChecksum.MEMBER)) {
+      throw new InvalidInputException("the line has no checksum, so it is damaged or edited");
     }
     snapshot.allowOnly("format", "org_hash", "version", "paused", "request_floor_ms", "items");
     // The names of the usage history depend on the key: under another, usage would be misbilled.
@@ -115,10 +129,11 @@ final class SnapshotFormat {
     if (snapshot.getBoolean("paused")) {
       transaction.setPaused(true);
     }
-    snapshot.getObjects("items").forEach(item -> restoreItem(item, transaction, totals));
+    snapshot.getObjects("items").forEach(item -> restoreItem(item, format, transaction, totals));
   }
 
-  private static void restoreItem(JsonFields item, ImportTransaction transaction, Totals totals) {
+  private static void restoreItem(
+      JsonFields item, long format, ImportTransaction transaction, Totals totals) {
     if (item.has("request")) {
       transaction.restoreRequest(parseRequest(item));
       totals.addCount(Count.REQUEST_IDS, 1);
@@ -128,6 +143,8 @@ final class SnapshotFormat {
     } else if (item.has("outbox_entry")) {
       transaction.restoreOutboxEntry(parseOutboxEntry(item));
       totals.addCount(Count.OUTBOX_ENTRIES, 1);
+    } else if (format == 1) {
+      transaction.restoreFormat1Entry(new Entry(item.getText("entry"), decodeBytes(item, "value")));
     } else {
       transaction.put(item.getText("entry"), decodeBytes(item, "value"));
     }
@@ -176,7 +193,7 @@ final class SnapshotFormat {
     return HEX.toHexDigits(ImportFile.hashOrg(org));
   }
 
-  private static String getHexDigits(JsonFields item, String name, int digitCount) {
+  static String getHexDigits(JsonFields item, String name, int digitCount) {
     String text = item.getText(name);
     if (text.length() != digitCount || !text.chars().allMatch(HexFormat::isHexDigit)) {
       throw item.newChoiceError(name, digitCount + " hexadecimal digits");

@@ -14,7 +14,6 @@ import io.orgledger.server.transfer.SnapshotFormat.Header;
 import io.orgledger.server.transfer.Totals.Count;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -39,6 +38,7 @@ final class SnapshotSpool implements KeyVisitor, Closeable {
   private int partNumber;
   private long estimatedBytes;
   private @Nullable FileChannel earlierParts;
+  private Manifest earlierManifest = Manifest.EMPTY;
 
   SnapshotSpool(String org, Path temporaryDirectory) {
     this.temporaryDirectory = temporaryDirectory;
@@ -79,12 +79,12 @@ final class SnapshotSpool implements KeyVisitor, Closeable {
   }
 
   /** Writes all lines, and returns their totals. A key that was only read has none. */
-  Totals writeLines(OutputStream output) throws IOException {
+  Totals writeLines(ExportOutput output) throws IOException {
     if (header.version() > 0) {
       if (earlierParts != null) {
-        Channels.newInputStream(earlierParts.position(0)).transferTo(output);
+        output.copyLines(Channels.newInputStream(earlierParts.position(0)), earlierManifest);
       }
-      output.write(SnapshotFormat.endLine(line, /* hasMore= */ false));
+      output.writeLine(SnapshotFormat.endLine(line, /* hasMore= */ false));
       totals.addCount(Count.EXPORTED_ORGS, 1);
     }
     return totals;
@@ -93,6 +93,7 @@ final class SnapshotSpool implements KeyVisitor, Closeable {
   @Override
   public void close() {
     line = new JsonWriter();
+    earlierManifest = Manifest.EMPTY;
     try {
       if (earlierParts != null) {
         earlierParts.close();
@@ -128,8 +129,9 @@ final class SnapshotSpool implements KeyVisitor, Closeable {
         Path file = Files.createTempFile(temporaryDirectory, ".orgledger-export", ".tmp");
         earlierParts = FileChannel.open(file, READ, WRITE, DELETE_ON_CLOSE);
       }
-      Channels.newOutputStream(earlierParts)
-          .write(SnapshotFormat.endLine(line, /* hasMore= */ true));
+      LineChecksum.Line part = SnapshotFormat.endLine(line, /* hasMore= */ true);
+      Channels.newOutputStream(earlierParts).write(part.bytes());
+      earlierManifest = earlierManifest.addLine(part.checksum());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

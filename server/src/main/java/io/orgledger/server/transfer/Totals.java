@@ -1,10 +1,9 @@
 package io.orgledger.server.transfer;
 
 import io.orgledger.api.Entry;
+import io.orgledger.api.KeyVisitor;
+import io.orgledger.ledger.LedgerVisitor;
 import io.orgledger.ledger.proto.Invoice;
-import io.orgledger.ledger.storage.Codecs;
-import io.orgledger.ledger.storage.EntryNames;
-import io.orgledger.ledger.usage.Usage;
 import io.orgledger.ledger.usage.UsageReport.MeterUsage;
 import io.orgledger.ledger.value.Decimals;
 import io.orgledger.server.http.JsonWriter;
@@ -32,6 +31,7 @@ public final class Totals {
     INVOICES,
     JOBS,
     ENTRIES,
+    LIBRARY_ENTRIES,
     UNDECODABLE_ENTRIES,
     REQUEST_IDS,
     TIMERS,
@@ -106,30 +106,39 @@ public final class Totals {
     other.sums.forEach((sum, values) -> values.forEach((name, value) -> addSum(sum, name, value)));
   }
 
+  /** Adds an entry of a {@link KeyVisitor}. */
   void addEntry(Entry entry) {
-    try {
-      addLedgerEntry(entry);
-    } catch (RuntimeException notLedgerValue) {
-      // An application on the library chooses its own names, and its keys need a backup too.
-      addCount(Count.UNDECODABLE_ENTRIES, 1);
+    if (!new LedgerSums().visitEntry(entry)) {
+      addCount(Count.LIBRARY_ENTRIES, 1);
     }
   }
 
-  private void addLedgerEntry(Entry entry) {
-    String name = entry.name();
-    if (name.startsWith(EntryNames.METER_PREFIX)) {
-      String meter = name.substring(EntryNames.METER_PREFIX.length());
-      MeterUsage usage = Usage.decodeMeter(entry.value());
+  private final class LedgerSums extends LedgerVisitor {
+    @Override
+    protected void onMeter(String meter, MeterUsage usage) {
       addSum(Sum.TOTAL_USAGE, meter, usage.total());
       addSum(Sum.UNBILLED_USAGE, meter, usage.unbilled());
-    } else if (name.startsWith(EntryNames.INVOICE_PREFIX)) {
-      Invoice invoice = Codecs.INVOICE.decode(entry.value());
+    }
+
+    @Override
+    protected void onInvoice(Invoice invoice) {
       addCount(Count.INVOICES, 1);
       addSum(Sum.INVOICE_AMOUNTS, invoice.getCurrency(), BigDecimal.valueOf(invoice.getTotal()));
-    } else if (name.startsWith(EntryNames.JOB_PREFIX)) {
+    }
+
+    @Override
+    protected void onJob(String id) {
       addCount(Count.JOBS, 1);
-    } else if (name.startsWith(EntryNames.APPLICATION_PREFIX)) {
+    }
+
+    @Override
+    protected void onJsonEntry(String name) {
       addCount(Count.ENTRIES, 1);
+    }
+
+    @Override
+    protected void onUndecodableEntry(String name) {
+      addCount(Count.UNDECODABLE_ENTRIES, 1);
     }
   }
 

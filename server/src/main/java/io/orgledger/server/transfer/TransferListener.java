@@ -2,7 +2,7 @@ package io.orgledger.server.transfer;
 
 /** Observes an import or export. Both methods may be called on any thread. */
 public interface TransferListener {
-  /** Receives the cause for a line or organization that is left out. */
+  /** Receives the cause for a line or organization that is left out, or a warning. */
   void onProblem(String message);
 
   /** Receives the number of organizations processed so far. */

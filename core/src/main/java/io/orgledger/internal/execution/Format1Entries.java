@@ -1,0 +1,156 @@
+package io.orgledger.internal.execution;
+
+import static io.orgledger.internal.execution.StoredNames.LEDGER_PREFIX;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.api.NameRange;
+import io.orgledger.internal.state.KeyState.Direction;
+import io.orgledger.internal.state.StateEntry;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+
+/**
+ * Decides whose an entry without a prefix is. Format 1 stored the ledger's entries and the
+ * application's that way, so a name that the ledger used is <em>contested</em>, and its value tells
+ * the owner. Nobody creates such an entry any more, so a new value is never mistaken for one.
+ */
+final class Format1Entries {
+  /** Stays without a prefix when it is written, since it is the evidence for the meters. */
+  static final String METER_COUNT = "M";
+
+  private static final String LAST_INVOICE_NUMBER = "N";
+  private static final int MAX_METER_COUNT = 10_000;
+  private static final int SCAN_BATCH_SIZE = 256;
+  private static final Pattern INVOICE_NAME = Pattern.compile("i[0-7][0-9a-f]{15}");
+  private static final NameRange METERS = NameRange.ofPrefix("m");
+  private static final NameRange INVOICES = new NameRange("i0", "i8");
+
+  /** Together they hold all contested names. */
+  static final List<NameRange> CONTESTED_RANGES =
+      List.of(
+          new NameRange(METER_COUNT, METER_COUNT + "\0"),
+          new NameRange(LAST_INVOICE_NUMBER, LAST_INVOICE_NUMBER + "\0"),
+          NameRange.ofPrefix("e"),
+          INVOICES,
+          NameRange.ofPrefix("j"),
+          new NameRange("m", "o"),
+          new NameRange("q0", "qg"));
+
+  enum Owner {
+    APPLICATION,
+    LEDGER,
+    /** An invoice number without invoices, which equals an application's counter {@code N}. */
+    BOTH
+  }
+
+  private Format1Entries() {}
+
+  static boolean isContested(String name) {
+    return switch (name.charAt(0)) {
+      case 'M', 'N' -> name.length() == 1;
+      case 'e', 'j', 'm', 'n' -> name.length() > 1;
+      case 'i' -> INVOICE_NAME.matcher(name).matches();
+      default -> isUsageHistory(name);
+    };
+  }
+
+  /**
+   * Matches {@code q}, the meter's length in two hexadecimal digits, the meter, and a quarter hour
+   * in eight. The ledger writes these entries without a read, so they stay without a prefix.
+   */
+  static boolean isUsageHistory(String name) {
+    int timeIndex = name.length() - 8;
+    return name.charAt(0) == 'q'
+        && timeIndex > 3
+        && name.startsWith(HexFormat.of().toHexDigits((byte) (timeIndex - 3)), 1)
+        && "789".indexOf(name.charAt(timeIndex)) >= 0
+        && name.substring(timeIndex).chars().allMatch(HexFormat::isHexDigit);
+  }
+
+  /** Returns the owner of the entry that is stored under {@code name} itself. May miss a page. */
+  static Owner findOwner(EntryOverlay overlay, String name, ByteString value) {
+    if (!isContested(name)) {
+      return Owner.APPLICATION;
+    }
+    if (name.equals(LAST_INVOICE_NUMBER)) {
+      return findInvoiceNumberOwner(overlay, value);
+    }
+    String suffix = name.substring(1);
+    boolean ledgerEntry =
+        switch (name.charAt(0)) {
+          case 'M' -> hasMeterCount(overlay) && hasAny(overlay, METERS, Format1Entries::isMeter);
+          case 'e' -> Format1Values.isJsonEntry(value);
+          case 'i' -> isInvoice(new StateEntry(name, value));
+          case 'j' -> Format1Values.isJob(value, suffix);
+          case 'm' -> Format1Values.isMeter(value) && hasMeterCount(overlay);
+          case 'n' -> !hasMoved(overlay, name) && isInvoiceId(overlay, suffix, value);
+          default -> true;
+        };
+    return ledgerEntry ? Owner.LEDGER : Owner.APPLICATION;
+  }
+
+  private static Owner findInvoiceNumberOwner(EntryOverlay overlay, ByteString value) {
+    if (Format1Values.decodeCounter(value) < 0 || hasMoved(overlay, LAST_INVOICE_NUMBER)) {
+      return Owner.APPLICATION;
+    }
+    return hasAny(overlay, INVOICES, Format1Entries::isInvoice) ? Owner.LEDGER : Owner.BOTH;
+  }
+
+  private static boolean hasMeterCount(EntryOverlay overlay) {
+    ByteString value = overlay.get(METER_COUNT);
+    long count = value == null ? 0 : Format1Values.decodeCounter(value);
+    return count > 0 && count <= MAX_METER_COUNT + 1 && !hasMoved(overlay, METER_COUNT);
+  }
+
+  private static boolean isInvoiceId(EntryOverlay overlay, String id, ByteString value) {
+    long number = Format1Values.decodeCounter(value);
+    if (number < 1) {
+      return false;
+    }
+    String name = "i" + HexFormat.of().toHexDigits(number);
+    ByteString invoice = overlay.get(LEDGER_PREFIX + name);
+    invoice = invoice == null ? overlay.get(name) : invoice;
+    return invoice != null && Format1Values.getInvoiceId(invoice).equals(id);
+  }
+
+  /** The ledger has each name once, so an entry beside its prefixed one is the application's. */
+  private static boolean hasMoved(EntryOverlay overlay, String name) {
+    return overlay.get(LEDGER_PREFIX + name) != null;
+  }
+
+  private static boolean isMeter(StateEntry entry) {
+    return Format1Values.isMeter(entry.value());
+  }
+
+  private static boolean isInvoice(StateEntry entry) {
+    return INVOICE_NAME.matcher(entry.name()).matches()
+        && Format1Values.isInvoice(
+            entry.value(), HexFormat.fromHexDigitsToLong(entry.name().substring(1)));
+  }
+
+  /** Returns whether the ledger has an entry in {@code range}, with or without its prefix. */
+  private static boolean hasAny(
+      EntryOverlay overlay, NameRange range, Predicate<StateEntry> isLedgerEntry) {
+    String from = LEDGER_PREFIX + range.from();
+    return !overlay.scan(from, LEDGER_PREFIX + range.to(), Direction.ASCENDING, 1).isEmpty()
+        || hasMatch(overlay, range, isLedgerEntry);
+  }
+
+  /** Returns whether an entry without a prefix in {@code range} satisfies {@code condition}. */
+  static boolean hasMatch(EntryOverlay overlay, NameRange range, Predicate<StateEntry> condition) {
+    String from = range.from();
+    // The first entry usually decides, and may be large.
+    for (int limit = 1; ; limit = SCAN_BATCH_SIZE) {
+      List<StateEntry> batch = overlay.scan(from, range.to(), Direction.ASCENDING, limit);
+      if (batch.stream().anyMatch(condition)) {
+        return true;
+      }
+      if (batch.size() < limit) {
+        return false;
+      }
+      from = batch.get(limit - 1).name() + "\0";
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package io.orgledger.internal.execution;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnknownFieldSet;
+import io.orgledger.internal.proto.StoredOutboxEntry;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * Recognizes the values that the ledger of format 1 wrote. Those encodings are final, so this class
+ * must not follow changes of the ledger. It is in the library because a store reader needs it and
+ * has no registered ledger.
+ */
+final class Format1Values {
+  private static final int INVOICE_ID_FIELD = 1;
+  private static final int INVOICE_NUMBER_FIELD = 2;
+  private static final int JOB_DEFINITION_FIELD = 1;
+  private static final int JOB_DEFINITION_ID_FIELD = 1;
+  private static final int JOB_STATUS_FIELD = 2;
+  private static final int ENTRY_JSON_FIELD = 2;
+  private static final int ENTRY_VERSION_FIELD = 3;
+  private static final int WEBHOOK_INVOICE_FIELD = 2;
+  private static final int WEBHOOK_JOB_ID_FIELD = 3;
+  private static final Set<String> WEBHOOK_OUTBOXES = Set.of("collect", "webhook");
+  private static final Pattern WEBHOOK_ID = Pattern.compile("msg_[0-9a-f]{32}");
+  private static final int MAX_METER_SLOT_COUNT = 2;
+  private static final int MAX_DECIMAL_BYTES = 64;
+  private static final Pattern JSON_START = Pattern.compile("\\s*([\\[{\"\\d-]|true|false|null)");
+
+  private Format1Values() {}
+
+  /** Returns the value of a counter, or -1 if {@code value} is none. */
+  static long decodeCounter(ByteString value) {
+    return value.size() == Long.BYTES ? Math.max(-1, value.asReadOnlyByteBuffer().getLong()) : -1;
+  }
+
+  static boolean isInvoice(ByteString value, long number) {
+    UnknownFieldSet fields = parseFields(value);
+    return !getBytes(fields, INVOICE_ID_FIELD).isEmpty()
+        && fields.getField(INVOICE_NUMBER_FIELD).getVarintList().equals(List.of(number));
+  }
+
+  static String getInvoiceId(ByteString value) {
+    return getBytes(parseFields(value), INVOICE_ID_FIELD).toStringUtf8();
+  }
+
+  static boolean isJob(ByteString value, String id) {
+    UnknownFieldSet fields = parseFields(value);
+    UnknownFieldSet definition = parseFields(getBytes(fields, JOB_DEFINITION_FIELD));
+    return fields.getField(JOB_STATUS_FIELD).getVarintList().size() == 1
+        && getBytes(definition, JOB_DEFINITION_ID_FIELD).toStringUtf8().equals(id);
+  }
+
+  static boolean isJsonEntry(ByteString value) {
+    UnknownFieldSet fields = parseFields(value);
+    return fields.asMap().keySet().equals(Set.of(ENTRY_JSON_FIELD, ENTRY_VERSION_FIELD))
+        && fields.getField(ENTRY_VERSION_FIELD).getVarintList().size() == 1
+        && JSON_START.matcher(getBytes(fields, ENTRY_JSON_FIELD).toStringUtf8()).lookingAt();
+  }
+
+  /** Returns whether {@code entry}, whose id is not qualified, is a collection or a job's. */
+  static boolean isWebhook(String id, StoredOutboxEntry entry) {
+    if (!WEBHOOK_OUTBOXES.contains(entry.getOutbox()) || !WEBHOOK_ID.matcher(id).matches()) {
+      return false;
+    }
+    UnknownFieldSet fields = parseFields(entry.getMessage());
+    return getBytes(fields, WEBHOOK_INVOICE_FIELD).isEmpty()
+        != getBytes(fields, WEBHOOK_JOB_ID_FIELD).isEmpty();
+  }
+
+  /** A meter has its total, its billed part, and up to two quarter hours with their usage. */
+  static boolean isMeter(ByteString value) {
+    CodedInputStream input = value.newCodedInput();
+    try {
+      BigDecimal remainder = readDecimal(input).subtract(readDecimal(input));
+      int slotCount = 0;
+      for (; !input.isAtEnd(); slotCount++) {
+        long quarterHourDelta = input.readSInt64();
+        if (slotCount == MAX_METER_SLOT_COUNT || (slotCount > 0 && quarterHourDelta <= 0)) {
+          return false;
+        }
+        remainder = remainder.subtract(readDecimal(input));
+      }
+      // Only a meter with both slots in use has unbilled usage in other entries.
+      return slotCount < MAX_METER_SLOT_COUNT ? remainder.signum() == 0 : !isPrintable(value);
+    } catch (IOException notMeter) {
+      return false;
+    }
+  }
+
+  private static BigDecimal readDecimal(CodedInputStream input) throws IOException {
+    long header = input.readUInt64();
+    if ((header & 1) == 0) {
+      return BigDecimal.valueOf(CodedInputStream.decodeZigZag64(header >>> 1));
+    }
+    long scale = header >>> 2;
+    if (scale > Byte.MAX_VALUE) {
+      throw new IOException("decimal scale " + scale + " is out of range");
+    }
+    if ((header & 2) == 0) {
+      return BigDecimal.valueOf(input.readSInt64(), (int) scale);
+    }
+    byte[] unscaled = input.readByteArray();
+    if (unscaled.length == 0 || unscaled.length > MAX_DECIMAL_BYTES) {
+      throw new IOException("decimal has " + unscaled.length + " bytes");
+    }
+    return new BigDecimal(new BigInteger(unscaled), (int) scale);
+  }
+
+  /** Short ASCII text is a valid sequence of varints, but its first slot is on 1 January 1970. */
+  private static boolean isPrintable(ByteString value) {
+    return value.toStringUtf8().chars().allMatch(unit -> unit >= ' ' && unit <= '~');
+  }
+
+  private static ByteString getBytes(UnknownFieldSet fields, int fieldNumber) {
+    List<ByteString> values = fields.getField(fieldNumber).getLengthDelimitedList();
+    return values.size() == 1 ? values.get(0) : ByteString.EMPTY;
+  }
+
+  private static UnknownFieldSet parseFields(ByteString value) {
+    try {
+      return UnknownFieldSet.parseFrom(value);
+    } catch (InvalidProtocolBufferException notMessage) {
+      return UnknownFieldSet.getDefaultInstance();
+    }
+  }
+}

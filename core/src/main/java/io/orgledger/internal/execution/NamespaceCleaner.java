@@ -1,0 +1,63 @@
+package io.orgledger.internal.execution;
+
+import io.orgledger.api.ErrorCodes;
+import io.orgledger.api.NameRange;
+import io.orgledger.api.RejectedException;
+import io.orgledger.internal.execution.Format1Entries.Owner;
+import io.orgledger.internal.state.KeyState.Direction;
+import io.orgledger.internal.state.StateEntry;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Clears one namespace of a key that has several, which takes a deletion for each entry. */
+final class NamespaceCleaner {
+  /** Each entry pins its page, and leaves a tombstone of about 200 bytes in the heap. */
+  private static final int MAX_ENTRY_COUNT = 100_000;
+
+  private NamespaceCleaner() {}
+
+  /** Returns whether the key has anything that is not the application's. */
+  static boolean hasNamespaces(StateReader view) {
+    for (String prefix : List.of(StoredNames.LEDGER_PREFIX, StoredNames.NAMESPACE_PREFIX)) {
+      String end = StoredNames.getPrefixEnd(prefix);
+      if (!view.overlay.scan(prefix, end, Direction.ASCENDING, 1).isEmpty()) {
+        return true;
+      }
+    }
+    int[] scannedCount = {0};
+    Predicate<StateEntry> isLedgerEntry =
+        entry -> {
+          checkCount(++scannedCount[0]);
+          return Format1Entries.findOwner(view.overlay, entry.name(), entry.value())
+              != Owner.APPLICATION;
+        };
+    return ScheduledItems.TIMERS.hasQualifiedIds(view)
+        || ScheduledItems.OUTBOX.hasQualifiedIds(view)
+        || Format1Entries.CONTESTED_RANGES.stream()
+            .anyMatch(range -> Format1Entries.hasMatch(view.overlay, range, isLedgerEntry));
+  }
+
+  /** Removes what the transaction's current namespace has. */
+  static void removeAll(StateTransaction transaction) {
+    int limit = MAX_ENTRY_COUNT + 1;
+    var timers = transaction.listTimers(NameRange.ALL, limit);
+    var outboxEntries = transaction.listOutboxEntries(NameRange.ALL, limit);
+    var rows =
+        transaction.entries.scan(transaction.namespace, NameRange.ALL, Direction.ASCENDING, limit);
+    checkCount(timers.size() + outboxEntries.size() + rows.size());
+    timers.forEach(timer -> transaction.cancelTimer(timer.id()));
+    outboxEntries.forEach(entry -> transaction.cancelOutboxEntry(entry.id()));
+    transaction.entries.deleteRows(transaction.namespace, rows);
+  }
+
+  private static void checkCount(int entryCount) {
+    if (entryCount > MAX_ENTRY_COUNT) {
+      throw new RejectedException(
+          ErrorCodes.LIMIT_EXCEEDED,
+          "clear() reads at most "
+              + MAX_ENTRY_COUNT
+              + " entries of a key that a namespace may share; delete them in batches, or call"
+              + " clearKey()");
+    }
+  }
+}
