@@ -2,12 +2,11 @@ package io.orgledger.internal.direct;
 
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.StoreAccessSettings;
+import io.orgledger.internal.base.ConcurrencyLimiter;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.runtime.Callbacks;
 import io.orgledger.internal.runtime.PendingFutures;
 import io.orgledger.internal.store.ObjectStore;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -23,8 +22,7 @@ public final class StoreWorker {
   private final PendingFutures futures;
 
   // Confined to the event loop.
-  private final Queue<Runnable> waiting = new ArrayDeque<>();
-  private int runningCount;
+  private final ConcurrencyLimiter<Runnable> limiter;
   private @Nullable StoreSession session;
 
   /** Creates a worker; {@link Scheduler#execute} must be callable from any thread. */
@@ -38,6 +36,7 @@ public final class StoreWorker {
     this.callbackExecutor = callback -> Callbacks.execute(callbackExecutor, callback);
     this.settings = settings;
     futures = new PendingFutures(callbackExecutor);
+    limiter = new ConcurrencyLimiter<>(scheduler, settings.concurrency(), this::startOperation);
   }
 
   /** Fails all pending and later operations, from any thread. */
@@ -53,10 +52,8 @@ public final class StoreWorker {
   <T> CompletableFuture<T> submit(String description, Consumer<StoreOperation<T>> body) {
     CompletableFuture<T> future = futures.createFuture();
     scheduler.execute(
-        () -> {
-          waiting.add(() -> body.accept(new StoreOperation<>(this, description, future)));
-          startWaiting();
-        });
+        () ->
+            limiter.submitTask(() -> body.accept(new StoreOperation<>(this, description, future))));
     return future;
   }
 
@@ -74,14 +71,12 @@ public final class StoreWorker {
   /** Completes {@code future} through {@code completion}, and starts the next operation. */
   void finish(CompletableFuture<?> future, Runnable completion) {
     futures.finish(future, completion);
-    runningCount--;
-    scheduler.execute(this::startWaiting);
+    limiter.finishTask();
   }
 
-  private void startWaiting() {
-    if (runningCount < settings.concurrency() && !waiting.isEmpty() && !isStopped()) {
-      runningCount++;
-      waiting.remove().run();
+  private void startOperation(Runnable operation) {
+    if (!isStopped()) {
+      operation.run();
     }
   }
 }

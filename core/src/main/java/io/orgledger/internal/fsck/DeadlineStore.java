@@ -43,27 +43,18 @@ public final class DeadlineStore implements ObjectStore {
   }
 
   @Override
-  public void delete(List<String> names, Consumer<Boolean> callback) {
-    store.delete(
-        names,
-        deleted -> {
-          recordOutcome(deleted ? null : "cannot delete " + names.get(0));
-          callback.accept(deleted);
-        });
+  public void delete(List<String> names, Consumer<DeleteResult> callback) {
+    store.delete(names, observeResult(callback));
   }
 
   private <T> Consumer<T> observeResult(Consumer<T> callback) {
     return result -> {
-      recordOutcome(result instanceof Failed failed ? failed.reason() : null);
+      if (!(result instanceof Failed failure)) {
+        lastSuccessNanos = scheduler.getNanos();
+      } else if (scheduler.getNanos() - lastSuccessNanos > timeoutNanos) {
+        onTimeout.accept(failure.reason());
+      }
       callback.accept(result);
     };
-  }
-
-  private void recordOutcome(@Nullable String failure) {
-    if (failure == null) {
-      lastSuccessNanos = scheduler.getNanos();
-    } else if (scheduler.getNanos() - lastSuccessNanos > timeoutNanos) {
-      onTimeout.accept(failure);
-    }
   }
 }

@@ -1,8 +1,10 @@
 package io.orgledger.internal.key;
 
+import io.orgledger.internal.base.ConcurrencyLimiter;
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.base.ScopedScheduler;
 import io.orgledger.internal.execution.OperationRunner;
 import io.orgledger.internal.execution.OperationRunner.Completed;
 import io.orgledger.internal.execution.OperationRunner.Outcome;
@@ -19,8 +21,6 @@ import io.orgledger.internal.state.StateSettings;
 import io.orgledger.internal.state.StateStore;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.StoreClient;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +44,6 @@ final class NoTakeoverReads {
   private static final int LOG_CACHE_DIVISOR = 4;
 
   private final Scheduler scheduler;
-  private final Lifetime lifetime;
   private final OperationRunner runner;
   private final Router router;
   private final HeldKeyIndex keys;
@@ -55,9 +54,7 @@ final class NoTakeoverReads {
   private final StoredKeyLoader loader;
 
   /** Bounded by the router, in which each call keeps its capacity until it leaves this queue. */
-  private final Queue<Call> waitingCalls = new ArrayDeque<>();
-
-  private int runningCount;
+  private final ConcurrencyLimiter<Call> limiter;
 
   NoTakeoverReads(
       Scheduler scheduler,
@@ -68,8 +65,11 @@ final class NoTakeoverReads {
       HeldKeyIndex keys,
       OutcomeCommitter committer,
       OwnershipSettings settings) {
+    limiter =
+        new ConcurrencyLimiter<>(
+            new ScopedScheduler(scheduler, lifetime), MAX_RUNNING_COUNT, this::startRead);
+
     this.scheduler = scheduler;
-    this.lifetime = lifetime;
     this.runner = runner;
     this.router = router;
     this.keys = keys;
@@ -89,24 +89,18 @@ final class NoTakeoverReads {
         && runQuery(call, held.getRound(), state, new PagePins()) instanceof Completed completed) {
       committer.commitOutcome(held, completed, call, scheduler.getNanos());
     } else {
-      waitingCalls.add(call);
-      startNextRead();
+      limiter.submitTask(call);
     }
   }
 
-  private void startNextRead() {
-    while (!waitingCalls.isEmpty() && waitingCalls.element().isAnswered()) {
-      router.route(waitingCalls.remove());
+  private void startRead(Call call) {
+    if (call.isAnswered()) {
+      // Routing frees the capacity of a call that has timed out.
+      router.route(call);
+      limiter.finishTask();
+    } else {
+      readCopy(call);
     }
-    if (runningCount < MAX_RUNNING_COUNT && !waitingCalls.isEmpty()) {
-      runningCount++;
-      readCopy(waitingCalls.remove());
-    }
-  }
-
-  private void finishRead() {
-    runningCount--;
-    scheduler.schedule(0, lifetime.bindTask(this::startNextRead));
   }
 
   private void readCopy(Call call) {
@@ -130,7 +124,7 @@ final class NoTakeoverReads {
         outcome -> {
           if (outcome instanceof Completed completed && held.getListing().isServing()) {
             committer.commitOutcome(held, completed, call, scheduler.getNanos());
-            finishRead();
+            limiter.finishTask();
           } else {
             readStore(call);
           }
@@ -163,7 +157,7 @@ final class NoTakeoverReads {
     Response response =
         outcome instanceof Completed completed ? completed.response() : Refusals.STORE_READ_FAILED;
     router.completeCall(call, response);
-    finishRead();
+    limiter.finishTask();
   }
 
   /** Passes on the page miss if a page cannot be loaded. */

@@ -10,7 +10,9 @@ import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.ObjectStore.Accepted;
+import io.orgledger.internal.store.ObjectStore.DeleteResult;
 import io.orgledger.internal.store.ObjectStore.Failed;
+import io.orgledger.internal.store.ObjectStore.FailureKind;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.GetResult;
@@ -148,10 +150,9 @@ final class BlockingShard {
   void deleteObjects(List<String> names) {
     for (int start = 0; start < names.size(); start += MAX_DELETE_COUNT) {
       List<String> batch = names.subList(start, Math.min(names.size(), start + MAX_DELETE_COUNT));
-      Failed failure = new Failed("the store did not delete all objects", false);
-      this.<Object>retryRequest(
-          "delete " + batch.get(0),
-          callback -> store.delete(batch, deleted -> callback.accept(deleted ? batch : failure)));
+
+      this.<DeleteResult>retryRequest(
+          "delete " + batch.get(0), callback -> store.delete(batch, callback));
     }
   }
 
@@ -172,7 +173,7 @@ final class BlockingShard {
       if (!(result instanceof Failed failure)) {
         return result;
       }
-      if (S3Replies.isPermanent(failure)
+      if (failure.kind() == FailureKind.PERMANENT
           || System.nanoTime() - startNanos > RETRY_TIMEOUT_NANOS
           || Thread.currentThread().isInterrupted()) {
         throw Futures.newFailure("cannot " + fullAction + ": " + failure.reason());

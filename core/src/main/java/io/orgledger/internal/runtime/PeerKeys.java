@@ -135,7 +135,7 @@ public final class PeerKeys {
     closed = true;
     if (!loop.isStopped()) {
       CompletableFuture<Boolean> deleted = new CompletableFuture<>();
-      store.delete(List.of(identity.getObjectName()), deleted::complete);
+      store.delete(List.of(identity.getObjectName()), result -> deleted.complete(true));
       deleted.completeOnTimeout(false, DELETE_TIMEOUT_MILLIS, MILLISECONDS).join();
     }
   }

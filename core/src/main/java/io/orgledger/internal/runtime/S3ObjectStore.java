@@ -118,6 +118,7 @@ final class S3ObjectStore implements ObjectStore {
   public void get(GetRequest request, Consumer<GetResult> callback) {
     sendRequest(
         getCounter,
+        OBJECT_TIMEOUT_MILLIS,
         // A handshake waits for this, and so does the first ping of a connection.
         request.name().startsWith(ObjectNames.PEER_KEY_PREFIX) ? loop::executeUrgently : loop,
         () -> {
@@ -142,6 +143,7 @@ final class S3ObjectStore implements ObjectStore {
       String name, ByteString body, PutCondition condition, Consumer<PutResult> callback) {
     sendRequest(
         putCounter,
+        OBJECT_TIMEOUT_MILLIS,
         // A root that stops advancing gets its replica sealed.
         ObjectNames.isRootName(name) ? loop::executeUrgently : loop,
         () -> {
@@ -164,6 +166,7 @@ final class S3ObjectStore implements ObjectStore {
       String prefix, @Nullable String continuationToken, Consumer<ListResult> callback) {
     sendRequest(
         listCounter,
+        BATCH_TIMEOUT_MILLIS,
         loop,
         () -> {
           SdkHttpRequest.Builder builder =
@@ -181,15 +184,16 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
-  public void delete(List<String> names, Consumer<Boolean> callback) {
+  public void delete(List<String> names, Consumer<DeleteResult> callback) {
     if (names.isEmpty()) {
-      loop.execute(() -> callback.accept(true));
+      loop.execute(() -> callback.accept(new Deleted()));
       return;
     }
     ByteString body =
         S3Xml.encodeDeleteRequest(names.stream().map(name -> shard.prefix() + name).toList());
     sendRequest(
         deleteCounter,
+        BATCH_TIMEOUT_MILLIS,
         loop,
         () ->
             bucketRequest.toBuilder()
@@ -198,7 +202,7 @@ final class S3ObjectStore implements ObjectStore {
                 .putHeader("Content-MD5", Md5Utils.md5AsBase64(body.toByteArray())),
         body,
         S3Replies::parseDeleteReply,
-        failure -> false,
+        failure -> failure,
         callback);
   }
 
@@ -218,14 +222,14 @@ final class S3ObjectStore implements ObjectStore {
   /** Sends one request. {@code replyParser} returns null for a reply that is a failure. */
   private <T> void sendRequest(
       Metrics.Counter requestCounter,
+      long timeoutMillis,
       Executor callbackExecutor,
       Supplier<SdkHttpRequest.Builder> requestFactory,
       ByteString body,
       Function<Reply, @Nullable T> replyParser,
       Function<Failed, T> failureMapper,
       Consumer<T> callback) {
-    boolean isBatch = requestCounter == listCounter || requestCounter == deleteCounter;
-    long timeoutMillis = isBatch ? BATCH_TIMEOUT_MILLIS : OBJECT_TIMEOUT_MILLIS;
+
     ContextInternal context = loop.getStoreContext();
     // Inside compose and map, an exception becomes a failure, so the callback always runs.
     context.runOnContext(
@@ -241,7 +245,10 @@ final class S3ObjectStore implements ObjectStore {
                             .sendRequest(signed, body, timeoutMillis))
                 .map(reply -> parseOutcome(reply, replyParser, failureMapper))
                 .otherwise(
-                    e -> reportFailure(new Failed(Futures.describeError(e), false), failureMapper))
+                    e ->
+                        reportFailure(
+                            new Failed(FailureKind.TRANSIENT, Futures.describeError(e)),
+                            failureMapper))
                 .onSuccess(
                     outcome ->
                         callbackExecutor.execute(
@@ -263,7 +270,7 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   private <T> Outcome<T> reportFailure(Failed failure, Function<Failed, T> failureMapper) {
-    boolean isStoreFailure = !S3Replies.isConflict(failure);
+    boolean isStoreFailure = failure.kind() != FailureKind.CONFLICT;
     if (isStoreFailure && !loop.isStopped()) {
       warningLog.logWarning("request to {} failed: {}", shard, failure.reason());
     }

@@ -4,7 +4,10 @@ import com.google.protobuf.ByteString;
 import io.orgledger.internal.runtime.S3Exchange.Reply;
 import io.orgledger.internal.store.ObjectStore.Absent;
 import io.orgledger.internal.store.ObjectStore.Accepted;
+import io.orgledger.internal.store.ObjectStore.DeleteResult;
+import io.orgledger.internal.store.ObjectStore.Deleted;
 import io.orgledger.internal.store.ObjectStore.Failed;
+import io.orgledger.internal.store.ObjectStore.FailureKind;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.GetResult;
@@ -19,23 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Interprets S3 responses. A parser returns null for a reply that is not a documented outcome. */
 final class S3Replies {
-  private static final String STATUS_REASON_PREFIX = "status ";
 
   private S3Replies() {}
-
-  /** Returns whether the cause is the configuration, such as a wrong bucket, region or key. */
-  static boolean isPermanent(Failed failure) {
-    // S3 reports an upload that was too slow with status 400, and expects a retry.
-    return failure
-        .reason()
-        .matches(
-            "(?s)" + STATUS_REASON_PREFIX + "(30[18]|40[013-5]|501)\\b(?! RequestTimeout\\b).*");
-  }
-
-  /** Returns whether a put overlapped another, as the attempts of a hedged put often do. */
-  static boolean isConflict(Failed failure) {
-    return failure.reason().startsWith(STATUS_REASON_PREFIX + "409 ConditionalRequestConflict");
-  }
 
   static @Nullable GetResult parseGetReply(GetRequest request, Reply reply) {
     // A server may answer 200 to a range that covers the whole object.
@@ -82,13 +70,13 @@ final class S3Replies {
   }
 
   /** DeleteObjects reports the failure of a key inside a response with status 200. */
-  static @Nullable Boolean parseDeleteReply(Reply reply) {
+  static @Nullable DeleteResult parseDeleteReply(Reply reply) {
     S3Xml document = S3Xml.parseDocument(reply.body());
     boolean isDeleted =
         reply.status() == 200
             && document.rootName().equals("DeleteResult")
             && document.getTexts("Code").stream().allMatch("NoSuchKey"::equals);
-    return isDeleted ? true : null;
+    return isDeleted ? new Deleted() : null;
   }
 
   /**
@@ -102,12 +90,19 @@ final class S3Replies {
   static Failed describeReply(Reply reply) {
     S3Xml error = S3Xml.parseDocument(reply.body());
     String reason =
-        STATUS_REASON_PREFIX
-            + reply.status()
-            + " "
-            + error.getText("Code")
-            + " "
-            + error.getText("Message");
-    return new Failed(reason.strip(), reply.status() == 503 || reply.status() == 429);
+        "status " + reply.status() + " " + error.getText("Code") + " " + error.getText("Message");
+    return new Failed(classifyError(reply.status(), error.getText("Code")), reason.strip());
+  }
+
+  static FailureKind classifyError(int status, String code) {
+    return switch (status) {
+      case 429, 503 -> FailureKind.THROTTLED;
+      case 409 ->
+          code.equals("ConditionalRequestConflict") ? FailureKind.CONFLICT : FailureKind.TRANSIENT;
+      // S3 reports an upload that was too slow with status 400, and expects a retry.
+      case 400 -> code.equals("RequestTimeout") ? FailureKind.TRANSIENT : FailureKind.PERMANENT;
+      case 301, 308, 401, 403, 404, 405, 501 -> FailureKind.PERMANENT;
+      default -> FailureKind.TRANSIENT;
+    };
   }
 }

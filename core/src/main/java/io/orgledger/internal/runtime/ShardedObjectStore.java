@@ -66,7 +66,7 @@ final class ShardedObjectStore implements ObjectStore {
   }
 
   @Override
-  public void delete(List<String> names, Consumer<Boolean> callback) {
+  public void delete(List<String> names, Consumer<DeleteResult> callback) {
     Map<Integer, List<String>> namesByShard = new TreeMap<>();
     for (String name : names) {
       namesByShard.computeIfAbsent(getObjectShard(name), unused -> new ArrayList<>()).add(name);
@@ -74,12 +74,13 @@ final class ShardedObjectStore implements ObjectStore {
     if (namesByShard.isEmpty()) {
       shards.get(0).delete(names, callback);
     }
-    List<Boolean> results = new ArrayList<>();
-    Consumer<Boolean> collectResult =
-        deleted -> {
-          results.add(deleted);
+    List<DeleteResult> results = new ArrayList<>();
+    Consumer<DeleteResult> collectResult =
+        result -> {
+          results.add(result);
           if (results.size() == namesByShard.size()) {
-            callback.accept(!results.contains(false));
+            callback.accept(
+                results.stream().filter(Failed.class::isInstance).findFirst().orElse(result));
           }
         };
     namesByShard.forEach(

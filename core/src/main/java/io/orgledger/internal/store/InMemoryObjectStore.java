@@ -84,10 +84,10 @@ public final class InMemoryObjectStore implements ObjectStore {
   }
 
   @Override
-  public void delete(List<String> names, Consumer<Boolean> callback) {
+  public void delete(List<String> names, Consumer<DeleteResult> callback) {
     synchronized (objects) {
       names.forEach(objects::remove);
     }
-    callbackExecutor.execute(() -> callback.accept(true));
+    callbackExecutor.execute(() -> callback.accept(new Deleted()));
   }
 }

@@ -17,8 +17,8 @@ public interface ObjectStore {
   /** Lists one page of the names that start with {@code prefix}; a null token starts a listing. */
   void list(String prefix, @Nullable String continuationToken, Consumer<ListResult> callback);
 
-  /** Deletes up to 1,000 objects, and reports whether all of them are now absent. */
-  void delete(List<String> names, Consumer<Boolean> callback);
+  /** Deletes up to 1,000 objects. */
+  void delete(List<String> names, Consumer<DeleteResult> callback);
 
   /**
    * A read of a whole object if {@code length} is 0, and of a byte range otherwise. The part of a
@@ -58,6 +58,9 @@ public interface ObjectStore {
   /** The outcome of a list. */
   sealed interface ListResult permits Listed, Failed {}
 
+  /** The outcome of a delete. */
+  sealed interface DeleteResult permits Deleted, Failed {}
+
   record Found(ByteString body, String etag) implements GetResult {}
 
   record Absent() implements GetResult {}
@@ -72,14 +75,32 @@ public interface ObjectStore {
   /** A page of a listing, which is complete when {@code continuationToken} is null. */
   record Listed(List<String> names, @Nullable String continuationToken) implements ListResult {}
 
+  /** All of the objects are now absent. */
+  record Deleted() implements DeleteResult {}
+
+  /** Why a request failed. */
+  enum FailureKind {
+    /** A timeout, a reset or a server error. */
+    TRANSIENT,
+    /** The store asks for a lower request rate. */
+    THROTTLED,
+    /** A conditional put overlapped another, as the attempts of a hedged put often do. */
+    CONFLICT,
+    /** The configuration is wrong, such as the bucket, the region or the credentials. */
+    PERMANENT
+  }
+
   /**
-   * A timeout, reset, 409 or other error; {@code throttled} marks a 503 or 429. The outcome of a
-   * put is unknown: it may have been applied, or may be applied at any later time.
+   * Any other outcome. That of a put is unknown: it may have been applied, or may be applied at any
+   * later time.
+   *
+   * @param reason is for people; code decides by {@code kind}
    */
-  record Failed(String reason, boolean throttled) implements GetResult, PutResult, ListResult {}
+  record Failed(FailureKind kind, String reason)
+      implements GetResult, PutResult, ListResult, DeleteResult {}
 
   /** Returns whether the result of a request shows that the store works, if only by throttling. */
   static boolean isResponse(Object result) {
-    return result instanceof Failed failure ? failure.throttled() : !Boolean.FALSE.equals(result);
+    return !(result instanceof Failed failure) || failure.kind() == FailureKind.THROTTLED;
   }
 }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Backoff;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.store.ObjectStore.Accepted;
+import io.orgledger.internal.store.ObjectStore.Deleted;
 import io.orgledger.internal.store.ObjectStore.Failed;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
@@ -163,8 +164,8 @@ public final class StoreClient {
     store.delete(
         names.subList(0, count),
         whileActive(
-            deleted -> {
-              if (deleted) {
+            result -> {
+              if (result instanceof Deleted) {
                 deleteBatches(names.subList(count, names.size()), 0, onDeleted);
               } else {
                 retryLater(failureCount, () -> deleteBatches(names, failureCount + 1, onDeleted));

@@ -89,7 +89,7 @@ public final class StoreScheduler {
   private void adaptLimit(Object result) {
     if (!(result instanceof ObjectStore.Failed failure)) {
       concurrencyLimit = Math.min(MAX_CONCURRENCY, concurrencyLimit + INCREASE_PER_SUCCESS);
-    } else if (failure.throttled()
+    } else if (failure.kind() == ObjectStore.FailureKind.THROTTLED
         && scheduler.getNanos() - lastDecreaseNanos >= DECREASE_INTERVAL_NANOS) {
       lastDecreaseNanos = scheduler.getNanos();
       concurrencyLimit = Math.max(MIN_CONCURRENCY, concurrencyLimit / 2);
@@ -131,7 +131,7 @@ public final class StoreScheduler {
     }
 
     @Override
-    public void delete(List<String> names, Consumer<Boolean> callback) {
+    public void delete(List<String> names, Consumer<DeleteResult> callback) {
       enqueueRequest(done -> store.delete(names, done), callback);
     }
 

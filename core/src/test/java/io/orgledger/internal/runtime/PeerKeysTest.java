@@ -202,7 +202,7 @@ class PeerKeysTest {
     }
 
     @Override
-    public void delete(List<String> names, Consumer<Boolean> callback) {
+    public void delete(List<String> names, Consumer<DeleteResult> callback) {
       store.delete(names, callback);
     }
   }

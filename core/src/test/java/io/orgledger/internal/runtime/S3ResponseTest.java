@@ -10,7 +10,9 @@ import io.orgledger.api.StoreLocation;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.ObjectStore.Absent;
+import io.orgledger.internal.store.ObjectStore.DeleteResult;
 import io.orgledger.internal.store.ObjectStore.Failed;
+import io.orgledger.internal.store.ObjectStore.FailureKind;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.ObjectStore.ListResult;
@@ -41,6 +43,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 
@@ -69,7 +73,8 @@ class S3ResponseTest {
       assertThat(replaceObject(store)).isInstanceOf(Failed.class);
     }
     setResponse(403, "<Error><Code>AccessDenied</Code><Message>Denied</Message></Error>");
-    assertThat(getObject(store)).isEqualTo(new Failed("status 403 AccessDenied Denied", false));
+    assertThat(getObject(store))
+        .isEqualTo(new Failed(FailureKind.PERMANENT, "status 403 AccessDenied Denied"));
     setResponse(404, NO_SUCH_KEY);
     assertThat(getObject(store)).isEqualTo(new Absent());
     assertThat(replaceObject(store)).isEqualTo(new ObjectStore.Rejected());
@@ -107,12 +112,19 @@ class S3ResponseTest {
     assertThat(metrics.getValues()).containsEntry("store_failures_total", 1L);
   }
 
-  @Test
-  void retriesOnlyTransientErrorsAtStartUp() {
-    assertThat(List.of("400 RequestTimeout Idle", "409 ConditionalRequestConflict", "503 SlowDown"))
-        .noneMatch(reason -> S3Replies.isPermanent(new Failed("status " + reason, false)));
-    assertThat(List.of("301 PermanentRedirect", "400 ExpiredToken", "403", "404 NoSuchBucket"))
-        .allMatch(reason -> S3Replies.isPermanent(new Failed("status " + reason, false)));
+  @ParameterizedTest
+  @CsvSource({
+    "400, RequestTimeout, TRANSIENT",
+    "500, InternalError, TRANSIENT",
+    "409, ConditionalRequestConflict, CONFLICT",
+    "503, SlowDown, THROTTLED",
+    "301, PermanentRedirect, PERMANENT",
+    "400, ExpiredToken, PERMANENT",
+    "403, '', PERMANENT",
+    "404, NoSuchBucket, PERMANENT"
+  })
+  void classifiesErrorByStatusAndCode(int status, String code, FailureKind expectedKind) {
+    assertThat(S3Replies.classifyError(status, code)).isEqualTo(expectedKind);
   }
 
   @Test
@@ -152,8 +164,10 @@ class S3ResponseTest {
         createStore(newLocation("http://127.0.0.1:" + startServer(new HttpServerOptions())));
     setResponse(
         200, "<DeleteResult><Error><Key>a</Key><Code>AccessDenied</Code></Error></DeleteResult>");
-    assertThat(S3ResponseTest.<Boolean>awaitCallback(done -> store.delete(List.of("a", "b"), done)))
-        .isFalse();
+    assertThat(
+            S3ResponseTest.<DeleteResult>awaitCallback(
+                done -> store.delete(List.of("a", "b"), done)))
+        .isInstanceOf(Failed.class);
     assertThat(replaceObject(store)).as("no ETag").isInstanceOf(Failed.class);
 
     for (String body :

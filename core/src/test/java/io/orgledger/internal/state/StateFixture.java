@@ -248,7 +248,7 @@ final class StateFixture implements Scheduler {
     }
 
     @Override
-    public void delete(List<String> names, Consumer<Boolean> callback) {
+    public void delete(List<String> names, Consumer<DeleteResult> callback) {
       requests.add(() -> bucket.delete(names, callback));
     }
   }

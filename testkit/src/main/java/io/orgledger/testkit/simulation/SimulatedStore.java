@@ -5,6 +5,7 @@ import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.internal.store.InMemoryObjectStore;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.ObjectStore.Failed;
+import io.orgledger.internal.store.ObjectStore.FailureKind;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.testkit.simulation.StoreRequest.Method;
 import java.time.Duration;
@@ -35,10 +36,10 @@ public final class SimulatedStore {
     default void onDeleted(String clientAddress, String name) {}
   }
 
-  private static final Failed TIMEOUT = new Failed("timeout", false);
-  private static final Failed RESET = new Failed("connection reset", false);
-  private static final Failed CONFLICT = new Failed("status 409", false);
-  private static final Failed THROTTLED = new Failed("status 503", true);
+  private static final Failed TIMEOUT = new Failed(FailureKind.TRANSIENT, "timeout");
+  private static final Failed RESET = new Failed(FailureKind.TRANSIENT, "connection reset");
+  private static final Failed CONFLICT = new Failed(FailureKind.CONFLICT, "status 409");
+  private static final Failed THROTTLED = new Failed(FailureKind.THROTTLED, "status 503");
 
   private final SimulatedWorld world;
   private final RandomGenerator random;
@@ -258,12 +259,12 @@ public final class SimulatedStore {
     }
 
     @Override
-    public void delete(List<String> names, Consumer<Boolean> callback) {
+    public void delete(List<String> names, Consumer<DeleteResult> callback) {
       List<String> copy = List.copyOf(names);
       sendRequest(
           createRequest(Method.DELETE, copy.isEmpty() ? "" : copy.get(0)),
           () -> applyDelete(copy),
-          failure -> false,
+          failure -> failure,
           callback);
     }
 
@@ -279,14 +280,14 @@ public final class SimulatedStore {
       return result;
     }
 
-    private boolean applyDelete(List<String> names) {
+    private DeleteResult applyDelete(List<String> names) {
       for (String name : names) {
         if (objects.remove(name) != null) {
           world.traceEvent(() -> process.getAddress() + " deleted " + name);
           observers.forEach(observer -> observer.onDeleted(process.getAddress(), name));
         }
       }
-      return true;
+      return new Deleted();
     }
 
     private StoreRequest createRequest(Method method, String name) {

@@ -21,7 +21,10 @@ import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.ObjectStore.Absent;
 import io.orgledger.internal.store.ObjectStore.Accepted;
+import io.orgledger.internal.store.ObjectStore.DeleteResult;
+import io.orgledger.internal.store.ObjectStore.Deleted;
 import io.orgledger.internal.store.ObjectStore.Failed;
+import io.orgledger.internal.store.ObjectStore.FailureKind;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.GetResult;
@@ -84,8 +87,9 @@ class BucketTest {
     assertThat(getObject(store, GetRequest.ofRange(name, 10, 5)))
         .isEqualTo(new Found(ByteString.EMPTY, ""));
     assertThat(listNames(store, "heads/")).containsExactly(name);
-    assertThat(this.<Boolean>awaitCallback(done -> store.delete(List.of(name, "absent"), done)))
-        .isTrue();
+    assertThat(
+            this.<DeleteResult>awaitCallback(done -> store.delete(List.of(name, "absent"), done)))
+        .isEqualTo(new Deleted());
     assertThat(listNames(store, "")).containsExactly("cluster");
     Stats stats = admin.getStats();
     for (RequestType type :
@@ -113,7 +117,9 @@ class BucketTest {
       assertThat(putObject(store, action.name(), PutCondition.IF_ABSENT))
           .isInstanceOfSatisfying(
               Failed.class,
-              failure -> assertThat(failure.throttled()).isEqualTo(action == Action.THROTTLE));
+              failure ->
+                  assertThat(failure.kind() == FailureKind.THROTTLED)
+                      .isEqualTo(action == Action.THROTTLE));
       assertThat(admin.getStats().getRequestCount(RequestType.PUT)).isEqualTo(putCount + 1);
     }
     assertThat(listNames(store, "")).containsExactly("DROP_RESPONSE", "cluster");
@@ -241,7 +247,8 @@ class BucketTest {
     admin.setBehavior(Behavior.DEFAULT.withListPageSize(2));
     assertThat(listNames(store, "heads/")).hasSize(12).doesNotHaveDuplicates();
     assertThat(listNames(store, "")).containsAll(names);
-    assertThat(this.<Boolean>awaitCallback(done -> store.delete(names, done))).isTrue();
+    assertThat(this.<DeleteResult>awaitCallback(done -> store.delete(names, done)))
+        .isEqualTo(new Deleted());
     assertThat(listNames(store, "")).containsExactly("cluster");
   }
 
