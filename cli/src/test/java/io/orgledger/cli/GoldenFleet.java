@@ -76,7 +76,7 @@ public final class GoldenFleet {
         LocalCluster.Routing.DIRECT);
   }
 
-  /** Returns the bodies of all objects by name. No replica may run. */
+  /** Returns the bodies of all objects by name. */
   static Map<String, ByteString> readBucket(StoreLocation location) {
     try (EventLoop loop = new EventLoop(Throwable::printStackTrace)) {
       var client =
@@ -88,7 +88,9 @@ public final class GoldenFleet {
       for (String name : names.join()) {
         CompletableFuture<GetResult> result = new CompletableFuture<>();
         loop.execute(() -> client.get(GetRequest.of(name), result::complete));
-        objects.put(name, ((Found) result.join()).body());
+        if (result.join() instanceof Found found) {
+          objects.put(name, found.body());
+        }
       }
       return objects;
     }

@@ -45,6 +45,8 @@ final class LogSealer {
     SUPERSEDED("superseded"),
     /** Another replica could not decode this replica's root, and took it out of placement. */
     UNREADABLE_ROOT("unreadable_root"),
+    /** The log has format 1: its process was starting during the upgrade, and escaped it. */
+    OLD_FORMAT("old_format"),
     /** This replica shuts down. */
     LEFT("left");
 
@@ -92,7 +94,10 @@ final class LogSealer {
     }
   }
 
-  /** Reads a root; the result is {@code previous} itself if the root has not changed. */
+  /**
+   * Reads a root; the result is {@code previous} itself if the root has not changed. An open root
+   * of format 1 is sealed first, which stops its replica.
+   */
   void readRoot(long logId, @Nullable Open previous, Consumer<RootStatus> callback) {
     String name = ObjectNames.getRootName(logId);
     String etag = previous == null ? null : previous.etag();
@@ -101,7 +106,14 @@ final class LogSealer {
         result -> {
           Found found = result instanceof Found object ? object : null;
           boolean isUnchanged = found == null || found.etag().equals(etag);
-          callback.accept(previous != null && isUnchanged ? previous : decodeRoot(logId, found));
+          RootStatus status = previous != null && isUnchanged ? previous : decodeRoot(logId, found);
+          if (status instanceof Open open
+              && found != null
+              && ObjectFormat.isFormat1(found.body())) {
+            continueSeal(logId, open, Reason.OLD_FORMAT, () -> readRoot(logId, null, callback));
+          } else {
+            callback.accept(status);
+          }
         });
   }
 
