@@ -1,5 +1,7 @@
 # UNTESTED: this manifest has never been applied to a cluster.
-# Set the image, the role, the bucket and the region, and create the token first:
+# Set the image, the role, the bucket, the region and the cluster id. Create the cluster and the token first:
+#   orgledger init --store s3://billing/prod
+# Do not move that into an init container, where a mistyped prefix would create a second ledger.
 #   kubectl create secret generic orgledger --from-literal=api-token="$(openssl rand -hex 32)"
 # Both ports are plain TCP here; docs/operations.md has the TLS flags.
 apiVersion: v1
@@ -47,6 +49,7 @@ spec:
           args:
             - replica
             - --store=s3://billing/prod
+            - --cluster-id=CLUSTER_ID  # printed by orgledger init
             - --name=$(POD_NAME)
             - --listen=0.0.0.0:7000
             - --advertise=$(POD_IP):7000  # [$(POD_IP)]:7000 in an IPv6 cluster
