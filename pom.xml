@@ -19,6 +19,7 @@
     <module>ledger</module>
     <module>server</module>
     <module>emulator</module>
+    <module>harness</module>
     <module>testkit</module>
     <module>cli</module>
     <module>acceptance</module>
@@ -136,6 +137,11 @@
       <dependency>
         <groupId>io.orgledger</groupId>
         <artifactId>orgledger-emulator</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.orgledger</groupId>
+        <artifactId>orgledger-harness</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -10,6 +10,10 @@
   <!-- Depends on no other module, so that it cannot share a mistake with the product. -->
   <dependencies>
     <dependency>
+      <groupId>io.orgledger</groupId>
+      <artifactId>orgledger-harness</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>

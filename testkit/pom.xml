@@ -10,6 +10,10 @@
   <dependencies>
     <dependency>
       <groupId>io.orgledger</groupId>
+      <artifactId>orgledger-harness</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.orgledger</groupId>
       <artifactId>orgledger-client</artifactId>
     </dependency>
     <dependency>

@@ -2,7 +2,7 @@ package io.orgledger.cli;
 
 import io.orgledger.emulator.Emulator;
 import io.orgledger.emulator.EmulatorOptions;
-import io.orgledger.testkit.cluster.FreePorts;
+import io.orgledger.harness.FreePorts;
 import io.orgledger.testkit.load.AttemptListener;
 import io.orgledger.testkit.load.HttpSettings;
 import io.orgledger.testkit.load.KeySpace;

@@ -1,6 +1,6 @@
 package io.orgledger.cli;
 
-import io.orgledger.testkit.cluster.ServerProcess;
+import io.orgledger.harness.ChildProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +25,7 @@ final class DataDirectory {
 
   private static void deleteTree(Path directory) {
     // Shutdown hooks run concurrently, and a running emulator would create new files.
-    ServerProcess.killRunningProcesses();
+    ChildProcess.killRunningProcesses();
     try (Stream<Path> paths = Files.walk(directory)) {
       for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
         Files.delete(path);

@@ -7,11 +7,13 @@ import io.orgledger.acceptance.history.Recorder;
 import io.orgledger.acceptance.history.Request;
 import io.orgledger.acceptance.workload.Session;
 import io.orgledger.acceptance.workload.Tasks;
+import io.orgledger.harness.LinkProxies;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BiPredicate;
 
 /** Injects every type of fault in a shuffled order, again and again, and undoes each. */
 public final class FaultDriver {
@@ -69,6 +71,8 @@ public final class FaultDriver {
 
   private void injectFault(Fault fault, List<Replica> replicas, long holdMillis) {
     Replica first = replicas.get(0);
+    BiPredicate<String, String> storeLink =
+        (from, to) -> from.equals(first.name()) && to.equals(LinkProxies.STORE);
     Runnable hold = () -> Tasks.sleepMillis(holdMillis);
     switch (fault) {
       case KILL_REPLICA -> runWhileKilled(List.of(first), hold);
@@ -78,7 +82,7 @@ public final class FaultDriver {
         first.process().startProcess();
       }
       case KILL_DRAINING_REPLICA -> {
-        first.process().sendSignal("TERM");
+        first.process().sendTerminate();
         Tasks.sleepMillis(holdMillis / 10);
         runWhileKilled(List.of(first), hold);
       }
@@ -91,18 +95,12 @@ public final class FaultDriver {
                 Tasks.sleepMillis(1400);
                 runWhileKilled(List.of(replicas.get(1)), hold);
               });
-      case CUT_INBOUND_PEER_LINK -> {
-        PeerMessageFilter filter = cluster.getPeerMessageFilter();
-        filter.holdMessages(first.process().getPid(), first.peerLink().getTargetPort());
-        hold.run();
-        filter.releaseMessages();
-      }
-      case CUT_ALL_PEER_LINKS ->
-          runWhileCut(replicas.stream().map(Replica::peerLink).toList(), hold);
-      case CUT_STORE_LINK -> runWhileCut(List.of(first.storeLink()), hold);
+      case CUT_INBOUND_PEER_LINK -> runWhileCut((from, to) -> to.equals(first.name()), hold);
+      case CUT_ALL_PEER_LINKS -> runWhileCut((from, to) -> !to.equals(LinkProxies.STORE), hold);
+      case CUT_STORE_LINK -> runWhileCut(storeLink, hold);
       case CUT_STORE_LINK_AND_KILL -> {
         runWhileCut(
-            List.of(first.storeLink()),
+            storeLink,
             () -> {
               Tasks.sleepMillis(200);
               first.process().killProcess();
@@ -135,14 +133,14 @@ public final class FaultDriver {
   }
 
   private static void runWhilePaused(ManagedProcess process, Runnable action) {
-    process.sendSignal("STOP");
+    process.setPaused(true);
     action.run();
-    process.sendSignal("CONT");
+    process.setPaused(false);
   }
 
-  private static void runWhileCut(List<TcpProxy> links, Runnable action) {
-    links.forEach(link -> link.setCut(true));
+  private void runWhileCut(BiPredicate<String, String> links, Runnable action) {
+    cluster.getLinks().cutLinks(links);
     action.run();
-    links.forEach(link -> link.setCut(false));
+    cluster.getLinks().restoreLinks();
   }
 }

@@ -5,13 +5,12 @@ import io.orgledger.acceptance.history.Kind;
 import io.orgledger.acceptance.history.Recorder;
 import io.orgledger.acceptance.history.Request;
 import io.orgledger.acceptance.workload.Deployment;
-import io.orgledger.acceptance.workload.Launcher;
 import io.orgledger.acceptance.workload.Tasks;
+import io.orgledger.harness.ChildProcess;
+import io.orgledger.harness.FreePorts;
+import io.orgledger.harness.LinkProxies;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.BindException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -24,7 +23,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** The emulator and the replicas as child processes, with a proxy on each replica's links. */
 public final class LocalCluster implements AutoCloseable {
@@ -43,36 +41,24 @@ public final class LocalCluster implements AutoCloseable {
   /** Short enough that checkpoints and garbage collection overlap with the faults. */
   private static final String CHECKPOINT_PERIOD_SECONDS = "5";
 
-  /**
-   * Below the ephemeral range, where an outgoing connection could take a stopped process's port.
-   */
-  private static final int MIN_PORT = 20_000;
-
-  private static final int MAX_PORT = 32_000;
-
-  /**
-   * One replica.
-   *
-   * @param peerLink carries the connections that peers open to it
-   */
-  record Replica(
-      String name, URI url, ManagedProcess process, TcpProxy peerLink, TcpProxy storeLink) {}
+  record Replica(String name, URI url, ManagedProcess process) {}
 
   private final String launcher;
   private final Path directory;
   private final Recorder recorder;
-  private final List<Integer> usedPorts = new ArrayList<>();
-  private final int storePort = findFreePort();
+
+  private final int storePort;
   private final ManagedProcess store;
   private final List<Replica> replicas = new CopyOnWriteArrayList<>();
-  private final PeerMessageFilter peerMessageFilter = new PeerMessageFilter();
+  private final LinkProxies links = new LinkProxies();
   private final HttpClient adminClient =
       HttpClient.newBuilder()
           .version(HttpClient.Version.HTTP_1_1)
           .proxy(HttpClient.Builder.NO_PROXY)
           .build();
 
-  public LocalCluster(String launcher, Path directory, Recorder recorder) {
+  public LocalCluster(String launcher, Path directory, Recorder recorder) throws IOException {
+    storePort = FreePorts.findPort();
     this.launcher = launcher;
     this.directory = directory;
     this.recorder = recorder;
@@ -86,7 +72,6 @@ public final class LocalCluster implements AutoCloseable {
                 "--bucket=acceptance",
                 "--latency=s3-standard"),
             Map.of());
-    Runtime.getRuntime().addShutdownHook(new Thread(this::killProcesses));
   }
 
   public Deployment startProcesses(int replicaCount, int providerPort, String webhookSecret)
@@ -94,28 +79,29 @@ public final class LocalCluster implements AutoCloseable {
     startStore();
     for (int index = 0; index < replicaCount; index++) {
       String name = "replica-" + index;
-      int peerPort = findFreePort();
-      String httpAddress = HOST + ":" + findFreePort();
-      TcpProxy peerLink = new TcpProxy(peerPort, peerMessageFilter);
-      TcpProxy storeLink = new TcpProxy(storePort, TcpProxy.OutputFilter.NONE);
+      int peerPort = FreePorts.findPort();
+      String httpAddress = HOST + ":" + FreePorts.findPort();
+      int advertisedPort = FreePorts.findPort();
+      int storeProxyPort = FreePorts.findPort();
+      links.openPeerProxy(name, advertisedPort, peerPort);
+      links.openStoreProxy(name, storeProxyPort, storePort);
       List<String> arguments =
           new ArrayList<>(
               List.of(
                   "replica",
                   "--name=" + name,
                   "--listen=" + HOST + ":" + peerPort,
-                  "--advertise=" + HOST + ":" + peerLink.getPort(),
+                  "--advertise=" + HOST + ":" + advertisedPort,
                   "--http=" + httpAddress,
                   "--checkpoint-period=" + CHECKPOINT_PERIOD_SECONDS,
                   "--webhook-url=http://" + HOST + ":" + providerPort + "/"));
-      arguments.addAll(getStoreFlags(storeLink.getPort()));
+      arguments.addAll(getStoreFlags(storeProxyPort));
       ManagedProcess process =
           newProcess(
               name,
               arguments,
               Map.of("ORGLEDGER_API_TOKEN", API_TOKEN, "ORGLEDGER_WEBHOOK_SECRET", webhookSecret));
-      replicas.add(
-          new Replica(name, URI.create("http://" + httpAddress), process, peerLink, storeLink));
+      replicas.add(new Replica(name, URI.create("http://" + httpAddress), process));
       process.startProcess();
     }
     return new Deployment(
@@ -143,8 +129,8 @@ public final class LocalCluster implements AutoCloseable {
     return replicas;
   }
 
-  PeerMessageFilter getPeerMessageFilter() {
-    return peerMessageFilter;
+  LinkProxies getLinks() {
+    return links;
   }
 
   ManagedProcess getStore() {
@@ -174,8 +160,9 @@ public final class LocalCluster implements AutoCloseable {
     Map<String, String> environment = new HashMap<>(ENVIRONMENT);
     environment.putAll(secrets);
     return new ManagedProcess(
-        Launcher.newProcess(command, environment),
+        ChildProcess.newBuilder(command, environment),
         directory.resolve(name + ".log"),
+        handle -> links.setProcess(name, handle),
         exitCode -> recordExit(name, exitCode));
   }
 
@@ -187,26 +174,6 @@ public final class LocalCluster implements AutoCloseable {
         Json.newObject("exit_code", exitCode));
   }
 
-  private int findFreePort() {
-    while (true) {
-      int port = ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT);
-      if (!usedPorts.contains(port) && canBind(port)) {
-        usedPorts.add(port);
-        return port;
-      }
-    }
-  }
-
-  private static boolean canBind(int port) {
-    try (var socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return socket.isBound();
-    } catch (BindException e) {
-      return false;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
   private static boolean isListening(int port) {
     try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
       return socket.isConnected();
@@ -216,11 +183,8 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() {
     killProcesses();
-    for (Replica replica : replicas) {
-      replica.peerLink().close();
-      replica.storeLink().close();
-    }
+    links.close();
   }
 }

@@ -2,19 +2,22 @@ package io.orgledger.acceptance.fault;
 
 import static java.util.Objects.requireNonNull;
 
+import io.orgledger.harness.ChildProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A child process that can be signalled, and started again with the same command. */
+/** A child process that can be started again with the same command. */
 final class ManagedProcess {
   private final ProcessBuilder builder;
+  private final Path logFile;
+  private final Consumer<ProcessHandle> onStart;
   private final IntConsumer onUnrequestedExit;
-  private volatile @Nullable Process process;
-  private volatile boolean isStopRequested;
+  private volatile @Nullable ChildProcess process;
 
   /** Completes after the exit of {@code process} and any call of {@code onUnrequestedExit}. */
   private volatile CompletableFuture<?> exit = CompletableFuture.completedFuture(null);
@@ -22,66 +25,61 @@ final class ManagedProcess {
   /**
    * {@code onUnrequestedExit} gets the code of each exit without a SIGTERM or SIGKILL from here.
    */
-  ManagedProcess(ProcessBuilder builder, Path logFile, IntConsumer onUnrequestedExit) {
+  ManagedProcess(
+      ProcessBuilder builder,
+      Path logFile,
+      Consumer<ProcessHandle> onStart,
+      IntConsumer onUnrequestedExit) {
+    this.builder = builder;
+    this.logFile = logFile;
+    this.onStart = onStart;
     this.onUnrequestedExit = onUnrequestedExit;
-    this.builder =
-        builder
-            .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
   }
 
   void startProcess() {
-    Process started = startChild(builder);
-    isStopRequested = false;
-    exit = started.onExit().thenAccept(this::reportIfUnrequested);
+    ChildProcess started;
+    try {
+      started = new ChildProcess(builder, logFile);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot run " + builder.command(), e);
+    }
+    exit =
+        started
+            .getExitCode()
+            .thenAccept(
+                exitCode -> {
+                  if (!started.isStopRequested()) {
+                    onUnrequestedExit.accept(exitCode);
+                  }
+                });
     process = started;
-  }
-
-  long getPid() {
-    return requireNonNull(process).pid();
+    onStart.accept(started.getHandle());
   }
 
   /** Sends SIGKILL, and waits for the exit. */
   void killProcess() {
-    Process current = process;
+    ChildProcess current = process;
     if (current != null) {
-      isStopRequested |= current.isAlive();
-      current.destroyForcibly();
+      current.sendKill();
       exit.join();
     }
   }
 
   /** Sends SIGTERM, and waits for the exit. */
   void terminateProcess() {
-    Process current = process;
-    if (current != null) {
-      isStopRequested |= current.isAlive();
-      current.destroy();
-      exit.join();
-    }
+    sendTerminate();
+    exit.join();
   }
 
-  void sendSignal(String signalName) {
-    Process current = process;
-    if (current != null && current.isAlive()) {
-      isStopRequested |= signalName.equals("TERM");
-      startChild(new ProcessBuilder("sh", "-c", "kill -" + signalName + " " + current.pid()))
-          .onExit()
-          .join();
-    }
+  void sendTerminate() {
+    requireNonNull(process).sendTerminate();
   }
 
-  private void reportIfUnrequested(Process exited) {
-    if (!isStopRequested) {
-      onUnrequestedExit.accept(exited.exitValue());
-    }
-  }
-
-  private static Process startChild(ProcessBuilder childBuilder) {
+  void setPaused(boolean paused) {
     try {
-      return childBuilder.start();
+      requireNonNull(process).setPaused(paused);
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot run " + childBuilder.command(), e);
+      throw new UncheckedIOException(e);
     }
   }
 }

@@ -6,6 +6,7 @@ import io.orgledger.acceptance.history.Json;
 import io.orgledger.acceptance.history.Kind;
 import io.orgledger.acceptance.history.Recorder;
 import io.orgledger.acceptance.history.Request;
+import io.orgledger.harness.ChildProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -107,7 +108,7 @@ final class StoreCommands {
       Path stderrFile = Files.createTempFile("acceptance", ".err");
       try {
         Process process =
-            Launcher.newProcess(command, deployment.environment())
+            ChildProcess.newBuilder(command, deployment.environment())
                 .redirectOutput(stdoutFile.toFile())
                 .redirectError(stderrFile.toFile())
                 .start();

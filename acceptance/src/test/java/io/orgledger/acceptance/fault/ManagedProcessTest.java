@@ -16,6 +16,7 @@ final class ManagedProcessTest {
 
   @TempDir Path directory;
   private final BlockingQueue<Integer> exitCodes = new LinkedBlockingQueue<>();
+  private ProcessHandle handle;
 
   @Test
   void reportsUnrequestedExitAfterRestart() throws InterruptedException {
@@ -23,7 +24,7 @@ final class ManagedProcessTest {
     process.killProcess();
     process.startProcess();
 
-    ProcessHandle.of(process.getPid()).orElseThrow().destroyForcibly();
+    handle.destroyForcibly();
 
     assertThat(exitCodes.poll(TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isEqualTo(137);
   }
@@ -35,9 +36,8 @@ final class ManagedProcessTest {
     process.startProcess();
     process.terminateProcess();
     process.startProcess();
-    process.sendSignal("TERM");
-    assertThat(Tasks.waitUntil(() -> ProcessHandle.of(process.getPid()).isEmpty(), TIMEOUT))
-        .isTrue();
+    process.sendTerminate();
+    assertThat(Tasks.waitUntil(() -> !handle.isAlive(), TIMEOUT)).isTrue();
     process.killProcess();
 
     assertThat(exitCodes).isEmpty();
@@ -46,7 +46,10 @@ final class ManagedProcessTest {
   private ManagedProcess startSleepProcess() {
     var process =
         new ManagedProcess(
-            new ProcessBuilder("sleep", "60"), directory.resolve("sleep.log"), exitCodes::add);
+            new ProcessBuilder("sleep", "60"),
+            directory.resolve("sleep.log"),
+            started -> handle = started,
+            exitCodes::add);
     process.startProcess();
     return process;
   }

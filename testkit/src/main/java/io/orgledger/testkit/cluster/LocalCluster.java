@@ -1,5 +1,6 @@
 package io.orgledger.testkit.cluster;
 
+import io.orgledger.harness.FreePorts;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;

@@ -1,6 +1,7 @@
 package io.orgledger.testkit.cluster;
 
 import io.orgledger.api.StoreLocation;
+import io.orgledger.harness.FreePorts;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;

@@ -1,5 +1,6 @@
 package io.orgledger.testkit.cluster;
 
+import io.orgledger.harness.LinkProxies;
 import java.util.Set;
 import java.util.function.BiPredicate;
 
@@ -17,7 +18,7 @@ public enum Partition {
   /** Returns whether the link from a source to a destination is cut. */
   public BiPredicate<String, String> selectLinks(Set<String> side, String bridge) {
     BiPredicate<String, String> crossing = (from, to) -> side.contains(from) != side.contains(to);
-    BiPredicate<String, String> peers = crossing.and((from, to) -> !to.equals(ProxyNetwork.STORE));
+    BiPredicate<String, String> peers = crossing.and((from, to) -> !to.equals(LinkProxies.STORE));
     return switch (this) {
       case FULL -> crossing;
       case ONE_WAY -> peers.and((from, to) -> side.contains(from));

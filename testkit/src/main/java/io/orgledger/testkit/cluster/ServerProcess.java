@@ -2,20 +2,16 @@ package io.orgledger.testkit.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.orgledger.harness.ChildProcess;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /** One run of a replica or emulator as a child process. It is killed when this JVM exits. */
 public final class ServerProcess {
@@ -23,8 +19,6 @@ public final class ServerProcess {
   private static final Duration EXIT_TIMEOUT = Duration.ofMinutes(1);
   private static final int POLL_INTERVAL_MILLIS = 20;
   private static final int REPORTED_LOG_LENGTH = 2_000;
-  private static final Set<Process> RUNNING_PROCESSES = ConcurrentHashMap.newKeySet();
-  private static final AtomicBoolean HAS_SHUTDOWN_HOOK = new AtomicBoolean();
 
   /** A replica can be ready just before it installs the shutdown hook that exits with 0. */
   private static final int UNHANDLED_SIGTERM_EXIT_CODE = 143;
@@ -33,13 +27,10 @@ public final class ServerProcess {
   private final int index;
   private final URI url;
   private final Path logFile;
-  private final Process process;
-
-  /** A later {@code onExit()} would wait for whichever process has reused the pid by then. */
-  private final CompletableFuture<Process> exit;
+  private final ChildProcess process;
 
   private final long startNanos = System.nanoTime();
-  private volatile boolean isStopRequested;
+
   private volatile boolean isKillRequested;
   private volatile Duration cpuTime = Duration.ZERO;
 
@@ -67,20 +58,10 @@ public final class ServerProcess {
     command.addAll(settings.launcher());
     command.addAll(arguments);
     command.addAll(settings.flags());
-    var builder = new ProcessBuilder(command);
-    builder.redirectErrorStream(true).redirectOutput(Redirect.appendTo(logFile.toFile()));
-    // These variables are flags of the parent command.
-    builder.environment().keySet().removeIf(variable -> variable.startsWith("ORGLEDGER_"));
-    builder.environment().put("JAVA_OPTS", String.join(" ", settings.javaOptions()));
-    builder.environment().put("AWS_EC2_METADATA_DISABLED", "true");
-    builder.environment().putAll(environment);
-    if (!HAS_SHUTDOWN_HOOK.getAndSet(true)) {
-      Runtime.getRuntime().addShutdownHook(new Thread(ServerProcess::killRunningProcesses));
-    }
-    process = builder.start();
-    RUNNING_PROCESSES.add(process);
-    exit = process.onExit();
-    exit.thenAccept(RUNNING_PROCESSES::remove);
+    Map<String, String> variables = new HashMap<>();
+    variables.put("JAVA_OPTS", String.join(" ", settings.javaOptions()));
+    variables.putAll(environment);
+    process = new ChildProcess(ChildProcess.newBuilder(command, variables), logFile);
   }
 
   public String getName() {
@@ -97,7 +78,11 @@ public final class ServerProcess {
   }
 
   public long getPid() {
-    return process.pid();
+    return getHandle().pid();
+  }
+
+  ProcessHandle getHandle() {
+    return process.getHandle();
   }
 
   public Path getLogFile() {
@@ -109,18 +94,18 @@ public final class ServerProcess {
   }
 
   public void runAfterExit(Runnable action) {
-    exit.thenRunAsync(action);
+    process.getExitCode().thenRunAsync(action);
   }
 
   /** Returns whether the process has exited without a signal from this class. */
   public boolean hasCrashed() {
-    return !process.isAlive() && !isStopRequested;
+    return !process.isAlive() && !process.isStopRequested();
   }
 
   /** Returns the CPU time used so far; after an exit, the last value that was read. */
   public Duration getCpuTime() {
     if (process.isAlive()) {
-      process.info().totalCpuDuration().ifPresent(duration -> cpuTime = duration);
+      getHandle().info().totalCpuDuration().ifPresent(duration -> cpuTime = duration);
     }
     return cpuTime;
   }
@@ -133,7 +118,8 @@ public final class ServerProcess {
         return Duration.ofNanos(System.nanoTime() - startNanos);
       } catch (IOException e) {
         if (!process.isAlive()) {
-          throw createFailure("exited with code " + process.exitValue() + " before it was ready");
+          throw createFailure(
+              "exited with code " + process.getExitCode().join() + " before it was ready");
         }
         if (System.nanoTime() - startNanos > START_TIMEOUT.toNanos()) {
           throw createFailure("was not ready after " + START_TIMEOUT.toSeconds() + " s");
@@ -146,15 +132,15 @@ public final class ServerProcess {
   /** Sends SIGKILL, without waiting for the exit. */
   public void sendKill() {
     isKillRequested = true;
-    isStopRequested |= process.isAlive();
+
     getCpuTime();
-    process.destroyForcibly();
+    process.sendKill();
   }
 
   /** Sends SIGKILL and waits for the exit. */
   public void kill() {
     sendKill();
-    exit.join();
+    process.getExitCode().join();
   }
 
   /**
@@ -164,35 +150,35 @@ public final class ServerProcess {
    */
   public Duration terminate() throws IOException, InterruptedException {
     long signalNanos = System.nanoTime();
-    isStopRequested |= process.isAlive();
-    process.destroy();
-    while (!process.waitFor(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
+
+    process.sendTerminate();
+    while (process.isAlive()) {
       getCpuTime();
+      Thread.sleep(POLL_INTERVAL_MILLIS);
       if (System.nanoTime() - signalNanos > EXIT_TIMEOUT.toNanos()) {
         throw createFailure("did not exit within " + EXIT_TIMEOUT.toSeconds() + " s of SIGTERM");
       }
     }
-    int exitCode = process.exitValue();
+    int exitCode = process.getExitCode().join();
     boolean hasFailed = exitCode != 0 && exitCode != UNHANDLED_SIGTERM_EXIT_CODE;
     // An exit before the signal is reported through hasCrashed.
-    if (hasFailed && isStopRequested && !isKillRequested) {
+    if (hasFailed && process.isStopRequested() && !isKillRequested) {
       throw createFailure("exited with code " + exitCode + " after SIGTERM");
     }
     return Duration.ofNanos(System.nanoTime() - signalNanos);
   }
 
   public void pause() throws IOException, InterruptedException {
-    sendSignal("STOP");
+    setPaused(true);
   }
 
   public void resume() throws IOException, InterruptedException {
-    sendSignal("CONT");
+    setPaused(false);
   }
 
-  private void sendSignal(String signal) throws IOException, InterruptedException {
-    String command = "kill -" + signal + " " + process.pid();
-    if (!process.isAlive() || new ProcessBuilder("sh", "-c", command).start().waitFor() != 0) {
-      throw createFailure("could not be sent SIG" + signal);
+  private void setPaused(boolean paused) throws IOException {
+    if (!process.setPaused(paused)) {
+      throw createFailure("could not be " + (paused ? "paused" : "resumed"));
     }
   }
 
@@ -205,12 +191,5 @@ public final class ServerProcess {
     String log = new String(Files.readAllBytes(logFile), UTF_8);
     String tail = log.substring(Math.max(0, log.length() - REPORTED_LOG_LENGTH)).strip();
     return name + " " + problem + ". End of " + logFile + ":\n" + tail;
-  }
-
-  /** Kills every process that this class started, and waits for their exit. */
-  public static void killRunningProcesses() {
-    List<Process> processes = List.copyOf(RUNNING_PROCESSES);
-    processes.forEach(Process::destroyForcibly);
-    processes.forEach(process -> process.onExit().join());
   }
 }

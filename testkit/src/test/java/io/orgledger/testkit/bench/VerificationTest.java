@@ -2,9 +2,9 @@ package io.orgledger.testkit.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.harness.FreePorts;
 import io.orgledger.testkit.bench.MockLedger.Defect;
 import io.orgledger.testkit.bench.TotalsVerifier.Verification;
-import io.orgledger.testkit.cluster.FreePorts;
 import io.orgledger.testkit.load.Answer.Status;
 import io.orgledger.testkit.load.Counter;
 import io.orgledger.testkit.load.HttpSettings;

@@ -2,6 +2,7 @@ package io.orgledger.testkit.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.harness.LinkProxies;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -22,7 +23,7 @@ class PartitionTest {
     BiPredicate<String, String> isCut = partition.selectLinks(Set.of("a"), "c");
     StringJoiner links = new StringJoiner(" ");
     for (String source : List.of("a", "b", "c")) {
-      for (String destination : List.of("a", "b", "c", ProxyNetwork.STORE)) {
+      for (String destination : List.of("a", "b", "c", LinkProxies.STORE)) {
         if (isCut.test(source, destination)) {
           links.add(source + ">" + destination);
         }

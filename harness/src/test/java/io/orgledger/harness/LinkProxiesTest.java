@@ -1,13 +1,16 @@
-package io.orgledger.acceptance.fault;
+package io.orgledger.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -16,53 +19,61 @@ import org.junit.jupiter.api.condition.OS;
 /** The source is a child process that echoes all bytes, so the target reads what it received. */
 @EnabledOnOs(OS.LINUX)
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class PeerMessageFilterTest {
+class LinkProxiesTest {
   private static final byte[] FRAME = {0, 0, 0, 1, 7, 1, 2, 3, 4};
   private static final byte[] ACKNOWLEDGEMENT = {-1, -1, -1, -1};
+  private static final int SILENCE_MILLIS = 200;
 
-  private final PeerMessageFilter filter = new PeerMessageFilter();
-  private final ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-  private final TcpProxy proxy = new TcpProxy(server.getLocalPort(), filter);
-  private final Process source =
-      new ProcessBuilder("bash", "-c", "exec cat <>/dev/tcp/127.0.0.1/" + proxy.getPort() + " >&0")
-          .start();
-  private final Socket target = server.accept();
-  private final InputStream echoes = target.getInputStream();
+  private final LinkProxies links = new LinkProxies();
+  private ServerSocket server;
+  private Process source;
+  private Socket target;
+  private InputStream echoes;
 
-  PeerMessageFilterTest() throws IOException {}
+  @BeforeEach
+  void connectSourceToTarget() throws IOException {
+    server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+    int port = FreePorts.findPort();
+    links.openPeerProxy("target", port, server.getLocalPort());
+    source =
+        new ProcessBuilder("bash", "-c", "exec cat <>/dev/tcp/127.0.0.1/" + port + " >&0").start();
+    links.setProcess("source", source.toHandle());
+    target = server.accept();
+    echoes = target.getInputStream();
+  }
 
   @AfterEach
   void closeResources() throws IOException {
-    filter.releaseMessages();
     source.destroy();
     target.close();
-    proxy.close();
+    links.close();
     server.close();
   }
 
   @Test
   void holdsMessagesButNoHandshakeOnConnectionThatReceiverOpened() throws IOException {
-    filter.holdMessages(source.pid(), /* peerPort= */ 0);
+    links.cutLinks((from, to) -> to.equals("source"));
 
     assertEcho(FRAME);
     assertEcho(FRAME);
     assertEcho(ACKNOWLEDGEMENT);
-
-    assertDeliveryAfterRelease();
+    assertDeliveryAfterRestore();
   }
 
   @Test
   void holdsMessagesOnConnectionThatReceiverAccepted() throws IOException {
-    filter.holdMessages(ProcessHandle.current().pid(), server.getLocalPort());
+    links.cutLinks((from, to) -> to.equals("target"));
 
-    assertEcho(ACKNOWLEDGEMENT);
-
-    assertDeliveryAfterRelease();
+    target.getOutputStream().write(FRAME);
+    target.setSoTimeout(SILENCE_MILLIS);
+    assertThatThrownBy(echoes::read).isInstanceOf(SocketTimeoutException.class);
+    target.setSoTimeout(0);
+    assertDeliveryAfterRestore();
   }
 
   @Test
   void deliversMessagesBetweenOtherReplicas() throws IOException {
-    filter.holdMessages(ProcessHandle.current().pid(), /* peerPort= */ 0);
+    links.cutLinks((from, to) -> to.equals("other"));
 
     for (int count = 0; count < 3; count++) {
       assertEcho(FRAME);
@@ -74,8 +85,8 @@ class PeerMessageFilterTest {
     assertThat(echoes.readNBytes(expected.length)).isEqualTo(expected);
   }
 
-  private void assertDeliveryAfterRelease() throws IOException {
-    filter.releaseMessages();
+  private void assertDeliveryAfterRestore() throws IOException {
+    links.restoreLinks();
     assertThat(echoes.readNBytes(FRAME.length)).isEqualTo(FRAME);
   }
 }

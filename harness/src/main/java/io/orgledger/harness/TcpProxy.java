@@ -1,4 +1,4 @@
-package io.orgledger.testkit.cluster;
+package io.orgledger.harness;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Forwards a loopback port. A blocked connection carries nothing in either direction, not even its
  * close, and delivers what was sent meanwhile once it is unblocked, as TCP does after a partition.
  */
-final class TcpProxy implements AutoCloseable {
+public final class TcpProxy implements AutoCloseable {
   private static final ChannelFutureListener CLOSE_ON_FAILURE =
       ChannelFutureListener.CLOSE_ON_FAILURE;
 

@@ -1,4 +1,4 @@
-package io.orgledger.testkit.cluster;
+package io.orgledger.harness;
 
 import java.io.IOException;
 import java.net.BindException;

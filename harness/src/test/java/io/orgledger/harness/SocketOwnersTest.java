@@ -1,4 +1,4 @@
-package io.orgledger.testkit.cluster;
+package io.orgledger.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

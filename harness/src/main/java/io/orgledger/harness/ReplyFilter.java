@@ -1,4 +1,4 @@
-package io.orgledger.testkit.cluster;
+package io.orgledger.harness;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
