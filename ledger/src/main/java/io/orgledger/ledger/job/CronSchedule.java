@@ -1,16 +1,11 @@
 package io.orgledger.ledger.job;
 
-import com.cronutils.model.CronType;
-import com.cronutils.model.definition.CronDefinitionBuilder;
-import com.cronutils.model.time.ExecutionTime;
-import com.cronutils.parser.CronParser;
 import io.orgledger.ledger.value.InvalidInputException;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.time.ZonedDateTime;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
 import java.util.List;
@@ -21,15 +16,13 @@ import java.util.Optional;
 /**
  * A five-field cron expression in a time zone.
  *
- * <p>cron-utils only matches local times here; daylight saving follows the rules of Vixie cron. A
- * schedule with {@code *} in its minute or hour field follows the clock: it has no runs in a
- * skipped hour, and runs again in a repeated one. Any other schedule runs once per matching local
- * time: at the end of a skipped hour, and in the first pass of a repeated one.
+ * <p>Daylight saving follows the rules of Vixie cron. A schedule with {@code *} in its minute or
+ * hour field follows the clock: it has no runs in a skipped hour, and runs again in a repeated one.
+ * Any other schedule runs once per matching local time: at the end of a skipped hour, and in the
+ * first pass of a repeated one.
  */
 public final class CronSchedule {
   private static final int MAX_EXPRESSION_LENGTH = 512;
-  private static final CronParser PARSER =
-      new CronParser(CronDefinitionBuilder.instanceDefinitionFor(CronType.UNIX));
   private static final Map<String, String> MACROS =
       Map.of(
           "@hourly", "0 * * * *",
@@ -40,12 +33,12 @@ public final class CronSchedule {
           "@yearly", "0 0 1 1 *",
           "@annually", "0 0 1 1 *");
 
-  private final ExecutionTime matcher;
+  private final CronPattern pattern;
   private final ZoneRules zoneRules;
   private final boolean followsClock;
 
-  private CronSchedule(ExecutionTime matcher, ZoneRules zoneRules, boolean followsClock) {
-    this.matcher = matcher;
+  private CronSchedule(CronPattern pattern, ZoneRules zoneRules, boolean followsClock) {
+    this.pattern = pattern;
     this.zoneRules = zoneRules;
     this.followsClock = followsClock;
   }
@@ -53,7 +46,7 @@ public final class CronSchedule {
   /** Returns {@code expression} with macros expanded, in upper case and with single spaces. */
   public static String normalizeExpression(String expression) {
     String stripped = expression.strip().toLowerCase(Locale.ROOT);
-    // cron-utils reads SUN as 7, and would refuse SUN-THU as a descending range.
+    // The request hash of a job depends on this text, so it must stay the same in all releases.
     return MACROS
         .getOrDefault(stripped, stripped)
         .toUpperCase(Locale.ROOT)
@@ -64,7 +57,7 @@ public final class CronSchedule {
 
   /** Parses a normalized expression, or throws {@link InvalidInputException}. */
   public static CronSchedule parse(String expression, String timezone) {
-    List<String> fields = List.of(expression.split(" "));
+    List<String> fields = List.of(expression.toUpperCase(Locale.ROOT).split(" "));
     if (fields.size() != 5 || expression.length() > MAX_EXPRESSION_LENGTH) {
       throw new InvalidInputException(
           "cron",
@@ -82,14 +75,11 @@ public final class CronSchedule {
     }
     try {
       return new CronSchedule(
-          ExecutionTime.forCron(PARSER.parse(expression)),
+          new CronPattern(fields),
           zoneRules,
           fields.get(0).startsWith("*") || fields.get(1).startsWith("*"));
     } catch (IllegalArgumentException e) {
       throw new InvalidInputException("cron", "be valid (" + e.getMessage() + ")", expression);
-    } catch (ArrayIndexOutOfBoundsException e) {
-      // cron-utils throws this for a range that ends in a slash.
-      throw new InvalidInputException("cron", "have a step after each /", expression);
     }
   }
 
@@ -104,7 +94,7 @@ public final class CronSchedule {
     ZoneOffsetTransition transition = zoneRules.nextTransition(after);
     // The bound ends the search for a schedule that only matches skipped hours.
     for (int transitionCount = 0; transitionCount < 100; transitionCount++) {
-      Optional<LocalDateTime> match = findNextMatch(LocalDateTime.ofInstant(start, offset));
+      Optional<LocalDateTime> match = pattern.findNextMatch(LocalDateTime.ofInstant(start, offset));
       if (match.isEmpty()) {
         break;
       }
@@ -121,24 +111,33 @@ public final class CronSchedule {
 
   private Optional<Instant> findNextByLocalTime(Instant after) {
     Optional<LocalDateTime> match =
-        findNextMatch(LocalDateTime.ofInstant(after, zoneRules.getOffset(after)));
+        pattern.findNextMatch(LocalDateTime.ofInstant(after, zoneRules.getOffset(after)));
     // In the second pass of a repeated hour, the rest of that hour has already run.
     while (match.isPresent() && !toFirstInstant(match.get()).isAfter(after)) {
-      match = findNextMatch(match.get());
+      match = pattern.findNextMatch(match.get());
     }
     return match.map(this::toFirstInstant);
   }
 
-  private Instant toFirstInstant(LocalDateTime localTime) {
+  Instant toFirstInstant(LocalDateTime localTime) {
     ZoneOffsetTransition transition = zoneRules.getTransition(localTime);
     return transition != null && transition.isGap()
         ? transition.getInstant()
         : localTime.toInstant(zoneRules.getOffset(localTime));
   }
 
-  private Optional<LocalDateTime> findNextMatch(LocalDateTime after) {
-    return matcher
-        .nextExecution(after.withNano(0).atZone(ZoneOffset.UTC))
-        .map(ZonedDateTime::toLocalDateTime);
+  /** Returns the local time that {@code run} stands for, which may be in a skipped hour. */
+  LocalDateTime getMatchedTime(Instant run) {
+    Instant before = followsClock ? run : run.minusMillis(1);
+    LocalDateTime localTime = LocalDateTime.ofInstant(before, getOffset(before));
+    return followsClock ? localTime : pattern.findNextMatch(localTime).orElseThrow();
+  }
+
+  ZoneOffset getOffset(Instant time) {
+    return zoneRules.getOffset(time);
+  }
+
+  CronPattern getPattern() {
+    return pattern;
   }
 }

@@ -3,29 +3,67 @@ package io.orgledger.ledger.job;
 import io.orgledger.ledger.proto.JobDefinition;
 import io.orgledger.ledger.value.InvalidInputException;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** When a job runs. Loads the cron library only for a job that has a cron expression. */
+/** When a definition runs: at the times of a cron expression, or once. */
 final class JobSchedule {
-  private JobSchedule() {}
+  private final JobDefinition definition;
+  private final @Nullable CronSchedule cron;
 
-  /** Returns the first run of a job defined at {@code now}. A {@code run_at} may be in the past. */
-  static Instant getFirstRun(JobDefinition definition, Instant now) {
-    if (definition.hasRunAtMillis()) {
-      return Instant.ofEpochMilli(definition.getRunAtMillis());
-    }
-    if (!definition.hasCron()) {
+  /** Parses the schedule of {@code definition}, or throws {@link InvalidInputException}. */
+  JobSchedule(JobDefinition definition) {
+    if (!definition.hasRunAtMillis() && !definition.hasCron()) {
       throw new InvalidInputException("a job must have run_at or cron");
     }
-    return findNextRun(definition, now)
+    this.definition = definition;
+    cron =
+        definition.hasCron()
+            ? CronSchedule.parse(definition.getCron(), definition.getTimezone())
+            : null;
+  }
+
+  /** Returns the cron schedule, or null for a one-time job. */
+  @Nullable CronSchedule getCron() {
+    return cron;
+  }
+
+  /** Returns the first run of a job created at {@code now}. A {@code run_at} may be in the past. */
+  Instant getFirstRun(Instant now) {
+    if (cron == null) {
+      return Instant.ofEpochMilli(definition.getRunAtMillis());
+    }
+    return cron.findNextRun(now)
         .orElseThrow(
             () -> new InvalidInputException("cron", "match a future time", definition.getCron()));
   }
 
-  static Optional<Instant> findNextRun(JobDefinition definition, Instant previousRun) {
-    return definition.hasCron()
-        ? CronSchedule.parse(definition.getCron(), definition.getTimezone())
-            .findNextRun(previousRun)
+  /** Returns the first run after {@code time}, which is not before the first run. */
+  Optional<Instant> findNextRun(Instant time) {
+    return cron == null ? Optional.empty() : cron.findNextRun(time);
+  }
+
+  /** Returns the latest run from {@code firstRun} to {@code time}, by bisection. */
+  Instant getLatestRun(Instant firstRun, Instant time) {
+    long lowMillis = firstRun.toEpochMilli();
+    long highMillis = time.toEpochMilli();
+    while (lowMillis < highMillis) {
+      long middleMillis = lowMillis + (highMillis - lowMillis) / 2;
+      Optional<Instant> run = findNextRun(Instant.ofEpochMilli(middleMillis));
+      if (run.isPresent() && !run.get().isAfter(time)) {
+        lowMillis = run.get().toEpochMilli();
+      } else {
+        highMillis = middleMillis;
+      }
+    }
+    return Instant.ofEpochMilli(lowMillis);
+  }
+
+  /** Returns the local date of {@code run} if this is a cron schedule with one time of day. */
+  Optional<LocalDate> findRunDate(Instant run) {
+    return cron != null && cron.getPattern().hasOneTimeOfDay()
+        ? Optional.of(cron.getMatchedTime(run).toLocalDate())
         : Optional.empty();
   }
 }

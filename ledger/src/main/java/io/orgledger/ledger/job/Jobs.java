@@ -29,7 +29,6 @@ import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.ledger.value.Rejections;
 import io.orgledger.ledger.value.WorkStatuses;
 import io.orgledger.ledger.webhook.Deliveries;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A job is {@code SCHEDULED} exactly while it has a timer. {@link #PUT} schedules it, its last
  * run makes it {@code COMPLETED}, and {@link #CANCEL} makes it {@code CANCELLED}. A run that fails
  * changes nothing and is retried by the library, so later runs wait and none is skipped.
+ *
+ * <p>A timer is due at its run's scheduled time, also if that is long past, so an organization's
+ * jobs catch up in the order in which they would have run.
  */
 public final class Jobs {
   /** Delivers the webhooks of jobs. Any answer only removes the entry. */
@@ -47,7 +49,7 @@ public final class Jobs {
       Outbox.of(
           "webhook", Deliveries.WEBHOOK_CODEC, Codec.EMPTY, (transaction, id, webhook, none) -> {});
 
-  /** Creates or replaces a job. Repeating the definition of a job does not run it again. */
+  /** Creates or replaces a job. No edit repeats a past run or drops a due one. */
   public static final Command<JobDefinition, Job> PUT =
       newCommand("job.put", 1, Codecs.of(JobDefinition::parseFrom), Codecs.JOB, Jobs::putJob);
 
@@ -65,13 +67,13 @@ public final class Jobs {
 
   public static final Query<String, Job> GET =
       newQuery(
-          "job.get", 1, Codec.STRING, Codecs.JOB, (view, id) -> addStatus(view, getJob(view, id)));
+          "job.get", 1, Codec.STRING, Codecs.JOB, (view, id) -> toAnswer(view, getJob(view, id)));
 
   public static final Query<PageRequest, Page> LIST =
       newQuery("job.list", 1, Codecs.PAGE_REQUEST, Codecs.PAGE, Jobs::listJobs);
 
-  /** Missed runs of one job are this far apart, so catching up leaves room for live writes. */
-  private static final Duration CATCH_UP_INTERVAL = Duration.ofMillis(100);
+  /** Bounds the write of {@link #alignLateTimers}. */
+  private static final int MAX_ALIGNED_TIMER_COUNT = 1_000;
 
   private Jobs() {}
 
@@ -96,42 +98,39 @@ public final class Jobs {
             throw new InvalidInputException("next_run_at requires cron");
           }
           Instant now = transaction.getTime();
-          scheduleRun(
-              transaction,
-              Job.newBuilder().setDefinition(definition).setUpdatedAtMillis(now.toEpochMilli()),
-              getValidatedFirstRun(definition, nextRun == null ? now : nextRun.minusSeconds(1)),
-              now);
+          Instant firstRun =
+              getValidatedFirstRun(definition, nextRun == null ? now : nextRun.minusSeconds(1));
+          storeJob(transaction, createJob(definition, firstRun, now));
         });
   }
 
   private static Instant getValidatedFirstRun(JobDefinition definition, Instant now) {
     Identifiers.checkIdentifier("id", definition.getId());
     JobActions.checkAction(definition);
-    return JobSchedule.getFirstRun(definition, now);
+    return new JobSchedule(definition).getFirstRun(now);
   }
 
   private static Job putJob(Transaction transaction, JobDefinition definition) {
     Instant now = transaction.getTime();
     Instant firstRun = getValidatedFirstRun(definition, now);
     Job previous = transaction.get(EntryNames.ofJob(definition.getId()), Codecs.JOB);
-    if (previous != null
-        && previous.getDefinition().equals(definition)
-        && previous.getStatus() != WorkStatus.WORK_STATUS_CANCELLED) {
-      return addStatus(transaction, previous);
+    if (previous == null) {
+      return storeJob(transaction, createJob(definition, firstRun, now));
     }
-    Job.Builder job = previous == null ? Job.newBuilder() : previous.toBuilder();
-    if (definition.hasCron()
-        && job.hasNextRunAtMillis()
-        && hasSameSchedule(job.getDefinition(), definition)) {
-      // Changing only the action, such as a price, must not drop a run that is already due.
-      firstRun = Instant.ofEpochMilli(job.getNextRunAtMillis());
+    Timer timer = transaction.findTimer(definition.getId());
+    boolean failed = timer != null && timer.failureCount() > 0;
+    if (previous.getDefinition().equals(definition)
+        && previous.getStatus() != WorkStatus.WORK_STATUS_CANCELLED
+        && !(failed && previous.getEarlierRunsCount() > 0)) {
+      return toAnswer(transaction, previous);
     }
-    job.setDefinition(definition).setUpdatedAtMillis(now.toEpochMilli());
-    return addStatus(transaction, scheduleRun(transaction, job, firstRun, now));
+    return storeJob(transaction, new JobEdit(previous, definition, now).apply(failed));
   }
 
-  private static boolean hasSameSchedule(JobDefinition left, JobDefinition right) {
-    return left.getCron().equals(right.getCron()) && left.getTimezone().equals(right.getTimezone());
+  private static Job.Builder createJob(JobDefinition definition, Instant firstRun, Instant now) {
+    return JobRuns.setDefinitionRun(
+        Job.newBuilder().setDefinition(definition).setUpdatedAtMillis(now.toEpochMilli()),
+        Optional.of(firstRun));
   }
 
   private static Empty fireJob(Transaction transaction) {
@@ -139,36 +138,56 @@ public final class Jobs {
     if (timer == null) {
       throw new InvalidInputException("only a timer can run job.fire");
     }
-    Job.Builder job = getJob(transaction, timer.id()).toBuilder();
-    Instant scheduledTime = Instant.ofEpochMilli(job.getNextRunAtMillis());
-    JobActions.applyAction(transaction, job.getDefinition(), scheduledTime);
-    job.setRunCount(job.getRunCount() + 1).setLastRunAtMillis(scheduledTime.toEpochMilli());
-    Optional<Instant> nextRun = JobSchedule.findNextRun(job.getDefinition(), scheduledTime);
-    if (nextRun.isPresent()) {
-      scheduleRun(transaction, job, nextRun.get(), transaction.getTime().plus(CATCH_UP_INTERVAL));
-    } else {
-      storeJob(transaction, job.setStatus(WorkStatus.WORK_STATUS_COMPLETED).clearNextRunAtMillis());
+    Job job = getJob(transaction, timer.id());
+    if (alignTimer(transaction, timer, job)) {
+      alignLateTimers(transaction);
+      return Empty.INSTANCE;
     }
+    Instant scheduledTime = Instant.ofEpochMilli(job.getNextRunAtMillis());
+    JobActions.applyAction(transaction, JobRuns.getNextDefinition(job), scheduledTime);
+    storeJob(transaction, JobRuns.completeRun(job.toBuilder()));
     return Empty.INSTANCE;
   }
 
-  private static Job scheduleRun(
-      Transaction transaction, Job.Builder job, Instant run, Instant earliestTime) {
-    Instant dueTime = run.isBefore(earliestTime) ? earliestTime : run;
-    transaction.setTimer(job.getDefinition().getId(), dueTime, FIRE, Empty.INSTANCE);
-    return storeJob(
-        transaction,
-        job.setStatus(WorkStatus.WORK_STATUS_SCHEDULED).setNextRunAtMillis(run.toEpochMilli()));
+  /**
+   * Moves {@code timer} to the job's scheduled time if it is later, and returns whether it was.
+   * Format 1 made the timer of a late run due when it was set, on a clock that may have been ahead.
+   */
+  private static boolean alignTimer(Transaction transaction, Timer timer, Job job) {
+    boolean misaligned = timer.dueTime().isAfter(getDueTime(job));
+    if (misaligned) {
+      setTimer(transaction, job);
+    }
+    return misaligned;
+  }
+
+  private static void alignLateTimers(Transaction transaction) {
+    for (Timer timer : transaction.listTimers(NameRange.ALL, MAX_ALIGNED_TIMER_COUNT)) {
+      if (timer.commandName().equals(FIRE.getName())
+          && !timer.dueTime().isAfter(transaction.getTime())) {
+        alignTimer(transaction, timer, getJob(transaction, timer.id()));
+      }
+    }
+  }
+
+  private static void setTimer(Transaction transaction, Job job) {
+    transaction.setTimer(job.getDefinition().getId(), getDueTime(job), FIRE, Empty.INSTANCE);
+  }
+
+  /** An event follows an invoice of the same time, whose period ends just before that event. */
+  private static Instant getDueTime(Job job) {
+    return Instant.ofEpochMilli(
+        job.getNextRunAtMillis() + (JobRuns.getNextDefinition(job).hasEvent() ? 1 : 0));
   }
 
   private static Job cancelJob(Transaction transaction, String id) {
     Job job = getJob(transaction, id);
-    if (!transaction.cancelTimer(id)) {
-      return job;
+    if (!job.hasNextRunAtMillis()) {
+      return toAnswer(transaction, job);
     }
     return storeJob(
         transaction,
-        job.toBuilder()
+        JobRuns.setDefinitionRun(job.toBuilder(), JobRuns.findDefinitionRun(job))
             .setStatus(WorkStatus.WORK_STATUS_CANCELLED)
             .setUpdatedAtMillis(transaction.getTime().toEpochMilli())
             .clearNextRunAtMillis());
@@ -176,7 +195,8 @@ public final class Jobs {
 
   private static Job retryJob(Transaction transaction, String id) {
     Job job = getJob(transaction, id);
-    if (!transaction.retryTimer(id)) {
+    Timer timer = transaction.findTimer(id);
+    if (timer == null) {
       throw new RejectedException(
           Rejections.INVALID_STATUS,
           "job "
@@ -184,7 +204,10 @@ public final class Jobs {
               + " is "
               + WorkStatuses.formatStatus(job.getStatus()));
     }
-    return addStatus(transaction, job);
+    if (!alignTimer(transaction, timer, job)) {
+      transaction.retryTimer(id);
+    }
+    return toAnswer(transaction, job);
   }
 
   private static Job getJob(StateView view, String id) {
@@ -195,24 +218,31 @@ public final class Jobs {
     return job;
   }
 
+  /** Stores the job with its timer, and returns its answer. */
   private static Job storeJob(Transaction transaction, Job.Builder builder) {
     Job job = builder.build();
-    transaction.put(EntryNames.ofJob(job.getDefinition().getId()), Codecs.JOB, job);
-    return job;
+    String id = job.getDefinition().getId();
+    transaction.put(EntryNames.ofJob(id), Codecs.JOB, job);
+    if (job.hasNextRunAtMillis()) {
+      setTimer(transaction, job);
+    } else {
+      transaction.cancelTimer(id);
+    }
+    return toAnswer(transaction, job);
   }
 
   /** Adds what the job's timer, the pause and the clock say about it. */
-  private static Job addStatus(StateView view, Job job) {
+  private static Job toAnswer(StateView view, Job job) {
+    Job.Builder answer = JobRuns.toAnswer(job);
     Timer timer = job.hasNextRunAtMillis() ? view.findTimer(job.getDefinition().getId()) : null;
-    if (timer == null) {
-      return job;
+    if (timer != null) {
+      long dueMillis = Math.max(job.getNextRunAtMillis(), job.getUpdatedAtMillis());
+      answer
+          .setStatus(WorkStatuses.getPendingStatus(view, dueMillis, timer.lastError()))
+          .setFailureCount(timer.failureCount())
+          .setLastError(timer.lastError());
     }
-    long dueMillis = Math.max(job.getNextRunAtMillis(), job.getUpdatedAtMillis());
-    return job.toBuilder()
-        .setStatus(WorkStatuses.getPendingStatus(view, dueMillis, timer.lastError()))
-        .setFailureCount(timer.failureCount())
-        .setLastError(timer.lastError())
-        .build();
+    return answer.build();
   }
 
   private static Page listJobs(StateView view, PageRequest request) {
@@ -223,7 +253,7 @@ public final class Jobs {
                 NameRange.ofPrefix(EntryNames.JOB_PREFIX),
                 request,
                 entry -> {
-                  Job job = addStatus(view, Codecs.JOB.decode(entry.value()));
+                  Job job = toAnswer(view, Codecs.JOB.decode(entry.value()));
                   return WorkStatuses.isRequested(request, job.getStatus()) ? job : null;
                 },
                 (Job job) -> page.addJobs(job));

@@ -45,6 +45,21 @@ class CronScheduleTest {
           # Sunday may start a range.
           0 0 * * sun-sun | UTC            | 2027-01-07T12:00Z 2027-01-10T00:00Z 2027-01-17T00:00Z
           0 0 * * sun-mon | UTC            | 2027-01-07T12:00Z 2027-01-10T00:00Z 2027-01-11T00:00Z 2027-01-17T00:00Z
+          # Days relative to the month's end, and the nearest Monday to Friday within the month.
+          0 0 L * *     | UTC              | 2028-01-07T12:00Z 2028-01-31T00:00Z 2028-02-29T00:00Z 2028-03-31T00:00Z
+          0 0 1,l-2 * ? | UTC              | 2027-01-07T12:00Z 2027-01-29T00:00Z 2027-02-01T00:00Z 2027-02-26T00:00Z
+          0 0 LW * *    | UTC              | 2027-01-07T12:00Z 2027-01-29T00:00Z 2027-02-26T00:00Z 2027-03-31T00:00Z
+          0 0 1W,15W * * | UTC             | 2027-04-07T12:00Z 2027-04-15T00:00Z 2027-05-03T00:00Z 2027-05-14T00:00Z
+          0 0 15W 8 *   | UTC              | 2027-01-07T12:00Z 2027-08-16T00:00Z 2028-08-15T00:00Z
+          0 0 31W * *   | UTC              | 2027-01-07T12:00Z 2027-01-29T00:00Z 2027-03-31T00:00Z 2027-05-31T00:00Z
+          0 9 ? * MON#1 | UTC              | 2027-01-07T12:00Z 2027-02-01T09:00Z 2027-03-01T09:00Z 2027-04-05T09:00Z
+          0 0 * * 7#5   | UTC              | 2027-01-07T12:00Z 2027-01-31T00:00Z 2027-05-30T00:00Z
+          0 0 * * FRIL  | UTC              | 2027-01-07T12:00Z 2027-01-29T00:00Z 2027-02-26T00:00Z 2027-03-26T00:00Z
+          0 0 * 2 MON#5 | UTC              | 2072-02-29T12:00Z 2112-02-29T00:00Z
+          # A descending range wraps around.
+          0 22-2/2 * * * | UTC             | 2027-01-07T12:00Z 2027-01-07T22:00Z 2027-01-08T00:00Z 2027-01-08T02:00Z 2027-01-08T22:00Z
+          0 0 * * SAT-MON | UTC            | 2027-01-07T12:00Z 2027-01-09T00:00Z 2027-01-10T00:00Z 2027-01-11T00:00Z 2027-01-16T00:00Z
+          0 0 31-1 DEC-JAN * | UTC         | 2027-01-07T12:00Z 2027-01-31T00:00Z 2027-12-01T00:00Z 2027-12-31T00:00Z 2028-01-01T00:00Z
           """)
   void runsAtTheExpectedTimes(String expression, String timezone, String startAndRuns) {
     CronSchedule schedule =
@@ -64,7 +79,13 @@ class CronScheduleTest {
         "0 0 0 * * *",
         "60 * * * *",
         "*/0 * * * *",
-        "0 22-2 * * *",
+        "0 0 5L * *",
+        "0 0 32W * *",
+        "0 0 * * L",
+        "0 0 * * MON#6",
+        "? * * * *",
+        "1,,2 * * * *",
+        ", * * * *",
         "1-5/ * * * *"
       })
   void refusesMalformedExpressions(String expression) {

@@ -65,6 +65,9 @@ public final class JobJson {
         .putNumber("run_count", job.getRunCount())
         .putTime("last_run_at", job.hasLastRunAtMillis() ? job.getLastRunAtMillis() : null)
         .putTime("next_run_at", job.hasNextRunAtMillis() ? job.getNextRunAtMillis() : null)
+        .putTime(
+            "earlier_runs_until",
+            job.hasEarlierRunsUntilMillis() ? job.getEarlierRunsUntilMillis() : null)
         .putNumber("failure_count", job.getFailureCount())
         .putText("last_error", toNullIfEmpty(job.getLastError()));
     putDefinition(json, job.getDefinition());

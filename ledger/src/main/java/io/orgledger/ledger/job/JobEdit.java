@@ -1,0 +1,169 @@
+package io.orgledger.ledger.job;
+
+import io.orgledger.api.RejectedException;
+import io.orgledger.ledger.proto.DueRuns;
+import io.orgledger.ledger.proto.Job;
+import io.orgledger.ledger.proto.JobDefinition;
+import io.orgledger.ledger.proto.WorkStatus;
+import io.orgledger.ledger.value.Rejections;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces a job's definition, so that no past run is repeated and no due run is dropped.
+ *
+ * <p>The runs that are due stay with the old definition, so the result does not depend on how late
+ * the job is. The new one continues after them: scheduled times only increase, and a period that
+ * the old definition has covered is not covered again.
+ */
+final class JobEdit {
+  /** Every run rewrites the job with all of its earlier definitions. */
+  private static final int MAX_EARLIER_DEFINITION_COUNT = 100;
+
+  private final Job.Builder job;
+  private final JobDefinition oldDefinition;
+  private final JobSchedule oldSchedule;
+  private final JobDefinition newDefinition;
+  private final JobSchedule newSchedule;
+  private final Instant now;
+  private final boolean cancelled;
+
+  JobEdit(Job previous, JobDefinition definition, Instant now) {
+    job = previous.toBuilder();
+    oldDefinition = previous.getDefinition();
+    oldSchedule = new JobSchedule(oldDefinition);
+    newDefinition = definition;
+    newSchedule = new JobSchedule(definition);
+    this.now = now;
+    cancelled = previous.getStatus() == WorkStatus.WORK_STATUS_CANCELLED;
+  }
+
+  /** Returns the edited job. {@code failed} says that its next run has failed. */
+  Job.Builder apply(boolean failed) {
+    if (!job.hasLastRunEpochDay()
+        && job.hasLastRunAtMillis()
+        && job.getUpdatedAtMillis() <= job.getLastRunAtMillis()) {
+      // Format 1 has no date, but its definition has not changed since that run.
+      JobRuns.setLastRun(job, oldSchedule, Instant.ofEpochMilli(job.getLastRunAtMillis()));
+    }
+    Instant oldNextRun = separateDueRuns(failed);
+    if (cancelled && !hasEquivalentCron()) {
+      job.clearEarlierRuns();
+    }
+    if (failed || cancelled) {
+      // Otherwise no edit could repair a run that fails.
+      job.getEarlierRunsBuilderList().forEach(this::replaceAction);
+    }
+    Rejections.checkLimit(
+        "a job with due runs",
+        job.getEarlierRunsCount(),
+        MAX_EARLIER_DEFINITION_COUNT,
+        "earlier definitions");
+    Optional<Instant> firstRun = findFirstRun(oldNextRun);
+    job.setDefinition(newDefinition).setUpdatedAtMillis(now.toEpochMilli());
+    return JobRuns.setDefinitionRun(job, firstRun);
+  }
+
+  /** Moves the due runs of the old definition to the earlier runs, and returns its next run. */
+  private @Nullable Instant separateDueRuns(boolean failed) {
+    Instant dueTime = cancelled ? Instant.ofEpochMilli(job.getUpdatedAtMillis()) : now;
+    Instant nextRun = JobRuns.findDefinitionRun(job).orElse(null);
+    if (nextRun == null) {
+      // Format 1 keeps no run of a cancelled job.
+      return cancelled ? oldSchedule.findNextRun(dueTime).orElse(null) : null;
+    }
+    // A new run_at is another try of the one run that has failed or was cancelled.
+    boolean moved = (failed || cancelled) && !oldDefinition.hasCron() && !newDefinition.hasCron();
+    if (nextRun.isAfter(dueTime) || moved) {
+      return nextRun;
+    }
+    Instant lastRun = oldSchedule.getLatestRun(nextRun, dueTime);
+    job.addEarlierRuns(
+        DueRuns.newBuilder()
+            .setDefinition(oldDefinition)
+            .setFirstRunMillis(nextRun.toEpochMilli())
+            .setLastRunMillis(lastRun.toEpochMilli()));
+    return oldSchedule.findNextRun(lastRun).orElse(null);
+  }
+
+  private boolean hasEquivalentCron() {
+    CronSchedule oldCron = oldSchedule.getCron();
+    CronSchedule newCron = newSchedule.getCron();
+    return oldCron != null
+        && newCron != null
+        && oldCron.getPattern().isEquivalent(newCron.getPattern());
+  }
+
+  private void replaceAction(DueRuns.Builder runs) {
+    JobDefinition earlier = runs.getDefinition();
+    JobDefinition.Builder replaced = newDefinition.toBuilder().setTimezone(earlier.getTimezone());
+    runs.setDefinition(
+        earlier.hasCron()
+            ? replaced.setCron(earlier.getCron())
+            : replaced.setRunAtMillis(earlier.getRunAtMillis()));
+  }
+
+  private Optional<Instant> findFirstRun(@Nullable Instant oldNextRun) {
+    Job.Builder caughtUp = JobRuns.skipEarlierRuns(job);
+    Instant lastRun =
+        caughtUp.hasLastRunAtMillis()
+            ? Instant.ofEpochMilli(caughtUp.getLastRunAtMillis())
+            : Instant.MIN;
+    CronSchedule cron = newSchedule.getCron();
+    if (cron == null) {
+      return findOneTimeRun(lastRun);
+    }
+    Instant after = getLatest(getCoveredTime(cron, oldNextRun), lastRun);
+    if (caughtUp.hasLastRunEpochDay() && cron.getPattern().hasOneTimeOfDay()) {
+      LocalDate lastDate = LocalDate.ofEpochDay(caughtUp.getLastRunEpochDay());
+      after = getLatest(after, getInstantBefore(cron, lastDate.plusDays(1).atStartOfDay()));
+    }
+    boolean missedWhileCancelled = oldNextRun != null && !oldNextRun.isAfter(now) && cancelled;
+    return cron.findNextRun(missedWhileCancelled ? getLatest(after, now) : after);
+  }
+
+  private Optional<Instant> findOneTimeRun(Instant lastRun) {
+    Instant run = newSchedule.getFirstRun(now);
+    if (run.isBefore(lastRun)) {
+      throw new RejectedException(
+          Rejections.INVALID_STATUS,
+          "run_at " + run + " is before the job's run at " + lastRun + "; use another job id");
+    }
+    return run.equals(lastRun) ? Optional.empty() : Optional.of(run);
+  }
+
+  /**
+   * Returns the time up to which the old definition covers the runs of {@code cron}. It is in the
+   * past if the old definition's next run has moved to a time that is over.
+   */
+  private Instant getCoveredTime(CronSchedule cron, @Nullable Instant oldNextRun) {
+    CronSchedule oldCron = oldSchedule.getCron();
+    if (oldCron == null || oldNextRun == null) {
+      return now;
+    }
+    LocalDateTime localTime = oldCron.getMatchedTime(oldNextRun);
+    if (hasEquivalentCron()) {
+      // The period of an hourly job is an hour that passes, whatever its local name.
+      return cron.getPattern().matchesEveryHour()
+              || cron.getOffset(oldNextRun).equals(oldCron.getOffset(oldNextRun))
+          ? oldNextRun.minusMillis(1)
+          : getInstantBefore(cron, localTime);
+    }
+    if (oldCron.getPattern().hasOneTimeOfDay() && cron.getPattern().hasOneTimeOfDay()) {
+      Instant beforeDate = getInstantBefore(cron, localTime.toLocalDate().atStartOfDay());
+      return beforeDate.isBefore(now) ? beforeDate : now;
+    }
+    return now;
+  }
+
+  private static Instant getInstantBefore(CronSchedule cron, LocalDateTime localTime) {
+    return cron.toFirstInstant(localTime).minusMillis(1);
+  }
+
+  private static Instant getLatest(Instant left, Instant right) {
+    return left.isAfter(right) ? left : right;
+  }
+}

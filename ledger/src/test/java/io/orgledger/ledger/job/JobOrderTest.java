@@ -1,0 +1,128 @@
+package io.orgledger.ledger.job;
+
+import static io.orgledger.ledger.job.JobFixture.parseTime;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.api.Empty;
+import io.orgledger.api.Transaction;
+import io.orgledger.ledger.proto.EventAction;
+import io.orgledger.ledger.proto.Invoice;
+import io.orgledger.ledger.proto.InvoiceLine;
+import io.orgledger.ledger.proto.InvoiceRequest;
+import io.orgledger.ledger.proto.Job;
+import io.orgledger.ledger.proto.JobDefinition;
+import io.orgledger.ledger.proto.UnitPrice;
+import io.orgledger.ledger.proto.WorkStatus;
+import io.orgledger.ledger.storage.Codecs;
+import io.orgledger.ledger.storage.EntryNames;
+import io.orgledger.ledger.storage.LedgerOperations;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** An hourly event job and a daily invoice job on one organization. */
+class JobOrderTest {
+  private final JobDefinition.Builder eventJob =
+      JobDefinition.newBuilder()
+          .setId("seats")
+          .setCron("0 * * * *")
+          .setTimezone("UTC")
+          .setEvent(EventAction.newBuilder().setMeter("m").setQuantity("100"));
+  private final JobDefinition.Builder invoiceJob =
+      JobDefinition.newBuilder()
+          .setId("daily")
+          .setCron("0 0 * * *")
+          .setTimezone("UTC")
+          .setInvoice(
+              InvoiceRequest.newBuilder()
+                  .setCurrency("USD")
+                  .setUsageBeforeMillis(0)
+                  .addUnitPrices(UnitPrice.newBuilder().setMeter("m").setPrice("1")));
+
+  @AutoClose private final JobFixture fixture = new JobFixture();
+
+  @Test
+  void catchesUpInTheOrderOfScheduledTimesBesideAJobThatFails() {
+    InvoiceLine.Builder line =
+        InvoiceLine.newBuilder().setDescription("fee").setAmount(Long.MAX_VALUE);
+    fixture.advanceTo("01-19T23:30");
+    fixture.pauseJobs();
+    fixture.putJob(eventJob);
+    fixture.putJob(
+        eventJob
+            .clone()
+            .setId("failing")
+            .setInvoice(
+                InvoiceRequest.newBuilder().setCurrency("USD").addLines(line).addLines(line)));
+    fixture.advanceTo("01-20T12:00");
+    fixture.putJob(invoiceJob);
+    fixture.advanceTo("01-23T00:30");
+    fixture.resumeJobs();
+
+    assertThat(fixture.listInvoices())
+        .extracting(Invoice::getTotal)
+        .containsExactly(2400L, 2400L, 2400L);
+    assertThat(fixture.runQuery(Jobs.GET, "failing").getStatus())
+        .isEqualTo(WorkStatus.WORK_STATUS_FAILED);
+  }
+
+  @Test
+  void invoicesBeforeAnEventOfTheSameTime() {
+    fixture.advanceTo("01-20T00:00");
+    fixture.putJob(eventJob.setId("a").setCron("* * * * *"));
+    fixture.putJob(invoiceJob.setCron("5 0 * * *"));
+    fixture.advanceTo("01-20T00:10");
+
+    assertThat(fixture.listInvoices()).extracting(Invoice::getTotal).containsExactly(400L);
+  }
+
+  @Test
+  void ordersLateJobsOfFormatOne() {
+    fixture
+        .cluster
+        .getStoreWriter()
+        .importKey(
+            JobFixture.ORG,
+            content -> {
+              storeFormatOneJob(content, eventJob, "01-20T00:00", "01-22T06:00");
+              storeFormatOneJob(content, invoiceJob, "01-21T00:00", "01-22T06:00");
+            })
+        .join();
+    fixture.advanceTo("01-22T07:00");
+    fixture.resumeJobs();
+
+    assertThat(fixture.listInvoices()).extracting(Invoice::getTotal).containsExactly(2400L, 2400L);
+  }
+
+  @Test
+  void retriesAJobOfFormatOneThatAWrongClockHasPostponed() {
+    fixture
+        .cluster
+        .getStoreWriter()
+        .importKey(
+            JobFixture.ORG,
+            content -> storeFormatOneJob(content, invoiceJob, "01-21T00:00", "01-22T06:00"))
+        .join();
+    fixture.advanceTo("01-21T06:00");
+    fixture.submitWrite(Jobs.RETRY, "daily").requireValue();
+    fixture.resumeJobs();
+
+    assertThat(fixture.listInvoices()).hasSize(1);
+  }
+
+  /** Format 1 set the timer of a late run for the time at which it was set. */
+  private static void storeFormatOneJob(
+      Transaction content, JobDefinition.Builder definition, String nextRun, String timerTime) {
+    Job job =
+        Job.newBuilder()
+            .setDefinition(definition)
+            .setStatus(WorkStatus.WORK_STATUS_SCHEDULED)
+            .setNextRunAtMillis(parseTime(nextRun).toEpochMilli())
+            .build();
+    content.runInNamespace(
+        LedgerOperations.NAMESPACE,
+        () -> {
+          content.put(EntryNames.ofJob(definition.getId()), Codecs.JOB, job);
+          content.setTimer(definition.getId(), parseTime(timerTime), Jobs.FIRE, Empty.INSTANCE);
+        });
+  }
+}
