@@ -31,7 +31,7 @@ class ArchitectureTest {
   private static final String API = "io.orgledger.api";
 
   /** The deterministic packages, each of which may use only those before it. */
-  private static final List<String> PROTOCOL_PACKAGES =
+  static final List<String> PROTOCOL_PACKAGES =
       List.of(
           "base",
           "network",
@@ -81,7 +81,7 @@ class ArchitectureTest {
           "io.vertx.",
           "software.amazon.");
 
-  private static final JavaClasses CLASSES =
+  static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
           .withImportOption(location -> !location.contains("/internal/proto/"))
@@ -181,7 +181,7 @@ class ArchitectureTest {
         || NONDETERMINISTIC_CLASS_PREFIXES.stream().anyMatch(member::startsWith);
   }
 
-  private static String[] toPackageNames(List<String> relativeNames) {
+  static String[] toPackageNames(List<String> relativeNames) {
     return relativeNames.stream().map(name -> INTERNAL + name).toArray(String[]::new);
   }
 }

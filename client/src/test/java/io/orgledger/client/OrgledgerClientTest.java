@@ -17,6 +17,7 @@ import io.orgledger.api.WriteResult;
 import io.orgledger.api.WriteResult.Status;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.execution.Messages;
+import io.orgledger.internal.placement.FleetThresholds;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.PrefetchHint;
@@ -187,7 +188,7 @@ class OrgledgerClientTest {
 
   @Test
   void bypassesASilentReplicaOfALargeFleetThroughFewReplicas() throws Exception {
-    OrgledgerClient client = startCluster(View.LARGE_FLEET_SIZE + 1);
+    OrgledgerClient client = startCluster(FleetThresholds.LARGE_FLEET_SIZE + 1);
     ScriptedReplica owner = replicas.get(0);
     Semaphore resumed = new Semaphore(0);
     owner.loop.execute(resumed::acquireUninterruptibly);
@@ -211,7 +212,7 @@ class OrgledgerClientTest {
 
   @Test
   void hintsTheSuccessorOfASilentReplicaInALargeFleet() throws Exception {
-    OrgledgerClient client = startCluster(View.LARGE_FLEET_SIZE + 1);
+    OrgledgerClient client = startCluster(FleetThresholds.LARGE_FLEET_SIZE + 1);
     ScriptedReplica owner = replicas.get(0);
     String key = findKey(owner);
     Member successor =

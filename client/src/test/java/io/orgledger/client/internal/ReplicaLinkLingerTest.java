@@ -148,7 +148,7 @@ class ReplicaLinkLingerTest {
     String address = replica.member.address();
     replica.view =
         new View(
-            IntStream.rangeClosed(1, View.LARGE_FLEET_SIZE + 1 + sealedCount)
+            IntStream.rangeClosed(1, FleetThresholds.LARGE_FLEET_SIZE + 1 + sealedCount)
                 .mapToObj(
                     id ->
                         new Member(

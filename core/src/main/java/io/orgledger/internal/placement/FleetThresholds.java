@@ -11,7 +11,8 @@ package io.orgledger.internal.placement;
  *     is in a cold start
  */
 public record FleetThresholds(int largeFleetSize, int membersPerSealedLog, int membersPerJoin) {
-  public static final FleetThresholds DEFAULT = new FleetThresholds(View.LARGE_FLEET_SIZE, 16, 8);
+  public static final int LARGE_FLEET_SIZE = 64;
+  public static final FleetThresholds DEFAULT = new FleetThresholds(LARGE_FLEET_SIZE, 16, 8);
 
   public boolean isLargeFleet(int memberCount) {
     return memberCount > largeFleetSize;

@@ -15,9 +15,6 @@ public final class View {
           .thenComparing(Comparator.comparingLong(Member::generation).reversed())
           .thenComparingLong(Member::logId);
 
-  /** Above this many members, one replica cannot answer all others at once. */
-  public static final int LARGE_FLEET_SIZE = 64;
-
   public static final View EMPTY = new View(List.of());
 
   private final List<Member> members;
@@ -70,7 +67,7 @@ public final class View {
   }
 
   public static boolean isLargeFleet(int memberCount) {
-    return memberCount > LARGE_FLEET_SIZE;
+    return FleetThresholds.DEFAULT.isLargeFleet(memberCount);
   }
 
   /** Returns whether the joined members are a large fleet. */

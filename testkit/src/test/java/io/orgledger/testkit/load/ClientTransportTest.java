@@ -3,7 +3,7 @@ package io.orgledger.testkit.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.orgledger.internal.placement.View;
+import io.orgledger.internal.placement.FleetThresholds;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -23,7 +23,8 @@ final class ClientTransportTest {
         new LoadSettings(new KeySpace(1, 0, 1), "meter", 4, 1, Duration.ZERO, keyIndex -> null);
     try (var server = new ServerSocket(0, 16, InetAddress.getLoopbackAddress())) {
       List<String> seeds =
-          Collections.nCopies(View.LARGE_FLEET_SIZE + 1, "127.0.0.1:" + server.getLocalPort());
+          Collections.nCopies(
+              FleetThresholds.LARGE_FLEET_SIZE + 1, "127.0.0.1:" + server.getLocalPort());
       Transport.Factory transports = ClientTransport.createFactory(seeds, null);
       try (var generator = new LoadGenerator(settings, transports, AttemptListener.NONE);
           Socket connection = server.accept()) {

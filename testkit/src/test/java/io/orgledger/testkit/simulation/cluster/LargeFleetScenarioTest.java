@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The rules that apply only above {@link View#LARGE_FLEET_SIZE} replicas. */
+/** The rules that apply only above {@link FleetThresholds#LARGE_FLEET_SIZE} replicas. */
 class LargeFleetScenarioTest {
   private static final int REPLICA_COUNT = 74;
   private static final int CRASH_COUNT = 7;

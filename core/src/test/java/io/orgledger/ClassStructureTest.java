@@ -1,0 +1,134 @@
+package io.orgledger;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaField;
+import com.tngtech.archunit.core.domain.JavaModifier;
+import com.tngtech.archunit.lang.ArchRule;
+import com.tngtech.archunit.library.dependencies.SliceAssignment;
+import com.tngtech.archunit.library.dependencies.SliceIdentifier;
+import io.orgledger.internal.store.ObjectFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Checks that each class of the protocol can be understood, and built, without its callers. */
+class ClassStructureTest {
+  /** The classes that move keys share {@code Owner}, and are exempt until they no longer do. */
+  private static final List<String> EXEMPT_PACKAGES = List.of("transfer", "execution", "state");
+
+  private static final int MAX_EXPOSED_COLLABORATOR_COUNT = 2;
+
+  private static final JavaClasses EXEMPT_CLASSES = selectClasses(EXEMPT_PACKAGES);
+  private static final JavaClasses CHECKED_CLASSES =
+      selectClasses(
+          ArchitectureTest.PROTOCOL_PACKAGES.stream()
+              .filter(name -> !EXEMPT_PACKAGES.contains(name))
+              .toList());
+
+  private static final ArchRule NO_CLASS_CYCLES =
+      slices()
+          .assignedFrom(
+              new SliceAssignment() {
+                @Override
+                public SliceIdentifier getIdentifierOf(JavaClass javaClass) {
+                  return SliceIdentifier.of(getTopLevelName(javaClass));
+                }
+
+                @Override
+                public String getDescription() {
+                  return "top-level classes";
+                }
+              })
+          .should()
+          .beFreeOfCycles();
+
+  @Test
+  void classesHaveNoDependencyCycle() {
+    NO_CLASS_CYCLES.check(CHECKED_CLASSES);
+  }
+
+  @Test
+  void noClassIsAContainerOfCollaborators() {
+    assertThat(findCollaboratorContainers(CHECKED_CLASSES)).isEmpty();
+  }
+
+  @Test
+  void bothRulesRejectTheExemptPackages() {
+    assertThat(NO_CLASS_CYCLES.evaluate(EXEMPT_CLASSES).hasViolation()).isTrue();
+    assertThat(findCollaboratorContainers(EXEMPT_CLASSES)).contains("Owner", "ReplicaContext");
+  }
+
+  @Test
+  void oneClassEncodesRootsAndOneEncodesHeads() {
+    assertThat(findEncoders(ObjectFormat.ROOT)).containsExactly("RootRegister");
+    assertThat(findEncoders(ObjectFormat.HEAD)).containsExactly("HeadStore");
+  }
+
+  /** Returns the classes with a method that reads the constant {@code format} and encodes. */
+  private static List<String> findEncoders(ObjectFormat format) {
+    JavaField constant = ArchitectureTest.CLASSES.get(ObjectFormat.class).getField(format.name());
+    return constant.getAccessesToSelf().stream()
+        .map(JavaAccess::getOrigin)
+        .filter(
+            method ->
+                method.getMethodCallsFromSelf().stream()
+                    .anyMatch(
+                        call ->
+                            call.getTargetOwner().isEquivalentTo(ObjectFormat.class)
+                                && List.of("encode", "beginFrame").contains(call.getName())))
+        .map(method -> method.getOwner().getSimpleName())
+        .distinct()
+        .toList();
+  }
+
+  private static List<String> findCollaboratorContainers(JavaClasses classes) {
+    return classes.stream()
+        .filter(javaClass -> !javaClass.getModifiers().contains(JavaModifier.PRIVATE))
+        .filter(
+            javaClass ->
+                javaClass.getFields().stream()
+                        .filter(ClassStructureTest::isExposedCollaborator)
+                        .count()
+                    > MAX_EXPOSED_COLLABORATOR_COUNT)
+        .map(JavaClass::getSimpleName)
+        .toList();
+  }
+
+  /** A collaborator is a fixed reference to an object of this project that is not a plain value. */
+  private static boolean isExposedCollaborator(JavaField field) {
+    JavaClass type = field.getRawType();
+    boolean isCollaborator =
+        field.getModifiers().contains(JavaModifier.FINAL)
+            && !field.getModifiers().contains(JavaModifier.STATIC)
+            && type.getPackageName().startsWith("io.orgledger")
+            && !type.getPackageName().endsWith(".proto")
+            && !type.isRecord()
+            && !type.isEnum();
+    boolean hasGetter =
+        field.getAccessesToSelf().stream()
+            .map(JavaAccess::getOrigin)
+            .anyMatch(
+                method ->
+                    !method.getModifiers().contains(JavaModifier.PRIVATE)
+                        && method.getRawReturnType().equals(type)
+                        && method.getRawParameterTypes().isEmpty());
+    return isCollaborator && (hasGetter || !field.getModifiers().contains(JavaModifier.PRIVATE));
+  }
+
+  private static JavaClasses selectClasses(List<String> packages) {
+    return ArchitectureTest.CLASSES.that(
+        resideInAnyPackage(ArchitectureTest.toPackageNames(packages)));
+  }
+
+  private static String getTopLevelName(JavaClass javaClass) {
+    return javaClass
+        .getEnclosingClass()
+        .map(ClassStructureTest::getTopLevelName)
+        .orElse(javaClass.getName());
+  }
+}
