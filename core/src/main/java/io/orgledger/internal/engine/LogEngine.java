@@ -94,7 +94,7 @@ public final class LogEngine implements Engine {
     this.settings = settings;
     StoreScheduler stores = new StoreScheduler(store, scheduler, metrics);
     BooleanSupplier isRunning = () -> state != State.STOPPED;
-    router = new Router(scheduler, membership, settings.ownership(), metrics);
+    router = new Router(scheduler, membership, settings.ownership().maxPendingRequests(), metrics);
     stateStore =
         new PagedStateStore(
             scheduler,

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Prefetcher;
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.membership.Connectivity;
 import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.placement.Member;
@@ -60,13 +59,12 @@ public final class Router {
   private boolean accepting = true;
   private boolean hasAdmittedCall;
 
-  public Router(
-      Scheduler scheduler, Membership membership, OwnershipSettings settings, Metrics metrics) {
+  public Router(Scheduler scheduler, Membership membership, int maxPendingCount, Metrics metrics) {
     this.scheduler = scheduler;
     clock = scheduler::getEventNanos;
     this.membership = membership;
     outbox = new PeerOutbox(scheduler, this::sendMessage);
-    pending = new PendingCalls(settings.maxPendingRequests());
+    pending = new PendingCalls(maxPendingCount);
     forwardCount = metrics.getCounter("forwards_total");
     forwardNanos = metrics.getCounter("forward_nanoseconds_total");
     overloadCount = metrics.getCounter("refused_requests_total{reason=\"overloaded\"}");
