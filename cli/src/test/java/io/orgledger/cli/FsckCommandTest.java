@@ -2,11 +2,14 @@ package io.orgledger.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.api.Empty;
 import io.orgledger.api.StoreLocation;
+import io.orgledger.api.StoreReader;
 import io.orgledger.api.StoreWriter;
 import io.orgledger.emulator.Emulator;
 import io.orgledger.emulator.EmulatorOptions;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.ledger.usage.Usage;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -51,7 +54,8 @@ class FsckCommandTest {
     return Main.execute(arguments, Map.of(), writer, writer);
   }
 
-  private void importKey(String key) {
+  /** Returns the round of the imported key. */
+  private long importKey(String key) {
     StoreLocation location =
         StoreLocation.newBuilder()
             .addUrl(STORE)
@@ -59,6 +63,9 @@ class FsckCommandTest {
             .build();
     try (StoreWriter writer = StoreWriter.open(location)) {
       writer.importKey(key, transaction -> transaction.put("large", new byte[100_000])).join();
+    }
+    try (StoreReader reader = StoreReader.open(location)) {
+      return reader.query(key, Usage.READ, Empty.INSTANCE).join().round();
     }
   }
 
@@ -77,14 +84,14 @@ class FsckCommandTest {
 
   @Test
   void collectsGarbageAndFailsOnlyForDamage() throws Exception {
-    importKey("acme");
+    long round = importKey("acme");
     String garbage = ObjectNames.getPageName("acme", 0, 1);
     putText(garbage);
 
     assertThat(executeFsck("--collect")).isZero();
     assertThat(output.toString().lines())
         .containsExactly(
-            "collectable " + garbage + ": its key is at round 1",
+            "collectable " + garbage + ": its key is at round " + round,
             "checked 1 keys, 3 pages, 0 logs and 0 runs: 0 damaged, 1 deleted");
 
     String head = ObjectNames.getHeadName("acme");

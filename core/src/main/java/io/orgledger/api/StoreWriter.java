@@ -8,7 +8,9 @@ import java.util.function.Consumer;
 
 /**
  * Imports whole keys straight into the bucket, whether or not replicas run. An import is atomic and
- * create-only: it never changes a key that has writes.
+ * create-only: it never changes a key that has an applied write. A key whose requests were all
+ * rejected can be imported, and keeps those rejections. An imported key's round starts at the Unix
+ * time in milliseconds.
  *
  * <p>Thread-safe. Imports beyond the concurrency limit wait without calling their function. Futures
  * fail with an {@link OrgledgerException} on timeout or corruption; repeating the import is safe.
@@ -28,6 +30,15 @@ public interface StoreWriter extends AutoCloseable {
    */
   static StoreWriter open(StoreLocation location, StoreAccessSettings settings) {
     return new DirectStoreWriter(StoreWorkers.open(location, settings, /* writable= */ true));
+  }
+
+  /**
+   * Like {@link #open(StoreLocation, StoreAccessSettings)}, for restoring another cluster's keys.
+   * Keys that are not imported then also start above any round that the source has reached. Running
+   * replicas learn this within 10 seconds.
+   */
+  static StoreWriter openForRestore(StoreLocation location, StoreAccessSettings settings) {
+    return new DirectStoreWriter(StoreWorkers.openForRestore(location, settings));
   }
 
   /**

@@ -19,7 +19,7 @@ public final class DirectStoreWriter implements StoreWriter {
       String key, Consumer<ImportTransaction> content) {
     return workers.submit(
         "import key " + Messages.checkKey(key),
-        operation -> new KeyImport(operation, key, content).start());
+        operation -> KeyImport.importKey(operation, key, content));
   }
 
   @Override

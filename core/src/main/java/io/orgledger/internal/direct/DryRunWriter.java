@@ -25,7 +25,7 @@ public final class DryRunWriter implements StoreWriter {
       String key, Consumer<ImportTransaction> content) {
     return workers.submit(
         "validate key " + Messages.checkKey(key),
-        operation -> new KeyImport(operation, key, content).validateContent());
+        operation -> KeyImport.validateContent(operation, key, content));
   }
 
   @Override

@@ -1,64 +1,74 @@
 package io.orgledger.internal.direct;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.orgledger.api.ImportTransaction;
 import io.orgledger.api.StoreWriter.ImportStatus;
 import io.orgledger.internal.execution.ImportedState;
-import io.orgledger.internal.proto.Head;
+import io.orgledger.internal.head.EndedRound;
+import io.orgledger.internal.head.HeadStore;
+import io.orgledger.internal.head.StoredKeyLoader.Loaded;
+import io.orgledger.internal.head.VacantState;
+import io.orgledger.internal.log.LogImage;
+import io.orgledger.internal.log.RootRegister;
+import io.orgledger.internal.log.RootRegister.StoredRoot;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.StateStore;
-import io.orgledger.internal.store.ObjectFormat;
-import io.orgledger.internal.store.ObjectNames;
-import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.state.StoredRequest;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Imports one key: its pages first, then its head with {@code If-None-Match}, which makes the
- * import atomic and create-only. The key is read beforehand, so that a repeated import writes
- * nothing.
+ * Imports one key: its pages first, then its head with a conditional put, which makes the import
+ * atomic. It replaces only an absent head, or a {@linkplain VacantState vacant} key whose round has
+ * ended. The key is read beforehand, so that a repeated import writes nothing.
  */
 final class KeyImport {
-  private static final long FIRST_ROUND = 1;
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+
+  /** Far above the time after which a running holder ends the round of an idle vacant key. */
+  private static final long HOLDER_TIMEOUT_NANOS = SECONDS.toNanos(8);
 
   private final StoreOperation<ImportStatus> operation;
   private final String key;
-  private final Consumer<ImportTransaction> function;
+  private final ImportedState.Content content;
 
-  KeyImport(
-      StoreOperation<ImportStatus> operation, String key, Consumer<ImportTransaction> function) {
+  /** The root of the holder's log when the wait for the end of its round began. */
+  private @Nullable String awaitedRootEtag;
+
+  private long waitDeadlineNanos;
+  private boolean sealAttempted;
+
+  private KeyImport(
+      StoreOperation<ImportStatus> operation, String key, ImportedState.Content content) {
     this.operation = operation;
     this.key = key;
-    this.function = function;
+    this.content = content;
   }
 
-  void start() {
-    ImportedState.Content content = createContent();
-    if (content == null) {
-      return;
+  static void importKey(
+      StoreOperation<ImportStatus> operation, String key, Consumer<ImportTransaction> function) {
+    ImportedState.Content content = createContent(operation, key, function);
+    if (content != null) {
+      new KeyImport(operation, key, content).loadKey();
     }
-    operation.reportProgress();
-    StoredKey.load(
-        operation,
-        key,
-        stored -> {
-          if (stored.round == 0) {
-            operation.session.states.buildSnapshot(
-                key, FIRST_ROUND, content.image(), result -> putHead(result, content));
-          } else {
-            compareImport(stored, content);
-          }
-        });
   }
 
-  /** Completes the operation without a store request. */
-  void validateContent() {
-    if (createContent() != null) {
+  /** Completes {@code operation} without a store request. */
+  static void validateContent(
+      StoreOperation<ImportStatus> operation, String key, Consumer<ImportTransaction> function) {
+    if (createContent(operation, key, function) != null) {
       operation.complete(ImportStatus.CREATED);
     }
   }
 
-  private ImportedState.@Nullable Content createContent() {
+  private static ImportedState.@Nullable Content createContent(
+      StoreOperation<ImportStatus> operation, String key, Consumer<ImportTransaction> function) {
     try {
       KeyState emptyState = operation.session.states.openEmptyState(key);
       var transaction = new ImportedState(key, emptyState, operation.scheduler.getWallMillis());
@@ -70,36 +80,82 @@ final class KeyImport {
     }
   }
 
-  private void putHead(StateStore.BuildResult result, ImportedState.Content content) {
+  private void loadKey() {
+    operation.reportProgress();
+    StoredKey.load(operation, key, this::inspectKey);
+  }
+
+  private void inspectKey(StoredKey stored) {
+    Loaded loaded = stored.loaded;
+    if (loaded == null) {
+      writePages(EndedRound.ofAbsentHead(key), /* previousVersion= */ 0, List.of());
+      return;
+    }
+    stored.read(
+        (view, pins) -> Optional.ofNullable(VacantState.findRejections(stored.state, pins)),
+        rejections -> {
+          if (rejections.isEmpty()) {
+            compareImport(stored);
+          } else if (loaded.endedRound() != null) {
+            writePages(loaded.endedRound(), stored.state.getVersion(), rejections.get());
+          } else {
+            waitForRoundEnd(Objects.requireNonNull(loaded.log()));
+          }
+        });
+  }
+
+  /** A seal interrupts all keys of a replica, so only a log that makes no progress gets one. */
+  private void waitForRoundEnd(LogImage log) {
+    long nowNanos = operation.scheduler.getNanos();
+    if (awaitedRootEtag == null) {
+      awaitedRootEtag = log.getEtag();
+      waitDeadlineNanos = nowNanos + HOLDER_TIMEOUT_NANOS;
+    }
+    if (nowNanos - waitDeadlineNanos < 0) {
+      operation.scheduler.schedule(POLL_INTERVAL_NANOS, this::loadKey);
+    } else if (sealAttempted || !log.getEtag().equals(awaitedRootEtag)) {
+      operation.failAsTimeout("it has no saved write, but keeps receiving requests; stop them");
+    } else {
+      sealAttempted = true;
+      awaitedRootEtag = null;
+      new RootRegister(operation.session.client)
+          .sealRoot(new StoredRoot(log.getRoot(), log.getEtag()), "import", 0, swap -> loadKey());
+    }
+  }
+
+  private void writePages(EndedRound ended, long previousVersion, List<StoredRequest> rejections) {
+    // Nobody collects pages of the next round while this head is current, and anybody may later.
+    operation.session.states.buildSnapshot(
+        key,
+        ended.getRound() + 1,
+        content.imageFactory().createImage(previousVersion + 1, rejections),
+        result -> putHead(ended, result));
+  }
+
+  private void putHead(EndedRound ended, StateStore.BuildResult result) {
     if (result instanceof KeyState.PageFailure failure) {
       operation.failAsCorrupt(failure.reason());
       return;
     }
     operation.reportProgress();
-    Head head =
-        Head.newBuilder()
-            .setKey(key)
-            .setRound(FIRST_ROUND)
-            .setNonce(operation.scheduler.getRandom().nextLong())
-            .setPutCount(1)
-            .setSnapshot(((StateStore.Built) result).snapshot())
-            .build();
-    operation.session.client.compareAndSwap(
-        ObjectNames.getHeadName(key),
-        ObjectFormat.HEAD.encode(head),
-        null,
-        0,
-        swap -> {
-          if (swap instanceof StoreClient.Swapped) {
-            operation.complete(ImportStatus.CREATED);
-          } else {
-            // The pages stay: this head may have landed before a takeover replaced it.
-            StoredKey.load(operation, key, stored -> compareImport(stored, content));
-          }
-        });
+    // Rounds grow far more slowly than milliseconds, so no source of this content has reached it.
+    long minRound = operation.scheduler.getWallMillis();
+    new HeadStore(operation.session.client, operation.scheduler.getRandom())
+        .importKey(
+            ended,
+            minRound,
+            ((StateStore.Built) result).snapshot(),
+            head -> {
+              if (head != null) {
+                operation.complete(ImportStatus.CREATED);
+              } else {
+                // The pages stay: this head may have landed before a takeover replaced it.
+                loadKey();
+              }
+            });
   }
 
-  private void compareImport(StoredKey stored, ImportedState.Content content) {
+  private void compareImport(StoredKey stored) {
     stored.read(
         (view, pins) -> view.findImportHash(),
         hash ->

@@ -18,6 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The event loops of a reader or writer, which take operations in turn. */
 public final class StoreWorkers {
@@ -33,14 +34,35 @@ public final class StoreWorkers {
   /** Connects to a bucket; a writer also probes it and creates the cluster if it is new. */
   public static StoreWorkers open(
       StoreLocation location, StoreAccessSettings settings, boolean writable) {
+    return open(location, settings, writable ? bucket -> {} : null);
+  }
+
+  /** Opens a writer, and makes new keys start above every round that another cluster has. */
+  public static StoreWorkers openForRestore(StoreLocation location, StoreAccessSettings settings) {
+    long nowMillis = System.currentTimeMillis();
+    return open(
+        location,
+        settings,
+        bucket ->
+            bucket.updateRecord(
+                record -> record.setFirstRound(Math.max(record.getFirstRound(), nowMillis))));
+  }
+
+  private static StoreWorkers open(
+      StoreLocation location,
+      StoreAccessSettings settings,
+      @Nullable Consumer<Bucket> writerSetup) {
     try {
       return open(
           settings,
-          (loop, index) ->
-              (writable && index == 0
-                      ? Bucket.openOrCreate(loop, location, new Metrics())
-                      : Bucket.openReadOnly(loop, location, new Metrics()))
-                  .getStore());
+          (loop, index) -> {
+            if (writerSetup == null || index > 0) {
+              return Bucket.openReadOnly(loop, location, new Metrics()).getStore();
+            }
+            Bucket bucket = Bucket.openOrCreate(loop, location, new Metrics());
+            writerSetup.accept(bucket);
+            return bucket.getStore();
+          });
     } catch (UncheckedIOException e) {
       throw new OrgledgerException(Reason.STOPPED, String.valueOf(e.getMessage()), e);
     }

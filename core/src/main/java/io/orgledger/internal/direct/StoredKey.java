@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One consistent version of a key, read from the store, whose pages load on demand. */
 final class StoredKey {
@@ -22,6 +23,9 @@ final class StoredKey {
 
   final KeyState state;
 
+  /** Null if the key has no head. */
+  final StoredKeyLoader.@Nullable Loaded loaded;
+
   private final Reading reading;
 
   /** What lasts across the versions that one operation tries. */
@@ -32,10 +36,14 @@ final class StoredKey {
       Set<String> absentPages,
       PagePins preloadedPages) {}
 
-  private StoredKey(Reading reading, long round, KeyState state) {
+  private StoredKey(Reading reading, StoredKeyLoader.@Nullable Loaded loaded) {
     this.reading = reading;
-    this.round = round;
-    this.state = state;
+    this.loaded = loaded;
+    round = loaded == null ? 0 : loaded.round();
+    state =
+        loaded == null
+            ? reading.operation.session.states.openEmptyState(reading.key)
+            : loaded.state();
   }
 
   /**
@@ -58,10 +66,9 @@ final class StoredKey {
     if (result instanceof StoredKeyLoader.Corrupt corrupt) {
       operation.failAsCorrupt(corrupt.reason());
     } else if (result instanceof StoredKeyLoader.Loaded loaded) {
-      reading.onLoaded.accept(new StoredKey(reading, loaded.round(), loaded.state()));
+      reading.onLoaded.accept(new StoredKey(reading, loaded));
     } else {
-      reading.onLoaded.accept(
-          new StoredKey(reading, 0, operation.session.states.openEmptyState(reading.key)));
+      reading.onLoaded.accept(new StoredKey(reading, null));
     }
   }
 

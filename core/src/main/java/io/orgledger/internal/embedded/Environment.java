@@ -7,6 +7,7 @@ import io.orgledger.internal.network.Network;
 import io.orgledger.internal.runtime.EventLoop;
 import io.orgledger.internal.store.ObjectStore;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** The clock, store and network of a replica: real ones, or those of an in-memory cluster. */
 public interface Environment {
@@ -18,6 +19,7 @@ public interface Environment {
   /**
    * Open adapters.
    *
+   * @param firstRound returns the lowest round of a new key, or 0 unless the cluster is restored
    * @param address the host:port that peers connect to
    * @param serveClients lets remote clients submit to an engine
    * @param closeNetwork flushes the last messages; blocks
@@ -26,6 +28,7 @@ public interface Environment {
       Scheduler scheduler,
       ObjectStore store,
       String clusterId,
+      LongSupplier firstRound,
       Network network,
       String address,
       Consumer<Engine> serveClients,

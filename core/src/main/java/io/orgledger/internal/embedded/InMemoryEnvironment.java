@@ -49,6 +49,7 @@ public final class InMemoryEnvironment implements Environment {
         new OffsetScheduler(loop),
         openStore(loop),
         CLUSTER_ID,
+        () -> 0,
         endpoint,
         address,
         engine -> {},

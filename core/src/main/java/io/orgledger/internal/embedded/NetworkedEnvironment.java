@@ -91,6 +91,7 @@ public final class NetworkedEnvironment implements Environment {
         loop,
         bucket.getStore(),
         bucket.getClusterId(),
+        () -> peerKeys.getClusterRecord().getFirstRound(),
         network,
         NetUtil.toSocketAddressString(advertised.host(), port),
         engine -> network.serveClients(engine, clientAccess),

@@ -93,6 +93,7 @@ final class RunningReplica implements Engine.Listener {
               callbackExecutor,
               settings.execution(),
               settings.engine());
+      engine.setFirstRound(adapters.firstRound());
     } catch (RuntimeException e) {
       loop.close();
       throw e;

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,6 +75,7 @@ public final class LogEngine implements Engine {
   private @Nullable OpenLog current;
   private Reachability reachability = Reachability.getDefaultInstance();
   private State state = State.RUNNING;
+  private LongSupplier firstRound = () -> 0;
   private double memoryScale = 1;
   private boolean serving;
   private boolean hasServed;
@@ -121,7 +123,19 @@ public final class LogEngine implements Engine {
             metrics);
     context =
         new ReplicaContext(
-            scheduler, stores, membership, router, stateStore, settings.ownership(), metrics);
+            scheduler,
+            stores,
+            membership,
+            router,
+            stateStore,
+            settings.ownership(),
+            () -> firstRound.getAsLong(),
+            metrics);
+  }
+
+  /** Sets the source of the lowest round of a new key, before the start. */
+  public void setFirstRound(LongSupplier firstRound) {
+    this.firstRound = firstRound;
   }
 
   @Override

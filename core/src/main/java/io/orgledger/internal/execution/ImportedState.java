@@ -24,6 +24,7 @@ import io.orgledger.internal.state.StateImage;
 import io.orgledger.internal.state.StateSettings;
 import io.orgledger.internal.state.StoredRequest;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,8 +48,13 @@ public final class ImportedState extends StateTransaction implements ImportTrans
   private @Nullable Long contentHash;
   private boolean pauseChosen;
 
-  /** The image to store, which includes {@code contentHash} as an entry. */
-  public record Content(StateImage image, long contentHash) {}
+  /** The source of images to store, each of which includes {@code contentHash} as an entry. */
+  public record Content(ImageFactory imageFactory, long contentHash, boolean paused) {}
+
+  /** Creates an image on top of a vacant key, whose version must grow and whose rejections stay. */
+  public interface ImageFactory {
+    StateImage createImage(long minVersion, List<StoredRequest> rejections);
+  }
 
   public ImportedState(String key, KeyState emptyState, long nowMillis) {
     super(key, emptyState, new PagePins(), nowMillis);
@@ -162,6 +168,7 @@ public final class ImportedState extends StateTransaction implements ImportTrans
       setPaused(true);
     }
     long nextDueMillis = computeNextDueMillis();
+    boolean paused = isPaused();
     close();
     List<StateEntry> entries = new ArrayList<>();
 
@@ -181,13 +188,32 @@ public final class ImportedState extends StateTransaction implements ImportTrans
     entries.add(
         0, new StateEntry(StoredNames.IMPORT_HASH, ByteString.copyFrom(Codec.LONG.encode(hash))));
     return new Content(
-        new StateImage(
-            version,
-            nextDueMillis,
-            entries.iterator(),
-            requests.values().iterator(),
-            requestFloorMillis),
-        hash);
+        (minVersion, rejections) ->
+            new StateImage(
+                Math.max(version, minVersion),
+                nextDueMillis,
+                entries.iterator(),
+                mergeRequests(rejections).iterator(),
+                requestFloorMillis),
+        hash,
+        paused);
+  }
+
+  /** An imported id replaces its rejection, since the imported state includes its effect. */
+  private Collection<StoredRequest> mergeRequests(List<StoredRequest> rejections) {
+    if (rejections.isEmpty()) {
+      return requests.values();
+    }
+    Map<RequestId, StoredRequest> remaining = new LinkedHashMap<>();
+    rejections.forEach(rejection -> remaining.put(toFingerprint(rejection), rejection));
+    List<StoredRequest> merged = new ArrayList<>(requests.values());
+    merged.forEach(request -> remaining.remove(toFingerprint(request)));
+    merged.addAll(remaining.values());
+    return merged;
+  }
+
+  private static RequestId toFingerprint(StoredRequest request) {
+    return new RequestId(request.idHigh(), request.idLow(), null);
   }
 
   private long hashContent(List<StateEntry> entries) {

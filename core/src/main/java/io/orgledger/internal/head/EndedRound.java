@@ -26,7 +26,7 @@ public final class EndedRound {
   public enum Cause {
     /** The key has no head, and so no round. */
     CREATED,
-    /** An import wrote the head, and no log has held the key. */
+    /** The head names no log: an import wrote it, or the holder of a vacant key. */
     IMPORTED,
     RELEASED,
     SEALED
@@ -119,7 +119,12 @@ public final class EndedRound {
     return cause;
   }
 
-  /** Returns the log of the round, or 0 if the key has never had a holder. */
+  /** Returns the round, or 0 if the key has no head. */
+  public long getRound() {
+    return head.getRound();
+  }
+
+  /** Returns the log of the round, or 0 if the round had no holder. */
   public long getLogId() {
     return head.getLogId();
   }

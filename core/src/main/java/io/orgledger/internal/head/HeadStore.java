@@ -28,12 +28,14 @@ public final class HeadStore {
   }
 
   /**
-   * Gives the round after {@code ended} to {@code logId}, with that round's final state (rule 3).
+   * Gives the round after {@code ended}, or {@code minRound} if that is higher, to {@code logId},
+   * with the final state of {@code ended} (rule 3).
    */
   public PendingSwap startRound(
       EndedRound ended,
       KeyState finalState,
       long logId,
+      long minRound,
       long hedgeDelayNanos,
       Consumer<@Nullable StoredHead> callback) {
     Head previous = ended.getHead();
@@ -53,7 +55,7 @@ public final class HeadStore {
         pastRounds
             .addToHead(Head.newBuilder())
             .setKey(previous.getKey())
-            .setRound(previous.getRound() + 1)
+            .setRound(Math.max(minRound, previous.getRound() + 1))
             .setLogId(logId)
             .setNonce(random.nextLong())
             .setPutCount(previous.getPutCount() + 1)
@@ -73,18 +75,19 @@ public final class HeadStore {
         callback);
   }
 
-  /** Creates the head of a key that has none. It names no log, so {@code round} has ended. */
+  /** Replaces an absent or vacant key. The new head names no log, so its round has ended. */
   public void importKey(
-      String key, long round, Snapshot snapshot, Consumer<@Nullable StoredHead> callback) {
+      EndedRound ended, long minRound, Snapshot snapshot, Consumer<@Nullable StoredHead> callback) {
+    Head previous = ended.getHead();
     Head head =
         Head.newBuilder()
-            .setKey(key)
-            .setRound(round)
+            .setKey(previous.getKey())
+            .setRound(Math.max(minRound, ended.getRound() + 1))
             .setNonce(random.nextLong())
-            .setPutCount(1)
+            .setPutCount(previous.getPutCount() + 1)
             .setSnapshot(snapshot)
             .build();
-    putHead(head, null, 0, callback);
+    putHead(head, ended.getEtag(), 0, callback);
   }
 
   private PendingSwap putHead(

@@ -1,5 +1,6 @@
 package io.orgledger.internal.head;
 
+import io.orgledger.internal.log.LogImage;
 import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.log.LogReaderCache;
 import io.orgledger.internal.proto.Delta;
@@ -13,6 +14,7 @@ import io.orgledger.internal.store.ObjectStore.NotModified;
 import io.orgledger.internal.store.StoreClient;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a key from the store alone, with every write that was saved before the call (safety rule
@@ -28,8 +30,19 @@ public final class StoredKeyLoader {
   /** The outcome of {@link #load}. */
   public sealed interface Result {}
 
-  /** The key's state, and the round and log of the head that it was read from. */
-  public record Loaded(KeyState state, long round, long logId) implements Result {}
+  /**
+   * The key's state, and the round and log id of the head that it was read from.
+   *
+   * @param log the log as it was read; null if the head names none
+   * @param endedRound null unless the head or that log shows that the round has ended
+   */
+  public record Loaded(
+      KeyState state,
+      long round,
+      long logId,
+      @Nullable LogImage log,
+      @Nullable EndedRound endedRound)
+      implements Result {}
 
   /** The key has no head. */
   public record Absent() implements Result {}
@@ -69,7 +82,7 @@ public final class StoredKeyLoader {
       return;
     }
     if (stored.head().getLogId() == 0) {
-      callback.accept(replayDeltas(stored, List.of()));
+      callback.accept(replayDeltas(stored, null));
       return;
     }
     logs.getReader(stored.head().getLogId())
@@ -89,19 +102,22 @@ public final class StoredKeyLoader {
           } else if (!(result instanceof NotModified)) {
             callback.accept(new Corrupt("object " + name + ": deleted during the read"));
           } else if (log instanceof LogReader.Records records) {
-            callback.accept(replayDeltas(stored, records.getDeltas(key)));
+            callback.accept(replayDeltas(stored, records));
           } else {
             callback.accept(new Corrupt(((LogReader.Unreadable) log).reason()));
           }
         });
   }
 
-  private Result replayDeltas(StoredHead stored, List<Delta> deltas) {
+  private Result replayDeltas(StoredHead stored, LogReader.@Nullable Records records) {
+    List<Delta> deltas = records == null ? List.of() : records.getDeltas(stored.head().getKey());
     try {
       return new Loaded(
           stored.replayDeltas(stateStore, deltas),
           stored.head().getRound(),
-          stored.head().getLogId());
+          stored.head().getLogId(),
+          records == null ? null : records.image(),
+          records == null ? EndedRound.findInHead(stored) : EndedRound.findInLog(stored, records));
     } catch (CorruptObjectException e) {
       return new Corrupt(String.valueOf(e.getMessage()));
     }

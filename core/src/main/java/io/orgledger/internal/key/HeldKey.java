@@ -191,7 +191,7 @@ public final class HeldKey {
     return requestCount;
   }
 
-  long getLastUseNanos() {
+  public long getLastUseNanos() {
     return lastUseNanos;
   }
 

@@ -50,7 +50,6 @@ public final class PeerKeys {
   private final EventLoop loop;
   private final ObjectStore store;
   private final StoreClient client;
-  private final long clusterId;
   private final WarningLog warningLog = new WarningLog(PeerKeys.class);
   private final Set<FrameSocket> sockets = new HashSet<>();
 
@@ -61,13 +60,15 @@ public final class PeerKeys {
   private int runningLookupCount;
   private boolean refreshing;
   private boolean refreshRequested;
+  private volatile ClusterRecord cluster;
   private volatile PeerIdentity identity;
   private volatile boolean closed;
 
-  private PeerKeys(EventLoop loop, ObjectStore store, long clusterId, PeerIdentity identity) {
+  private PeerKeys(
+      EventLoop loop, ObjectStore store, ClusterRecord cluster, PeerIdentity identity) {
     this.loop = loop;
     this.store = store;
-    this.clusterId = clusterId;
+    this.cluster = cluster;
     this.identity = identity;
     client = new StoreClient(store, loop, () -> !closed);
   }
@@ -77,13 +78,18 @@ public final class PeerKeys {
     PeerIdentity identity = new PeerIdentity(cluster.getPeerKeyEpoch());
     new BlockingShard(store, "the store")
         .putObject(identity.getObjectName(), identity.encodeObject(), PutCondition.NONE);
-    PeerKeys keys = new PeerKeys(loop, store, cluster.getClusterId(), identity);
+    PeerKeys keys = new PeerKeys(loop, store, cluster, identity);
     loop.execute(keys::schedulePoll);
     return keys;
   }
 
+  /** Returns the {@code cluster} object as the latest poll read it. */
+  public ClusterRecord getClusterRecord() {
+    return cluster;
+  }
+
   long getClusterId() {
-    return clusterId;
+    return cluster.getClusterId();
   }
 
   PeerIdentity getIdentity() {
@@ -178,9 +184,9 @@ public final class PeerKeys {
       if (!(clusterObject instanceof Found found)) {
         throw new CorruptObjectException(ObjectNames.CLUSTER, "deleted");
       }
-      return ObjectFormat.CLUSTER
-          .decode(ObjectNames.CLUSTER, found.body(), ClusterRecord.parser())
-          .getPeerKeyEpoch();
+      cluster =
+          ObjectFormat.CLUSTER.decode(ObjectNames.CLUSTER, found.body(), ClusterRecord.parser());
+      return cluster.getPeerKeyEpoch();
     } catch (CorruptObjectException e) {
       warningLog.logWarning(
           "cannot check for a rotation of the peer keys: {}", String.valueOf(e.getMessage()));

@@ -64,6 +64,7 @@ public final class Owner implements LocalKeys {
   final Recoverer recoverer;
 
   private final Member self;
+  private final VacantKeys vacantKeys;
   private final CorruptionReporter corruption;
 
   private final Map<String, Takeover> takeovers = new LinkedHashMap<>();
@@ -90,6 +91,7 @@ public final class Owner implements LocalKeys {
     credits = new HandoffCredits(this);
     offers = new OfferQueue(this);
     custody = new Custody(this);
+    vacantKeys = new VacantKeys(this);
     takeoverSlots = new TakeoverSlots(context.scheduler());
     prefetches = new TakeoverPrefetches(this);
     recoverer = new Recoverer(this);
@@ -154,6 +156,7 @@ public final class Owner implements LocalKeys {
     credits.expireCredits();
     prefetches.expireEntries();
     custody.runTick();
+    vacantKeys.runTick();
     recoverer.runTick();
     lookups.runTick();
     schedule(TICK_NANOS, this::runTick);
@@ -283,6 +286,7 @@ public final class Owner implements LocalKeys {
         releasedRound);
     held.getListing().runAfterAcquire(() -> custody.onAcquired(held.getKey(), held.getRound()));
     handoffs.considerKey(held);
+    vacantKeys.considerKey(held);
     return held;
   }
 

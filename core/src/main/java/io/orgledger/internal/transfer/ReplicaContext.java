@@ -7,6 +7,7 @@ import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.routing.Router;
 import io.orgledger.internal.state.StateStore;
 import io.orgledger.internal.store.StoreScheduler;
+import java.util.function.LongSupplier;
 
 /** The parts of a replica that outlive its logs. */
 public record ReplicaContext(
@@ -16,4 +17,5 @@ public record ReplicaContext(
     Router router,
     StateStore stateStore,
     OwnershipSettings settings,
+    LongSupplier firstRound,
     Metrics metrics) {}

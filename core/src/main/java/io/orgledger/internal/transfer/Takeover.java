@@ -372,11 +372,11 @@ final class Takeover {
   }
 
   private void writeHead(EndedRound ended, KeyState finalState) {
+    // An import always leaves an entry, so a head without one is from the holder of a vacant key.
+    boolean hadHolder =
+        ended.getLogId() != 0 || (ended.getRound() > 0 && finalState.getStateBytes() == 0);
     // An offer is never refused, since the key's timers and its log's retirement depend on it.
-    Response refusal =
-        offers.isEmpty()
-            ? owner.keys.findRoundRefusal(/* hadHolder= */ ended.getLogId() != 0)
-            : null;
+    Response refusal = offers.isEmpty() ? owner.keys.findRoundRefusal(hadHolder) : null;
     if (refusal != null) {
       finish(call -> router.refuseCall(call, refusal));
       return;
@@ -393,6 +393,7 @@ final class Takeover {
                 ended,
                 finalState,
                 owner.getLogId(),
+                cause == Cause.CREATED ? owner.context.firstRound().getAsLong() : 0,
                 isUrgent() ? hedgeDelayNanos : 0,
                 stored -> {
                   owner.headHedging.finishPut(owner.getNanos() - startNanos);

@@ -45,7 +45,10 @@ public final class Importer {
               + " is a damaged or incomplete export, so nothing was imported;"
               + " --allow-incomplete imports its intact organizations");
     }
-    try (StoreWriter writer = StoreWriter.open(location, settings)) {
+    try (StoreWriter writer =
+        file.isExport()
+            ? StoreWriter.openForRestore(location, settings)
+            : StoreWriter.open(location, settings)) {
       return new ImportPass(writer, settings.concurrency(), /* dryRun= */ false, listener)
           .importOrgs(file);
     }

@@ -184,6 +184,10 @@ public final class StoreAudit implements SimulatedStore.Observer {
       auditTakeover(audited, head);
       audited.roundBaseVersions.add(getBaseVersion(head));
       audited.released = head.getLogId() == 0;
+      if (audited.released && isWithoutEntries(head)) {
+        // With no timer to lose, this head ends the custody as an acquire does.
+        audited.highestListedRound = head.getRound();
+      }
     }
     audited.head = head;
   }
@@ -295,6 +299,12 @@ public final class StoreAudit implements SimulatedStore.Observer {
       releases |= range.listing() != Listing.LISTING_ACQUIRED;
     }
     audited.released |= releases;
+  }
+
+  private static boolean isWithoutEntries(Head head) {
+    return !head.getSnapshot().hasRoot()
+        && head.getSnapshot().getBuffer().getItems().isEmpty()
+        && head.getSnapshot().getBuffer().getNextDueMillis() == 0;
   }
 
   private static long getBaseVersion(Head head) {

@@ -1,0 +1,34 @@
+package io.orgledger.internal.head;
+
+import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.state.PagePins;
+import io.orgledger.internal.state.StoredRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A key is <em>vacant</em> while it has no entry and no id of an applied write, as after requests
+ * that were all rejected. An import may replace it.
+ */
+public final class VacantState {
+  private VacantState() {}
+
+  /** Returns the saved rejections if {@code state} is vacant, or else null. May miss a page. */
+  public static @Nullable List<StoredRequest> findRejections(KeyState state, PagePins pins) {
+    if (!state.scan("", null, KeyState.Direction.ASCENDING, 1, pins).isEmpty()) {
+      return null;
+    }
+    List<StoredRequest> rejections = new ArrayList<>();
+    for (OptionalLong cursor = OptionalLong.of(0); cursor.isPresent(); ) {
+      KeyState.RequestBatch batch = state.scanRequests(cursor.getAsLong(), pins);
+      if (!batch.requests().stream().allMatch(StoredRequest::rejected)) {
+        return null;
+      }
+      rejections.addAll(batch.requests());
+      cursor = batch.nextCursor();
+    }
+    return rejections;
+  }
+}

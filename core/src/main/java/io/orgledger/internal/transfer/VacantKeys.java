@@ -1,0 +1,90 @@
+package io.orgledger.internal.transfer;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.head.EndedRound;
+import io.orgledger.internal.head.HeadStore;
+import io.orgledger.internal.head.VacantState;
+import io.orgledger.internal.key.HeldKey;
+import io.orgledger.internal.proto.Offer;
+import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.state.PageMissException;
+import io.orgledger.internal.state.PagePins;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Gives up each idle {@linkplain VacantState vacant} key, so that an import can replace it without
+ * sealing this log. The holder releases the round, and then starts a round of no log. Such a key
+ * has no timer, so that head ends the custody (safety rule 9).
+ */
+final class VacantKeys {
+  private static final long IDLE_NANOS = SECONDS.toNanos(2);
+
+  private final Owner owner;
+
+  /** Held keys that had no entry at their takeover, and have had none since. */
+  private List<HeldKey> candidates = new ArrayList<>();
+
+  VacantKeys(Owner owner) {
+    this.owner = owner;
+  }
+
+  void considerKey(HeldKey held) {
+    KeyState state = held.getListing().getState();
+    if (state != null && state.getStateBytes() == 0 && !held.isReleaseRequested()) {
+      candidates.add(held);
+    }
+  }
+
+  void runTick() {
+    List<HeldKey> previous = candidates;
+    candidates = new ArrayList<>();
+    for (HeldKey held : previous) {
+      if (owner.getNanos() - held.getLastUseNanos() < IDLE_NANOS) {
+        considerKey(held);
+      } else if (!held.isReleaseRequested() && isVacant(held)) {
+        owner.keys.releaseKey(held, () -> putHeadWithoutHolder(held));
+        owner.handoffs.considerKey(held);
+      }
+    }
+  }
+
+  private static boolean isVacant(HeldKey held) {
+    KeyState state = held.getListing().getState();
+    try {
+      return state != null && VacantState.findRejections(state, new PagePins()) != null;
+    } catch (PageMissException e) {
+      return false;
+    }
+  }
+
+  private void putHeadWithoutHolder(HeldKey held) {
+    owner.custody.addKey(held.getListing());
+    KeyState state = held.getListing().getState();
+    if (state == null) {
+      return;
+    }
+    Offer offer =
+        owner
+            .custody
+            .createOffer(held.getListing())
+            .setHead(held.getHead().createHead(state.encodeSnapshot()))
+            .setHeadEtag(held.getHead().getEtag())
+            .build();
+    new HeadStore(owner.backgroundStore, owner.context.scheduler().getRandom())
+        .startRound(
+            requireNonNull(EndedRound.findInOffer(offer)),
+            state,
+            /* logId= */ 0,
+            /* minRound= */ 0,
+            /* hedgeDelayNanos= */ 0,
+            stored -> {
+              // Otherwise another put came first, and the custody's offers find its outcome.
+              if (stored != null) {
+                owner.custody.onAcquired(held.getKey(), stored.head().getRound());
+              }
+            });
+  }
+}
