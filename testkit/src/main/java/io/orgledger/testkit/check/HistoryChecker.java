@@ -206,6 +206,8 @@ public final class HistoryChecker {
         records,
         TimeUnit.MICROSECONDS.toMillis(recorder.settledMicros),
         jobDeliveries);
+    new JobEditCheck(records)
+        .checkKey(names, TimeUnit.MICROSECONDS.toMillis(recorder.settledMicros));
     RunningSum usage = new RunningSum(records.getWrites(Kind.EVENT));
     UsageCheck.checkTotals(records, usage);
     // A key above the load's has only a job, and gets no request that could wake it.

@@ -65,7 +65,10 @@ final class InvoiceCheck {
         }
         billedQuantity += invoice.getBilledQuantity();
         cumulativeQuantitiesById.put(id, billedQuantity);
-        if (invoice.getTotal() != invoice.getBilledQuantity() + invoice.getFixedAmount()) {
+        if (invoice.getTotal()
+            != invoice.getBilledQuantity()
+                + invoice.getJobMeterQuantity()
+                + invoice.getFixedAmount()) {
           records.addViolation(
               Property.BILLING,
               "invoice %s has total=%d for quantity=%d at a unit price of 1",

@@ -114,6 +114,7 @@ final class OrderCheck {
     // Jobs and collections write versions that no client sees.
     if (!writesByVersion.isEmpty()
         && !state.hasJob()
+        && state.getJobMeterTotal() == 0
         && state.getInvoicesList().stream().noneMatch(FinalInvoice::getIsCollected)) {
       long versionCount = state.getVersion() - Collections.min(writesByVersion.keySet()) + 1;
       if (versionCount > writesByVersion.size() + uncertainCount) {

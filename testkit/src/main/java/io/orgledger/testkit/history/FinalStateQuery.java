@@ -100,15 +100,19 @@ public final class FinalStateQuery {
                 .filter(line -> line.getMeter().isEmpty())
                 .mapToLong(InvoiceLine::getAmount)
                 .sum())
-        .setBilledQuantity(
-            invoice.getLinesList().stream()
-                .filter(line -> line.getMeter().equals(names.meter()))
-                .mapToLong(line -> Long.parseLong(line.getQuantity()))
-                .sum())
+        .setBilledQuantity(sumQuantities(invoice, names.meter()))
+        .setJobMeterQuantity(sumQuantities(invoice, names.getJobMeter()))
         .addAllPaymentIds(invoice.getPaymentsList().stream().map(Payment::getWebhookId).toList())
         .setIsVoid(invoice.getStatus() == Invoice.Status.STATUS_VOID)
         .setIsCollected(invoice.getCollectionCount() > 0)
         .setIsPaid(invoice.getStatus() == Invoice.Status.STATUS_PAID);
+  }
+
+  private static long sumQuantities(Invoice invoice, String meter) {
+    return invoice.getLinesList().stream()
+        .filter(line -> line.getMeter().equals(meter))
+        .mapToLong(line -> Long.parseLong(line.getQuantity()))
+        .sum();
   }
 
   /** Returns all pages of a listing as one. */

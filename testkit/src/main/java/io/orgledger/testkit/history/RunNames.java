@@ -5,13 +5,21 @@ public record RunNames(String meter) {
   /** Transactions keep a balance from 0 to this limit. */
   public static final long CREDIT_LIMIT = 1_000;
 
+  /** The period of an invoice job that is edited. */
+  public static final int EDITED_JOB_PERIOD_MINUTES = 2;
+
   public String getBalanceName() {
     return meter + "-balance";
   }
 
-  /** A key has at most one job, so all jobs share one id. */
+  /** A key has at most one job that a final read reports, so all of these share one id. */
   public String getJobId() {
     return meter + "-job";
+  }
+
+  /** Returns the id of a key's second job, which adds the usage that the first one bills. */
+  public String getEventJobId() {
+    return meter + "-event-job";
   }
 
   public String getJobMeter() {

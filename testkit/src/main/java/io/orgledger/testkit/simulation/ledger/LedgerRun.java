@@ -34,7 +34,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /** The ledger's part of one seed: its load during the faults, and the check of its history. */
 public final class LedgerRun {
@@ -59,6 +58,8 @@ public final class LedgerRun {
   private final RecordingClient client;
   private final LedgerWorkload workload;
   private final PeriodWorkload periods;
+  private final JobEditWorkload jobEdits;
+  private final int keyCount;
 
   private LedgerRun(SimulatedCluster cluster, Sampler sampler, boolean hasLargeClockJumps) {
     this.cluster = cluster;
@@ -69,6 +70,8 @@ public final class LedgerRun {
     client = new RecordingClient(cluster, sampler, NAMES, hasLargeClockJumps);
     periods = new PeriodWorkload(world, sampler, NAMES, client, receiver);
     workload = new LedgerWorkload(world, sampler, NAMES, client);
+    jobEdits = new JobEditWorkload(world, sampler, NAMES, client, workload.getKeyCount());
+    keyCount = workload.getKeyCount() + 1;
   }
 
   /** Registers the ledger with a cluster that has no replica yet, and starts the load. */
@@ -78,6 +81,10 @@ public final class LedgerRun {
     cluster.setOtherApplication(Ledger.newApplication(run.receiver));
     run.workload.start();
     run.periods.start();
+    // A clock that is months behind would create both jobs with 100,000 missed runs.
+    if (!hasLargeClockJumps) {
+      run.jobEdits.start();
+    }
     return run;
   }
 
@@ -85,6 +92,7 @@ public final class LedgerRun {
   public void stop() {
     workload.stop();
     periods.stop();
+    jobEdits.stop();
     client.stop();
     receiver.stopFailures();
   }
@@ -96,16 +104,12 @@ public final class LedgerRun {
   public Map<Property, Long> finish() {
     periods.settleBeforeLateAnswer();
     workload.sendClosingInvoices();
+    jobEdits.sendFinalResume();
     client.resolveWrites();
     // This makes every one-time job and every webhook due, whatever its backoff.
     world.advanceWallClocks(
         RetryPolicy.DEFAULT.attemptTimeout().plus(RetryPolicy.DEFAULT.maxBackoff()).plusMinutes(1));
-    // A holder whose clock was days ahead may have postponed a job by as much.
-    long settledMillis =
-        hasLargeClockJumps ? SimulatedWorld.START_WALL_MILLIS : world.getWallMillis();
-    if (hasLargeClockJumps) {
-      retryDeliveries(delivery -> delivery.getNextAttemptAtMillis() > world.getWallMillis());
-    }
+    long settledMillis = world.getWallMillis();
     waitForWork(settledMillis)
         .forEach(state -> history.add(HistoryRecord.newBuilder().setFinalState(state).build()));
     client
@@ -132,14 +136,17 @@ public final class LedgerRun {
     return counts;
   }
 
-  /** Does what an operator would for the webhooks that a wrong clock has parked or postponed. */
-  private void retryDeliveries(Predicate<Delivery> filter) {
+  /**
+   * Does what an operator would for the webhooks whose first attempt had a clock that was days
+   * behind. They cannot be told from those that waited for days, and are rightly parked.
+   */
+  private void retryParkedDeliveries() {
     PageRequest request = PageRequest.newBuilder().setLimit(PagedScan.MAX_LIMIT).build();
-    for (int keyIndex = 0; keyIndex < workload.getKeyCount(); keyIndex++) {
+    for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
       String key = KeySpace.getKey(keyIndex);
       for (Delivery delivery :
           inspector.runQuery(key, Deliveries.LIST, request).requireValue().getDeliveriesList()) {
-        if (filter.test(delivery)) {
+        if (isParked(delivery)) {
           Violation.check(
               !unparkedDeliveryIds.contains(delivery.getId()),
               "ledger: key=%s: delivery %s is parked again after its retry",
@@ -158,8 +165,7 @@ public final class LedgerRun {
                   Messages.encodeWrite(write),
                   RETRY_TIMEOUT,
                   response -> {
-                    // Only the retry of a parked delivery restarts its period of attempts.
-                    if (isParked(delivery) && response.getStatus() == Status.STATUS_SAVED) {
+                    if (response.getStatus() == Status.STATUS_SAVED) {
                       unparkedDeliveryIds.add(delivery.getId());
                     }
                   });
@@ -176,12 +182,11 @@ public final class LedgerRun {
   /** Returns all states at an instant at which none has pending work. */
   private List<FinalState> waitForWork(long settledMillis) {
     long startNanos = world.getNanos();
-    long[] versions = new long[workload.getKeyCount()];
+    long[] versions = new long[keyCount];
     long[] progressNanos = new long[versions.length];
     while (true) {
       if (hasLargeClockJumps) {
-        // A webhook whose first attempt seems days old is parked when it next becomes due.
-        retryDeliveries(LedgerRun::isParked);
+        retryParkedDeliveries();
       }
       List<FinalState> states = new ArrayList<>();
       boolean isPending = false;

@@ -67,9 +67,9 @@ final class LedgerWorkload {
     return busyKeyCount;
   }
 
-  /** Includes the idle keys, which follow the busy ones and get only the request for their job. */
+  /** Includes the idle keys, which follow the busy ones and get at most the request for a job. */
   int getKeyCount() {
-    return busyKeyCount + idleKeyCount;
+    return busyKeyCount + MAX_IDLE_KEY_COUNT;
   }
 
   void start() {
