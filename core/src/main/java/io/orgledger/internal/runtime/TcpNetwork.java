@@ -101,7 +101,12 @@ public final class TcpNetwork implements Network, AutoCloseable {
       PeerKeys peerKeys,
       @Nullable TlsSettings tls,
       Metrics metrics) {
-    return new TcpNetwork(loop, address, peerKeys, tls, metrics);
+    try {
+      return new TcpNetwork(loop, address, peerKeys, tls, metrics);
+    } catch (RuntimeException e) {
+      peerKeys.close();
+      throw e;
+    }
   }
 
   public int getPort() {

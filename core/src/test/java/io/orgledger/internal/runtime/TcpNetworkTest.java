@@ -351,6 +351,7 @@ class TcpNetworkTest {
     assertThatThrownBy(
             () -> TcpNetwork.bind(other.loop, peer.address, other.keys, null, new Metrics()))
         .hasMessageContaining("cannot listen on " + peer.address);
+    assertThat(bucket).containsOnlyKeys(peer.keys.getIdentity().getObjectName());
     assertThatThrownBy(() -> Transport.parseAddress("address", "localhost"))
         .hasMessageContaining("HOST:PORT");
     assertThat(Transport.parseAddress("address", "[::1]:7400").host()).isEqualTo("::1");
