@@ -1,5 +1,7 @@
 package io.orgledger.testkit.simulation;
 
+import com.google.protobuf.TextFormat;
+import com.google.protobuf.MessageOrBuilder;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -39,9 +41,8 @@ final class ConnectionEnd<T> implements FrameChannel {
   private @Nullable ConnectionEnd<?> peer;
   private long lastArrivalNanos;
 
-  /** When the latest frame was sent, unless a frame of the peer has arrived since. */
-  private long unansweredSendNanos = NEVER;
-
+  private long unacknowledgedSinceNanos = NEVER;
+  private boolean checkPending;
   private boolean stalled;
   private boolean closed;
 
@@ -81,7 +82,9 @@ final class ConnectionEnd<T> implements FrameChannel {
       framesBeforeHandshake.add(frame);
     } else if (!closed) {
       process.chargeCpu(process.getCosts().packetNanos());
-      unansweredSendNanos = world.getNanos();
+      SimulatedProcess target = peer.process;
+ world.traceEvent(() -> process.getAddress() + " => " + target.getAddress() + " " + TextFormat.printer().emittingSingleLine(true).printToString((MessageOrBuilder) frame));
+ awaitAcknowledgement();
       scheduleArrival(() -> deliverFrame(frame));
     }
     return true;
@@ -100,18 +103,35 @@ final class ConnectionEnd<T> implements FrameChannel {
     }
   }
 
-  /** Loses all that this end sends from now on, including the acknowledgements that it owes. */
-  void stallOutput() {
-    if (!stalled
-        && peer != null
-        && peer.unansweredSendNanos > world.getNanos() - ACKNOWLEDGEMENT_DELAY_NANOS) {
-      peer.scheduleStallTimeout();
+  private void awaitAcknowledgement() {
+    if (unacknowledgedSinceNanos == NEVER) {
+      unacknowledgedSinceNanos = world.getNanos();
     }
-    stalled = true;
+    if (!checkPending) {
+      checkPending = true;
+      world.schedule(ACKNOWLEDGEMENT_DELAY_NANOS, this::checkAcknowledgement);
+    }
   }
 
-  private void scheduleStallTimeout() {
-    world.schedule(STALL_TIMEOUT_NANOS, () -> close("no acknowledgement"));
+  /** Acknowledgements are not sent as frames; one counts as received if it could have been. */
+  private void checkAcknowledgement() {
+    checkPending = false;
+    if (closed || unacknowledgedSinceNanos == NEVER) {
+      return;
+    }
+    ConnectionEnd<?> target = requireNonNull(peer);
+    long waitNanos = world.getNanos() - unacknowledgedSinceNanos;
+    if (waitNanos >= ACKNOWLEDGEMENT_DELAY_NANOS && !stalled && target.canAcknowledge(this)) {
+      unacknowledgedSinceNanos = NEVER;
+    } else if (waitNanos >= STALL_TIMEOUT_NANOS) {
+      close("no acknowledgement");
+    } else {
+      awaitAcknowledgement();
+    }
+  }
+
+  private boolean canAcknowledge(ConnectionEnd<?> sender) {
+    return !closed && !stalled && process.getState() == SimulatedProcess.State.RUNNING && canReach(sender);
   }
 
   private void scheduleArrival(Runnable arrival) {
@@ -122,27 +142,19 @@ final class ConnectionEnd<T> implements FrameChannel {
 
   private void deliverFrame(MessageLite frame) {
     ConnectionEnd<?> target = requireNonNull(peer);
-    if (stalled || !canReach(target) || world.getNetwork().sampleConnectionLoss()) {
-      stallOutput();
-      scheduleStallTimeout();
-    } else if (target.closed) {
+    stalled = stalled || !canReach(target) || world.getNetwork().sampleConnectionLoss();
+    if (stalled) {
+      return;
+    }
+    if (target.closed) {
       target.sendClose();
     } else {
       target.receiveFrame(frame);
-      if (target.isPaused()) {
-        world.schedule(
-            STALL_TIMEOUT_NANOS,
-            () -> {
-              if (target.process.getState() != SimulatedProcess.State.RUNNING) {
-                close("no acknowledgement");
-              }
-            });
-      }
     }
   }
 
   private void receiveFrame(MessageLite frame) {
-    unansweredSendNanos = NEVER;
+    unacknowledgedSinceNanos = NEVER;
     process.receiveInput(
         process.getCosts().packetNanos(),
         /* urgent= */ false,
@@ -185,7 +197,5 @@ final class ConnectionEnd<T> implements FrameChannel {
     return world.getNetwork().canConnect(process, target.process);
   }
 
-  private boolean isPaused() {
-    return process.getState() == SimulatedProcess.State.PAUSED;
-  }
+  
 }

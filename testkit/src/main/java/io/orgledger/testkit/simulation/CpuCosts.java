@@ -23,5 +23,5 @@ public record CpuCosts(
 
   /** One core of the virtual machines of the reference scale; see journal/simulated-cpu.md. */
   public static final CpuCosts REFERENCE =
-      new CpuCosts(10_000, 300_000, 2_500_000, 150_000, 40_000, 1_000_000);
+      new CpuCosts(10_000, 300_000, 2_500_000, 150_000, 25_000, 1_000_000);
 }

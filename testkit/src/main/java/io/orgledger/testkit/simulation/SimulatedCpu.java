@@ -19,7 +19,7 @@ final class SimulatedCpu {
   private static final long INPUT_SLICE_NANOS = MILLISECONDS.toNanos(100);
 
   /** A new JVM spends this multiple of each cost on interpreting and compiling the code. */
-  private static final double INITIAL_COLD_OVERHEAD = 3;
+  private static final double INITIAL_COLD_OVERHEAD = 2;
 
   /** The overhead falls by a factor of e with each such amount of work. */
   private static final double WARM_UP_WORK_NANOS = MILLISECONDS.toNanos(500);
@@ -60,7 +60,7 @@ final class SimulatedCpu {
   }
 
   long getBusyNanos() {
-    return busyNanos;
+    return busyNanos - getLeadNanos();
   }
 
   /** Returns the time until the work done so far is complete. */

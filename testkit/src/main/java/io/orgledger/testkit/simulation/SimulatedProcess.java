@@ -139,7 +139,7 @@ public final class SimulatedProcess implements Scheduler {
   public void powerOff() {
     if (isAlive()) {
       transitionTo(State.POWERED_OFF);
-      connectionEnds.forEach(ConnectionEnd::stallOutput);
+      
     }
   }
 

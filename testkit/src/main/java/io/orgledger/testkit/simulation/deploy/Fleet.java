@@ -81,7 +81,10 @@ final class Fleet {
     return machinesByName.computeIfAbsent(name, unused -> Machine.sampleReference(machineRandom));
   }
 
-  /** Returns the replicas that are ready, oldest first. */
+  /** Returns the replicas whose processes run or are paused, oldest first. */
+ List<SimulatedReplica> getLiveReplicas() { return allReplicas.stream().filter(replica -> replica.getProcess().isAlive()).toList(); }
+
+/** Returns the replicas that are ready, oldest first. */
   List<SimulatedReplica> getReadyReplicas() {
     return allReplicas.stream().filter(SimulatedReplica::isReady).toList();
   }

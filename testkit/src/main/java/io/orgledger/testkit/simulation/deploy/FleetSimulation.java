@@ -49,7 +49,7 @@ public final class FleetSimulation {
       PhaseStatistics writes,
       long moveCount,
       long sealCount,
-      long putCount,
+      long peerMessageCount, long putCount,
       long getCount,
       BusyProfile busyProfile,
       @Nullable Deploy deploy) {}
@@ -110,18 +110,9 @@ public final class FleetSimulation {
         null);
   }
 
-  /** Makes the {@code replicaCount} oldest replicas {@code factor} times slower for a period. */
-  public Phase runSlowdown(int replicaCount, double factor, Duration duration) {
-    List<SimulatedReplica> targets = fleet.getReadyReplicas().subList(0, replicaCount);
-    return runPhase(
-        "slowdown",
-        () -> {
-          load.reportFailure(targets);
-          targets.forEach(target -> target.getProcess().setContention(factor));
-          world.runFor(duration);
-          targets.forEach(target -> target.getProcess().setContention(1));
-        },
-        null);
+  /** Leaves each of the {@code replicaCount} oldest replicas one part in {@code factor} of its core. */
+  public void setContention(int replicaCount, double factor) {
+    fleet.getLiveReplicas().subList(0, replicaCount).forEach(replica -> replica.getProcess().setContention(factor));
   }
 
   /** Stops the load, waits for the pending writes, and checks the totals of all keys. */
@@ -138,7 +129,8 @@ public final class FleetSimulation {
     long startNanos = world.getNanos();
     long startMoveCount = fleet.getMoveCount();
     long startSealCount = fleet.countSeals();
-    long startPutCount = world.getStore().getRequestCount(Method.PUT);
+    long startMessageCount = world.getNetwork().getMessageCount();
+ long startPutCount = world.getStore().getRequestCount(Method.PUT);
     long startGetCount = world.getStore().getRequestCount(Method.GET);
     PhaseStatistics writes = load.startPhase();
     BusyProfile busyProfile = new BusyProfile(world, Long.MAX_VALUE);
@@ -150,8 +142,7 @@ public final class FleetSimulation {
         Duration.ofNanos(world.getNanos() - startNanos),
         writes,
         fleet.getMoveCount() - startMoveCount,
-        fleet.countSeals() - startSealCount,
-        world.getStore().getRequestCount(Method.PUT) - startPutCount,
+        fleet.countSeals() - startSealCount, world.getNetwork().getMessageCount() - startMessageCount, world.getStore().getRequestCount(Method.PUT) - startPutCount,
         world.getStore().getRequestCount(Method.GET) - startGetCount,
         busyProfile,
         deploy);

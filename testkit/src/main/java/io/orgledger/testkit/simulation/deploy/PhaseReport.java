@@ -29,14 +29,14 @@ public final class PhaseReport {
     text.append(
         String.format(
             Locale.ROOT,
-            "%s, %.1f s: %d failed writes, %d over 300 ms, %d over 1 s; %d key moves, %d seals, %d PUT, %d GET%n",
+            "%s, %.1f s: %d failed writes, %d over 300 ms, %d over 1 s; %d key moves, %d seals, %d peer messages, %d PUT, %d GET%n",
             phase.name(),
             phase.duration().toMillis() / 1e3,
             writes.getFailedWriteCount(),
             writes.getAllWrites().countAbove(SLOW_WRITE),
             writes.getAllWrites().countAbove(Duration.ofSeconds(1)),
             phase.moveCount(),
-            phase.sealCount(),
+            phase.sealCount(), phase.peerMessageCount(),
             phase.putCount(),
             phase.getCount()));
     appendLatencies("all", writes.getAllWrites());
