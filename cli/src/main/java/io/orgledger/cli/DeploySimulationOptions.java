@@ -18,6 +18,10 @@ import picocli.CommandLine.Option;
 /** The options of {@code simulate --deploy}, and the run that they describe. */
 final class DeploySimulationOptions {
   private static final int DEFAULT_RESTART_COUNT = 8;
+
+  /** The serial part of a run dominates beyond this. */
+  private static final int MAX_THREAD_COUNT = 8;
+
   private static final Duration STEADY_PERIOD = Duration.ofSeconds(3);
 
   @Option(
@@ -78,7 +82,7 @@ final class DeploySimulationOptions {
   private long startNanos;
 
   /** Runs the simulation, prints its report, and returns the exit code. */
-  int runSimulation(CommandSpec spec, long seed) {
+  int runSimulation(CommandSpec spec, long seed, int threadCount) {
     FleetSettings settings =
         Flags.parseValue(
             spec,
@@ -92,7 +96,8 @@ final class DeploySimulationOptions {
         restarts >= 0 && restarts <= replicaCount,
         "--restarts must be from 0 to the %d replicas, got %d".formatted(replicaCount, restarts));
     startNanos = System.nanoTime();
-    FleetSimulation simulation = new FleetSimulation(seed, settings);
+    FleetSimulation simulation =
+        new FleetSimulation(seed, settings, Math.min(threadCount, MAX_THREAD_COUNT));
     runPhase(spec, "steady load", () -> simulation.runSteadyLoad(STEADY_PERIOD));
     if (restarts > 0) {
       runPhase(spec, "deploy", () -> simulation.runDeploy(style, restarts, restartInterval));

@@ -46,7 +46,8 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "The number of seeds that run at once. Default: one for each core.")
+      description =
+          "The number of seeds, or of replicas of a deploy, that run at once. Default: one for each core.")
   int threadCount = Runtime.getRuntime().availableProcessors();
 
   @Option(
@@ -92,7 +93,7 @@ final class SimulateCommand implements Callable<Integer> {
     }
     if (deployOptions != null) {
       Flags.checkUsage(spec, !trace && count == null, "--deploy excludes --trace and --count");
-      return deployOptions.runSimulation(spec, firstSeed);
+      return deployOptions.runSimulation(spec, firstSeed, threadCount);
     }
     startNanos = System.nanoTime();
     lastProgressNanos = startNanos;

@@ -42,7 +42,7 @@ public final class ClientPorts {
       SimulatedProcess client, String address, Listener<ReplicaFrame> listener) {
     var clientEnd = new ConnectionEnd<>(world, client, ReplicaFrame.class, unused -> listener);
     world.schedule(
-        world.getNetwork().sampleLatencyNanos(),
+        world.getNetwork().sampleLatencyNanos(client),
         () -> {
           Port port = findPort(address);
           if (port == null || port.process().getState() == SimulatedProcess.State.CRASHED) {
@@ -76,7 +76,8 @@ public final class ClientPorts {
               new ConnectionEnd<>(world, server, ClientFrame.class, port.sessionFactory());
           serverEnd.attachPeer(clientEnd);
           long handshakeNanos =
-              (SimulatedNetwork.HANDSHAKE_TRIP_COUNT - 1) * world.getNetwork().sampleLatencyNanos();
+              (SimulatedNetwork.HANDSHAKE_TRIP_COUNT - 1)
+                  * world.getNetwork().sampleLatencyNanos(server);
           world.schedule(
               server.getLeadNanos() + handshakeNanos, () -> clientEnd.attachPeer(serverEnd));
         });

@@ -1,12 +1,12 @@
 package io.orgledger.testkit.simulation;
 
-import com.google.protobuf.TextFormat;
-import com.google.protobuf.MessageOrBuilder;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.MessageOrBuilder;
+import com.google.protobuf.TextFormat;
 import io.orgledger.internal.proto.ClientFrame;
 import io.orgledger.internal.runtime.Connection.CloseCause;
 import io.orgledger.internal.runtime.Connection.Listener;
@@ -83,8 +83,16 @@ final class ConnectionEnd<T> implements FrameChannel {
     } else if (!closed) {
       process.chargeCpu(process.getCosts().packetNanos());
       SimulatedProcess target = peer.process;
- world.traceEvent(() -> process.getAddress() + " => " + target.getAddress() + " " + TextFormat.printer().emittingSingleLine(true).printToString((MessageOrBuilder) frame));
- awaitAcknowledgement();
+      world.traceEvent(
+          () ->
+              process.getAddress()
+                  + " => "
+                  + target.getAddress()
+                  + " "
+                  + TextFormat.printer()
+                      .emittingSingleLine(true)
+                      .printToString((MessageOrBuilder) frame));
+      awaitAcknowledgement();
       scheduleArrival(() -> deliverFrame(frame));
     }
     return true;
@@ -131,11 +139,14 @@ final class ConnectionEnd<T> implements FrameChannel {
   }
 
   private boolean canAcknowledge(ConnectionEnd<?> sender) {
-    return !closed && !stalled && process.getState() == SimulatedProcess.State.RUNNING && canReach(sender);
+    return !closed
+        && !stalled
+        && process.getState() == SimulatedProcess.State.RUNNING
+        && canReach(sender);
   }
 
   private void scheduleArrival(Runnable arrival) {
-    long delayNanos = process.getLeadNanos() + world.getNetwork().sampleFrameDelayNanos();
+    long delayNanos = process.getLeadNanos() + world.getNetwork().sampleFrameDelayNanos(process);
     lastArrivalNanos = Math.max(lastArrivalNanos, world.getNanos() + delayNanos);
     world.schedule(lastArrivalNanos - world.getNanos(), arrival);
   }
@@ -196,6 +207,4 @@ final class ConnectionEnd<T> implements FrameChannel {
   private boolean canReach(ConnectionEnd<?> target) {
     return world.getNetwork().canConnect(process, target.process);
   }
-
-  
 }

@@ -18,7 +18,7 @@ public record CpuCosts(
     long requestNanos,
     long itemNanos,
     long storeRequestNanos) {
-  /** The costs of a process that has no machine. */
+
   static final CpuCosts NONE = new CpuCosts(0, 0, 0, 0, 0, 0);
 
   /** One core of the virtual machines of the reference scale; see journal/simulated-cpu.md. */

@@ -9,7 +9,7 @@ import java.util.Queue;
  * The event loop of a process whose work takes time. Like the production loop on one core, each
  * turn reads the inputs that have arrived, and then runs queued tasks for one slice.
  *
- * <p>A turn is one event of the world. The process's clock runs ahead of the world's by the work
+ * <p>A turn takes no time in the world. The process's clock runs ahead of the world's by the work
  * that the turn has done, and what the process sends leaves at that time.
  */
 final class SimulatedCpu {
@@ -28,8 +28,8 @@ final class SimulatedCpu {
   private final SimulatedProcess process;
   private final Queue<Input> inputs = new ArrayDeque<>();
   private final Queue<Runnable> tasks = new ArrayDeque<>();
-  private final Runnable runTurn = this::runTurn;
-  private final Machine machine;
+
+  private Machine machine;
   private double contention = 1;
   private double coldOverhead;
   private long busyUntilNanos;
@@ -49,6 +49,10 @@ final class SimulatedCpu {
 
   CpuCosts getCosts() {
     return machine.costs();
+  }
+
+  void setMachine(Machine machine) {
+    this.machine = machine;
   }
 
   void setContention(double factor) {
@@ -81,35 +85,21 @@ final class SimulatedCpu {
     scheduleTurn();
   }
 
-  /** Queues {@code task} behind the backlog. The caller is an event of the world. */
-  void addExpiredTimer(Runnable task) {
-    tasks.add(task);
-    startTurn();
-  }
-
-  /** Queues an input from the network or the store. The caller is an event of the world. */
+  /** Queues an input from the network or the store. */
   void addInput(long costNanos, boolean urgent, Runnable task) {
     inputs.add(new Input(costNanos, urgent, task));
-    startTurn();
+    scheduleTurn();
   }
 
   void scheduleTurn() {
     if (!turnPending) {
       turnPending = true;
-      world.schedule(getLeadNanos(), runTurn);
+      world.getTurnScheduler().scheduleTurn(this);
     }
   }
 
-  private void startTurn() {
-    if (turnPending || getLeadNanos() > 0) {
-      scheduleTurn();
-    } else {
-      turnPending = true;
-      runTurn();
-    }
-  }
-
-  private void runTurn() {
+  /** Touches no state of another process, so it may run in parallel with their turns. */
+  void runTurn() {
     long inputLimitNanos = getLeadNanos() + INPUT_SLICE_NANOS;
     while (!inputs.isEmpty() && mayRunUntil(inputLimitNanos)) {
       Input input = inputs.remove();
@@ -125,6 +115,9 @@ final class SimulatedCpu {
       chargeWork(machine.costs().taskNanos());
       tasks.remove().run();
     }
+  }
+
+  void finishTurn() {
     turnPending = false;
     if (isRunning() && !(inputs.isEmpty() && tasks.isEmpty())) {
       scheduleTurn();

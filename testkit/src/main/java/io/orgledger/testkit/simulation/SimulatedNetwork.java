@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -42,10 +43,10 @@ public final class SimulatedNetwork {
   private final RandomGenerator random;
   private final Map<String, SimulatedProcess> processesByAddress = new LinkedHashMap<>();
   private final Set<Link> cutLinks = new HashSet<>();
+  private final LongAdder messageCount = new LongAdder();
   private Lognormal latency = new Lognormal(0.3, 2);
   private Faults faults = Faults.NONE;
   private MessageFilter dropFilter = (source, target, message) -> false;
-  private long messageCount;
 
   SimulatedNetwork(SimulatedWorld world, RandomGenerator random) {
     this.world = world;
@@ -90,7 +91,7 @@ public final class SimulatedNetwork {
 
   /** Returns the number of messages sent. */
   public long getMessageCount() {
-    return messageCount;
+    return messageCount.sum();
   }
 
   Endpoint createEndpoint(SimulatedProcess process) {
@@ -120,8 +121,9 @@ public final class SimulatedNetwork {
     return !cutLinks.isEmpty() && cutLinks.contains(new Link(sourceAddress, targetAddress));
   }
 
-  long sampleLatencyNanos() {
-    return (long) (1e6 * latency.sampleMillis(random));
+  long sampleLatencyNanos(SimulatedProcess sender) {
+    // Turns that run in parallel cannot share a generator.
+    return (long) (1e6 * latency.sampleMillis(sender.hasMachine() ? sender.getRandom() : random));
   }
 
   /** Returns whether both processes have power, and both directions of their link work. */
@@ -132,8 +134,8 @@ public final class SimulatedNetwork {
         && !isCut(target.getAddress(), source.getAddress());
   }
 
-  long sampleFrameDelayNanos() {
-    return sampleLatencyNanos()
+  long sampleFrameDelayNanos(SimulatedProcess sender) {
+    return sampleLatencyNanos(sender)
         + (sampleFault(faults.delay()) ? random.nextLong(faults.maxDelay().toNanos()) : 0);
   }
 
@@ -195,7 +197,7 @@ public final class SimulatedNetwork {
       if (!process.isAlive()) {
         return;
       }
-      messageCount++;
+      messageCount.increment();
       boolean connects =
           !(message.hasOwnership() && ownershipSenders.contains(address))
               && outboundAddresses.add(address);
@@ -221,7 +223,7 @@ public final class SimulatedNetwork {
 
     private void transmitMessage(String address, PeerMessage message, boolean connects) {
       int tripCount = connects && process.hasMachine() ? 1 + HANDSHAKE_TRIP_COUNT : 1;
-      long delayNanos = process.getLeadNanos() + tripCount * sampleLatencyNanos();
+      long delayNanos = process.getLeadNanos() + tripCount * sampleLatencyNanos(process);
       long arrivalNanos = lastArrivalNanos.merge(address, world.getNanos() + delayNanos, Math::max);
       if (sampleFault(faults.delay())) {
         arrivalNanos += random.nextLong(faults.maxDelay().toNanos());
@@ -252,7 +254,7 @@ public final class SimulatedNetwork {
     private void reportFailure(String address, boolean refused) {
       if (!isCut(address, process.getAddress())) {
         world.schedule(
-            sampleLatencyNanos(),
+            sampleLatencyNanos(process),
             () ->
                 notifyListener(
                     process.getCosts().packetNanos(),

@@ -81,10 +81,13 @@ public final class SimulatedProcess implements Scheduler {
     return state == State.RUNNING || state == State.PAUSED;
   }
 
-  /** Makes all later work take time on {@code machine}. Call it at most once. */
+  /** Makes all later work take time on {@code machine}, which may replace an earlier one. */
   public void setMachine(Machine machine) {
     world.traceEvent(() -> address + " runs at a slowdown of " + machine.slowdown());
-    cpu = new SimulatedCpu(world, this, machine);
+    if (cpu == null) {
+      cpu = new SimulatedCpu(world, this, machine);
+    }
+    cpu.setMachine(machine);
   }
 
   /** Like {@link #setMachine}, with a JVM that has yet to compile the code. */
@@ -139,7 +142,6 @@ public final class SimulatedProcess implements Scheduler {
   public void powerOff() {
     if (isAlive()) {
       transitionTo(State.POWERED_OFF);
-      
     }
   }
 
@@ -209,7 +211,7 @@ public final class SimulatedProcess implements Scheduler {
    */
   private void runTask(Runnable task) {
     if (cpu != null && isAlive()) {
-      cpu.addExpiredTimer(task);
+      cpu.addTask(task);
     } else if (state == State.RUNNING && deferredTasks.isEmpty()) {
       task.run();
     } else if (isAlive()) {

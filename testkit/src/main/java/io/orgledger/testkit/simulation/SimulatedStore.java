@@ -19,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -48,10 +49,11 @@ public final class SimulatedStore {
   private final List<HeldRequest> pendingHolds = new ArrayList<>();
   private final Set<String> disconnectedAddresses = new HashSet<>();
   private final long[] requestCounts = new long[Method.values().length];
+  private final AtomicInteger maxConcurrency = new AtomicInteger();
   private InMemoryObjectStore bucket = new InMemoryObjectStore(objects, Runnable::run, 1000);
   private Function<StoreRequest, StoreFault> faultSelector = request -> StoreFault.NONE;
   private LatencyModel latency = LatencyModel.S3_STANDARD;
-  private int maxConcurrency;
+
   private long timeoutNanos = Duration.ofSeconds(2).toNanos();
   private long maxDelayNanos = Duration.ofSeconds(5).toNanos();
 
@@ -142,7 +144,7 @@ public final class SimulatedStore {
 
   /** Returns the most requests that one process has had in flight. */
   public int getMaxConcurrency() {
-    return maxConcurrency;
+    return maxConcurrency.get();
   }
 
   long getTransferNanos(int sizeBytes) {
@@ -300,23 +302,23 @@ public final class SimulatedStore {
         Function<Failed, T> failureMapper,
         Consumer<T> callback) {
       if (process.isAlive()) {
-        maxConcurrency = Math.max(maxConcurrency, ++inFlightCount);
+
         Consumer<T> onResponse =
             result -> {
               inFlightCount--;
               callback.accept(result);
             };
-        if (inFlightCount > connectionCount) {
-          connectionCount++;
+        if (++inFlightCount > connectionCount) {
+          maxConcurrency.accumulateAndGet(++connectionCount, Math::max);
           process.chargeCpu(process.getCosts().connectionNanos());
         }
         process.chargeCpu(process.getCosts().storeRequestNanos() / 2);
         StoreCall<T> call =
             new StoreCall<>(world, process, request, operation, failureMapper, onResponse);
-        if (process.getLeadNanos() == 0) {
-          dispatchCall(call);
-        } else {
+        if (process.hasMachine()) {
           world.schedule(process.getLeadNanos(), () -> dispatchCall(call));
+        } else {
+          dispatchCall(call);
         }
       }
     }

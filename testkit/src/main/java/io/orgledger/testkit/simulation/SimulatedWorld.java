@@ -2,13 +2,19 @@ package io.orgledger.testkit.simulation;
 
 import io.orgledger.internal.base.Scheduler;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,12 +27,21 @@ public final class SimulatedWorld {
 
   private static final int MAX_EVENTS_PER_INSTANT = 5_000_000;
 
+  /** Fewer tasks do not repay waking another thread. */
+  private static final int MIN_TASKS_PER_THREAD = 8;
+
+  /** Collects the events of the task that this thread runs in parallel with others. */
+  private static final ThreadLocal<List<Event>> NEW_EVENTS = new ThreadLocal<>();
+
   private final long seed;
   private final SplittableRandom random;
   private final PriorityQueue<Event> queue = new PriorityQueue<>();
   private final SimulatedStore store;
   private final SimulatedNetwork network;
   private final ClientPorts clientPorts = new ClientPorts(this);
+  private final TurnScheduler turnScheduler = new TurnScheduler(this);
+  private int threadCount = 1;
+  private boolean runningInParallel;
   private @Nullable Consumer<String> traceSink;
   private long maxTaskDelayNanos;
   private long nowNanos;
@@ -53,6 +68,19 @@ public final class SimulatedWorld {
   /** Delays each task of a process by up to {@code delay}, so that I/O can come before it. */
   public void setMaxTaskDelay(Duration delay) {
     maxTaskDelayNanos = delay.toNanos();
+  }
+
+  /**
+   * Runs the processes that have machines on up to {@code count} threads, which does not change the
+   * run. Their tasks may then share no state except through {@link #schedule}, which excludes
+   * traces, task delays, message faults and the reference model.
+   */
+  public void setThreadCount(int count) {
+    threadCount = count;
+  }
+
+  TurnScheduler getTurnScheduler() {
+    return turnScheduler;
   }
 
   long sampleTaskDelayNanos() {
@@ -121,9 +149,47 @@ public final class SimulatedWorld {
   /** Runs {@code task} outside any process, so no fault affects it. */
   public Scheduler.Cancellable schedule(long delayNanos, Runnable task) {
     long boundedDelayNanos = Math.max(0, Math.min(delayNanos, Long.MAX_VALUE / 2));
-    Event event = new Event(nowNanos + boundedDelayNanos, nextSequence++, task);
-    queue.add(event);
+    Event event = new Event(nowNanos + boundedDelayNanos, task);
+    if (runningInParallel) {
+      NEW_EVENTS.get().add(event);
+    } else {
+      enqueueEvent(event);
+    }
     return event;
+  }
+
+  /**
+   * Has the same effect as running {@code task} for each index below {@code taskCount} in order.
+   */
+  void runIndependentTasks(int taskCount, IntConsumer task) {
+    int workerCount = Math.min(threadCount, taskCount / MIN_TASKS_PER_THREAD);
+    if (workerCount <= 1) {
+      IntStream.range(0, taskCount).forEach(task);
+      return;
+    }
+    List<List<Event>> eventsByTask =
+        Stream.<List<Event>>generate(ArrayList::new).limit(taskCount).toList();
+    AtomicInteger nextIndex = new AtomicInteger();
+    runningInParallel = true;
+    IntStream.range(0, workerCount)
+        .parallel()
+        .forEach(
+            worker -> {
+              for (int index = nextIndex.getAndIncrement();
+                  index < taskCount;
+                  index = nextIndex.getAndIncrement()) {
+                NEW_EVENTS.set(eventsByTask.get(index));
+                task.accept(index);
+              }
+              NEW_EVENTS.set(List.of());
+            });
+    runningInParallel = false;
+    eventsByTask.forEach(events -> events.forEach(this::enqueueEvent));
+  }
+
+  private void enqueueEvent(Event event) {
+    event.sequence = nextSequence++;
+    queue.add(event);
   }
 
   public void runFor(Duration duration) {
@@ -172,12 +238,12 @@ public final class SimulatedWorld {
 
   private static final class Event implements Comparable<Event>, Scheduler.Cancellable {
     final long timeNanos;
-    final long sequence;
+    long sequence;
     @Nullable Runnable task;
 
-    Event(long timeNanos, long sequence, Runnable task) {
+    Event(long timeNanos, Runnable task) {
       this.timeNanos = timeNanos;
-      this.sequence = sequence;
+
       this.task = task;
     }
 

@@ -22,22 +22,18 @@ public final class SimulatedClient {
   private final SimulatedProcess process;
   private final ClientEngine engine;
 
-  public SimulatedClient(SimulatedWorld world, String address, FleetThresholds thresholds) {
+  public SimulatedClient(
+      SimulatedWorld world, SimulatedProcess process, FleetThresholds thresholds) {
     this.world = world;
-    SimulatedProcess client = world.startProcess(address);
-    process = client;
+    this.process = process;
     engine =
         new ClientEngine(
-            client,
-            (target, listener) -> world.getClientPorts().connect(client, target, listener),
+            process,
+            (target, listener) -> world.getClientPorts().connect(process, target, listener),
             List.of(ClientPorts.LOAD_BALANCER_ADDRESS),
             thresholds,
             MAX_PENDING_BYTES,
             new ResultCallbacks());
-  }
-
-  public SimulatedProcess getProcess() {
-    return process;
   }
 
   /** Submits {@code request}, which the client resends until {@code timeout}. */

@@ -108,7 +108,8 @@ public final class SimulatedCluster {
    * Sends {@code share} of the later requests through the Java client, whichever replica they name.
    */
   public void startJavaClient(double share) {
-    javaClient = new SimulatedClient(world, JAVA_CLIENT_ADDRESS, settings.thresholds());
+    javaClient =
+        new SimulatedClient(world, world.startProcess(JAVA_CLIENT_ADDRESS), settings.thresholds());
     javaClientShare = share;
   }
 

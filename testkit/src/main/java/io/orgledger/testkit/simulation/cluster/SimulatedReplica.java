@@ -130,7 +130,10 @@ public final class SimulatedReplica {
     draining = true;
     // The exit follows the tasks that send the last responses to Java clients.
     process.execute(
-        () -> engine.drain(timeout.toNanos(), () -> process.execute(this::exitProcess)));
+        () ->
+            engine.drain(
+                timeout.toNanos(),
+                () -> process.execute(() -> world.schedule(0, this::exitProcess))));
   }
 
   /** Makes a fatal error end the process, where it would otherwise fail the run. */
@@ -158,6 +161,18 @@ public final class SimulatedReplica {
         });
   }
 
+  private void acceptClients() {
+    if (process.isAlive()) {
+      world
+          .getClientPorts()
+          .openPort(
+              process,
+              channel ->
+                  new ClientSession(
+                      process, engine, CLIENT_ACCESS, ClientAccess.Level.API, channel));
+    }
+  }
+
   private void exitProcess() {
     checkCallsAnswered();
     process.crash();
@@ -167,13 +182,7 @@ public final class SimulatedReplica {
     @Override
     public void onReady() {
       world.traceEvent(() -> "%s is ready with log %016x".formatted(getAddress(), getLogId()));
-      world
-          .getClientPorts()
-          .openPort(
-              process,
-              channel ->
-                  new ClientSession(
-                      process, engine, CLIENT_ACCESS, ClientAccess.Level.API, channel));
+      world.schedule(0, SimulatedReplica.this::acceptClients);
     }
 
     @Override

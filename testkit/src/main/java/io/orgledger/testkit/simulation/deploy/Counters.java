@@ -47,7 +47,8 @@ final class Counters {
     return new Increment(
         keyIndex,
         highestTotals[keyIndex] + 1,
-        Messages.encodeSubmission(Write.of(KeyNames.formatKey(keyIndex), requestId, ADD, 1L), writeCount));
+        Messages.encodeSubmission(
+            Write.of(KeyNames.formatKey(keyIndex), requestId, ADD, 1L), writeCount));
   }
 
   /** Checks {@code response}, and returns whether it acknowledges the write. */

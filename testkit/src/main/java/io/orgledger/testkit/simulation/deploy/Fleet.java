@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.testkit.simulation.Machine;
+import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.cluster.ClusterSettings;
 import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
@@ -65,9 +66,12 @@ final class Fleet {
 
   /** Starts a process whose address is {@code name}. */
   SimulatedReplica startReplica(String name) {
+    SimulatedProcess process = world.startProcess(name);
+    process.setMachine(Machine.UNLIMITED);
     SimulatedReplica replica =
-        new SimulatedReplica(world, name, world.startProcess(name), settings, Counters.APPLICATION);
-    replica.setAcquisitionListener(key -> recordMove(KeyNames.parseIndex(key), replica));
+        new SimulatedReplica(world, name, process, settings, Counters.APPLICATION);
+    replica.setAcquisitionListener(
+        key -> world.schedule(0, () -> recordMove(KeyNames.parseIndex(key), replica)));
     allReplicas.add(replica);
     return replica;
   }
@@ -82,9 +86,11 @@ final class Fleet {
   }
 
   /** Returns the replicas whose processes run or are paused, oldest first. */
- List<SimulatedReplica> getLiveReplicas() { return allReplicas.stream().filter(replica -> replica.getProcess().isAlive()).toList(); }
+  List<SimulatedReplica> getLiveReplicas() {
+    return allReplicas.stream().filter(replica -> replica.getProcess().isAlive()).toList();
+  }
 
-/** Returns the replicas that are ready, oldest first. */
+  /** Returns the replicas that are ready, oldest first. */
   List<SimulatedReplica> getReadyReplicas() {
     return allReplicas.stream().filter(SimulatedReplica::isReady).toList();
   }

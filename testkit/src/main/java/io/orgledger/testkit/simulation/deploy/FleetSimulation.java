@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FleetSimulation {
   private static final Duration WARM_UP_PERIOD = Duration.ofSeconds(1);
+  private static final Duration PHASE_GAP = Duration.ofSeconds(1);
   private static final Duration PAUSE_PERIOD = Duration.ofSeconds(3);
 
   /** The failures that a phase can inject. */
@@ -49,7 +50,8 @@ public final class FleetSimulation {
       PhaseStatistics writes,
       long moveCount,
       long sealCount,
-      long peerMessageCount, long putCount,
+      long peerMessageCount,
+      long putCount,
       long getCount,
       BusyProfile busyProfile,
       @Nullable Deploy deploy) {}
@@ -59,15 +61,19 @@ public final class FleetSimulation {
   private final Fleet fleet;
   private final Load load;
 
-  /** Starts the replicas, writes to every key, and starts the load. */
-  public FleetSimulation(long seed, FleetSettings settings) {
+  /**
+   * Starts the replicas, writes to every key, and starts the load. {@code threadCount} does not
+   * change the run.
+   */
+  public FleetSimulation(long seed, FleetSettings settings, int threadCount) {
     this.settings = settings;
     world = new SimulatedWorld(seed);
+    world.setThreadCount(threadCount);
     // The machines and writes of a seed then stay the same when the protocol changes.
     SplittableRandom random = new SplittableRandom(world.getRandom().nextLong());
     fleet = new Fleet(world, settings, random.split());
     load = new Load(world, settings, fleet, random.split());
-    // Without latency one replica's batch runs to its end before the next, and stays in the cache.
+
     world.getStore().setLatency(LatencyModel.NONE);
     load.preloadKeys();
     world.getStore().setLatency(LatencyModel.S3_STANDARD);
@@ -87,6 +93,10 @@ public final class FleetSimulation {
   }
 
   public Phase runFault(Fault fault) {
+    // Otherwise the takeovers after the fault would make the previous phase's last writes handoff
+    // writes.
+    load.startPhase();
+    world.runFor(PHASE_GAP);
     List<SimulatedReplica> replicas = fleet.getReadyReplicas();
     List<SimulatedReplica> targets =
         IntStream.range(0, fault == Fault.THIRD ? replicas.size() : 1)
@@ -110,9 +120,14 @@ public final class FleetSimulation {
         null);
   }
 
-  /** Leaves each of the {@code replicaCount} oldest replicas one part in {@code factor} of its core. */
+  /**
+   * Leaves each of the {@code replicaCount} oldest replicas one part in {@code factor} of its core.
+   */
   public void setContention(int replicaCount, double factor) {
-    fleet.getLiveReplicas().subList(0, replicaCount).forEach(replica -> replica.getProcess().setContention(factor));
+    fleet
+        .getLiveReplicas()
+        .subList(0, replicaCount)
+        .forEach(replica -> replica.getProcess().setContention(factor));
   }
 
   /** Stops the load, waits for the pending writes, and checks the totals of all keys. */
@@ -130,7 +145,7 @@ public final class FleetSimulation {
     long startMoveCount = fleet.getMoveCount();
     long startSealCount = fleet.countSeals();
     long startMessageCount = world.getNetwork().getMessageCount();
- long startPutCount = world.getStore().getRequestCount(Method.PUT);
+    long startPutCount = world.getStore().getRequestCount(Method.PUT);
     long startGetCount = world.getStore().getRequestCount(Method.GET);
     PhaseStatistics writes = load.startPhase();
     BusyProfile busyProfile = new BusyProfile(world, Long.MAX_VALUE);
@@ -142,7 +157,9 @@ public final class FleetSimulation {
         Duration.ofNanos(world.getNanos() - startNanos),
         writes,
         fleet.getMoveCount() - startMoveCount,
-        fleet.countSeals() - startSealCount, world.getNetwork().getMessageCount() - startMessageCount, world.getStore().getRequestCount(Method.PUT) - startPutCount,
+        fleet.countSeals() - startSealCount,
+        world.getNetwork().getMessageCount() - startMessageCount,
+        world.getStore().getRequestCount(Method.PUT) - startPutCount,
         world.getStore().getRequestCount(Method.GET) - startGetCount,
         busyProfile,
         deploy);

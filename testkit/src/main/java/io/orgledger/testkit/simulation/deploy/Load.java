@@ -9,6 +9,8 @@ import io.orgledger.internal.base.Text;
 import io.orgledger.internal.placement.FleetThresholds;
 import io.orgledger.internal.placement.Placement;
 import io.orgledger.internal.proto.Response;
+import io.orgledger.testkit.simulation.Machine;
+import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.cluster.SimulatedClient;
 import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
@@ -29,10 +31,8 @@ final class Load {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(1);
   private static final long FAULT_WINDOW_NANOS = SECONDS.toNanos(1);
 
-  /** The first writes that one replica has pending, well below the bounds of its queues. */
-  private static final int PRELOAD_BATCH_SIZE = 1000;
-
-  private static final Duration PRELOAD_STAGGER = Duration.ofMillis(1);
+  /** The first writes that one replica has pending; enough to start a commit at once. */
+  private static final int PRELOAD_BATCH_SIZE = 256;
 
   private final SimulatedWorld world;
   private final FleetSettings settings;
@@ -71,7 +71,6 @@ final class Load {
     for (SimulatedReplica replica : replicas) {
       preloadBatch(
           replica, requireNonNull(keysByOwner.get(replica.getName())).build().toArray(), 0);
-      world.runFor(PRELOAD_STAGGER);
     }
     world.waitUntil(() -> pendingCount == 0, Duration.ofHours(1));
     check(phase.getFailedWriteCount() == 0, "%d first writes failed", phase.getFailedWriteCount());
@@ -79,7 +78,9 @@ final class Load {
 
   void start() {
     for (int index = 0; index < settings.getClientCount(); index++) {
-      clients.add(new SimulatedClient(world, "client-" + index, FleetThresholds.DEFAULT));
+      SimulatedProcess process = world.startProcess("client-" + index);
+      process.setMachine(Machine.UNLIMITED);
+      clients.add(new SimulatedClient(world, process, FleetThresholds.DEFAULT));
     }
     nextWriteNanos = world.getNanos();
     runTick();
@@ -111,20 +112,23 @@ final class Load {
     for (int index = startIndex; index < endIndex; index++) {
       Increment increment = counters.startIncrement(keyIndexes[index], world.getWallMillis());
       Consumer<Response> recorder = startWrite(increment);
+      Consumer<Response> onResponse =
+          response -> {
+            recorder.accept(response);
+            if (--remainingCount[0] == 0) {
+              preloadBatch(replica, keyIndexes, endIndex);
+            }
+          };
       replica
-          .getEngine()
-          .submit(
-              increment.request(),
-              WRITE_TIMEOUT.toNanos(),
-              response ->
-                  world.schedule(
-                      0,
-                      () -> {
-                        recorder.accept(response);
-                        if (--remainingCount[0] == 0) {
-                          preloadBatch(replica, keyIndexes, endIndex);
-                        }
-                      }));
+          .getProcess()
+          .execute(
+              () ->
+                  replica
+                      .getEngine()
+                      .submit(
+                          increment.request(),
+                          WRITE_TIMEOUT.toNanos(),
+                          response -> world.schedule(0, () -> onResponse.accept(response))));
     }
   }
 

@@ -36,7 +36,8 @@ public final class PhaseReport {
             writes.getAllWrites().countAbove(SLOW_WRITE),
             writes.getAllWrites().countAbove(Duration.ofSeconds(1)),
             phase.moveCount(),
-            phase.sealCount(), phase.peerMessageCount(),
+            phase.sealCount(),
+            phase.peerMessageCount(),
             phase.putCount(),
             phase.getCount()));
     appendLatencies("all", writes.getAllWrites());
