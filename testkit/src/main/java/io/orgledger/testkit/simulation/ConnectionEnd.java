@@ -42,7 +42,8 @@ final class ConnectionEnd<T> implements FrameChannel {
   private long lastArrivalNanos;
 
   private long unacknowledgedSinceNanos = NEVER;
-  private boolean checkPending;
+  private boolean hasDeliveredFrame;
+ private boolean checkPending;
   private boolean stalled;
   private boolean closed;
 
@@ -114,6 +115,7 @@ final class ConnectionEnd<T> implements FrameChannel {
   private void awaitAcknowledgement() {
     if (unacknowledgedSinceNanos == NEVER) {
       unacknowledgedSinceNanos = world.getNanos();
+ hasDeliveredFrame = false;
     }
     if (!checkPending) {
       checkPending = true;
@@ -129,7 +131,7 @@ final class ConnectionEnd<T> implements FrameChannel {
     }
     ConnectionEnd<?> target = requireNonNull(peer);
     long waitNanos = world.getNanos() - unacknowledgedSinceNanos;
-    if (waitNanos >= ACKNOWLEDGEMENT_DELAY_NANOS && !stalled && target.canAcknowledge(this)) {
+    if (waitNanos >= ACKNOWLEDGEMENT_DELAY_NANOS && hasDeliveredFrame && !stalled && target.canAcknowledge(this)) {
       unacknowledgedSinceNanos = NEVER;
     } else if (waitNanos >= STALL_TIMEOUT_NANOS) {
       close("no acknowledgement");
@@ -160,7 +162,8 @@ final class ConnectionEnd<T> implements FrameChannel {
     if (target.closed) {
       target.sendClose();
     } else {
-      target.receiveFrame(frame);
+      hasDeliveredFrame = true;
+ target.receiveFrame(frame);
     }
   }
 

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
-/** One process that runs the production Java client, which finds the fleet by a load balancer. */
+/** One process that runs the production Java client. */
 public final class SimulatedClient {
   private static final long MAX_PENDING_BYTES = 128 << 20;
   private static final Executor DIRECT_EXECUTOR = Runnable::run;
@@ -23,14 +23,14 @@ public final class SimulatedClient {
   private final ClientEngine engine;
 
   public SimulatedClient(
-      SimulatedWorld world, SimulatedProcess process, FleetThresholds thresholds) {
+      SimulatedWorld world, SimulatedProcess process, String seedAddress, FleetThresholds thresholds) {
     this.world = world;
     this.process = process;
     engine =
         new ClientEngine(
             process,
             (target, listener) -> world.getClientPorts().connect(process, target, listener),
-            List.of(ClientPorts.LOAD_BALANCER_ADDRESS),
+            List.of(seedAddress),
             thresholds,
             MAX_PENDING_BYTES,
             new ResultCallbacks());

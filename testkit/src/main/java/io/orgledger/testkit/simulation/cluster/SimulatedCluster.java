@@ -107,9 +107,9 @@ public final class SimulatedCluster {
   /**
    * Sends {@code share} of the later requests through the Java client, whichever replica they name.
    */
-  public void startJavaClient(double share) {
+  public void startJavaClient(String seedAddress, double share) {
     javaClient =
-        new SimulatedClient(world, world.startProcess(JAVA_CLIENT_ADDRESS), settings.thresholds());
+        new SimulatedClient(world, world.startProcess(JAVA_CLIENT_ADDRESS), seedAddress, settings.thresholds());
     javaClientShare = share;
   }
 

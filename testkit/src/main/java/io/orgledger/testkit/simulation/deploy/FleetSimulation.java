@@ -74,9 +74,9 @@ public final class FleetSimulation {
     fleet = new Fleet(world, settings, random.split());
     load = new Load(world, settings, fleet, random.split());
 
-    world.getStore().setLatency(LatencyModel.NONE);
+    
     load.preloadKeys();
-    world.getStore().setLatency(LatencyModel.S3_STANDARD);
+    
     load.start();
     world.runFor(WARM_UP_PERIOD);
     fleet.enableCpuCosts();
@@ -120,14 +120,9 @@ public final class FleetSimulation {
         null);
   }
 
-  /**
-   * Leaves each of the {@code replicaCount} oldest replicas one part in {@code factor} of its core.
-   */
-  public void setContention(int replicaCount, double factor) {
-    fleet
-        .getLiveReplicas()
-        .subList(0, replicaCount)
-        .forEach(replica -> replica.getProcess().setContention(factor));
+  /** Leaves each replica one part in {@code factor} of its core; initially 1. */
+  public void setContention(double factor) {
+    fleet.getLiveReplicas().forEach(replica -> replica.getProcess().setContention(factor));
   }
 
   /** Stops the load, waits for the pending writes, and checks the totals of all keys. */

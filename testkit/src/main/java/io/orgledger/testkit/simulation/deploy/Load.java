@@ -1,5 +1,6 @@
 package io.orgledger.testkit.simulation.deploy;
 
+import io.orgledger.testkit.simulation.ClientPorts;
 import static io.orgledger.testkit.simulation.model.Violation.check;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -31,8 +32,8 @@ final class Load {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(1);
   private static final long FAULT_WINDOW_NANOS = SECONDS.toNanos(1);
 
-  /** The first writes that one replica has pending; enough to start a commit at once. */
-  private static final int PRELOAD_BATCH_SIZE = 256;
+  /** The first writes that one replica has pending, well below the bounds of its queues. */
+  private static final int PRELOAD_BATCH_SIZE = 1000;
 
   private final SimulatedWorld world;
   private final FleetSettings settings;
@@ -80,7 +81,7 @@ final class Load {
     for (int index = 0; index < settings.getClientCount(); index++) {
       SimulatedProcess process = world.startProcess("client-" + index);
       process.setMachine(Machine.UNLIMITED);
-      clients.add(new SimulatedClient(world, process, FleetThresholds.DEFAULT));
+      clients.add(new SimulatedClient(world, process, ClientPorts.LOAD_BALANCER_ADDRESS, FleetThresholds.DEFAULT));
     }
     nextWriteNanos = world.getNanos();
     runTick();

@@ -1,5 +1,6 @@
 package io.orgledger.testkit.simulation.swarm;
 
+import io.orgledger.testkit.simulation.ClientPorts;
 import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.emulator.admin.LatencyModel.Lognormal;
 import io.orgledger.internal.engine.EngineSettings;
@@ -63,7 +64,7 @@ final class SwarmSettings {
     }
     // The client retries a refused key until its timeout, and its last attempt may hide the cause.
     if (engine.ownership().maxHeldKeys() > MAX_SAMPLED_KEY_LIMIT && sampler.sampleBoolean(0.35)) {
-      cluster.startJavaClient(sampler.sampleElement(List.of(0.3, 0.9)));
+      cluster.startJavaClient(ClientPorts.LOAD_BALANCER_ADDRESS, sampler.sampleElement(List.of(0.3, 0.9)));
     }
     return cluster;
   }
