@@ -42,6 +42,12 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
   private static final int RECONNECT_TICK_COUNT = 5;
   private static final int MAX_HINTS_PER_FRAME = 32;
 
+  /**
+   * An overloaded replica acknowledges a ping before it answers it. If its machine then fails, only
+   * further bytes make the transport close the connection.
+   */
+  private static final int PING_REPEAT_TICK_COUNT = 40;
+
   /** A ping waits behind earlier requests, so each 500 KB of them allows one more tick. */
   private static final int BYTES_PER_TICK = 500_000;
 
@@ -194,7 +200,9 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
         || (!callsByAttemptId.isEmpty() && (batch == null || unansweredBytes > 0))) {
       // A frame that lingers here starts no silence.
       silentTickCount++;
-      if (!pingPending && silentTickCount >= PING_TICK_COUNT) {
+      if (pingPending
+          ? silentTickCount % PING_REPEAT_TICK_COUNT == 0
+          : silentTickCount >= PING_TICK_COUNT) {
         sendPing();
       }
       if (state != State.SUSPECT

@@ -43,7 +43,7 @@ final class ConnectionEnd<T> implements FrameChannel {
 
   private long unacknowledgedSinceNanos = NEVER;
   private boolean hasDeliveredFrame;
- private boolean checkPending;
+  private boolean checkPending;
   private boolean stalled;
   private boolean closed;
 
@@ -115,7 +115,7 @@ final class ConnectionEnd<T> implements FrameChannel {
   private void awaitAcknowledgement() {
     if (unacknowledgedSinceNanos == NEVER) {
       unacknowledgedSinceNanos = world.getNanos();
- hasDeliveredFrame = false;
+      hasDeliveredFrame = false;
     }
     if (!checkPending) {
       checkPending = true;
@@ -131,7 +131,10 @@ final class ConnectionEnd<T> implements FrameChannel {
     }
     ConnectionEnd<?> target = requireNonNull(peer);
     long waitNanos = world.getNanos() - unacknowledgedSinceNanos;
-    if (waitNanos >= ACKNOWLEDGEMENT_DELAY_NANOS && hasDeliveredFrame && !stalled && target.canAcknowledge(this)) {
+    if (waitNanos >= ACKNOWLEDGEMENT_DELAY_NANOS
+        && hasDeliveredFrame
+        && !stalled
+        && target.canAcknowledge(this)) {
       unacknowledgedSinceNanos = NEVER;
     } else if (waitNanos >= STALL_TIMEOUT_NANOS) {
       close("no acknowledgement");
@@ -163,7 +166,7 @@ final class ConnectionEnd<T> implements FrameChannel {
       target.sendClose();
     } else {
       hasDeliveredFrame = true;
- target.receiveFrame(frame);
+      target.receiveFrame(frame);
     }
   }
 

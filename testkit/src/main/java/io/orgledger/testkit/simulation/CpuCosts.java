@@ -13,7 +13,8 @@ package io.orgledger.testkit.simulation;
  * @param storeRequestNanos one store request; half is due when it is sent, and half at its response
  */
 public record CpuCosts(
-    long wakeUpNanos, long taskNanos,
+    long wakeUpNanos,
+    long taskNanos,
     long packetNanos,
     long connectionNanos,
     long requestNanos,

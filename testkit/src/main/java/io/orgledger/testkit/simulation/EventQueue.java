@@ -1,7 +1,6 @@
 package io.orgledger.testkit.simulation;
 
 import io.orgledger.internal.base.Scheduler;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,8 +10,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders events by time, and then by insertion. Only those of the nearest millisecond are in a heap,
- * since one heap of a large fleet's events would miss the cache at every level.
+ * Orders events by time, and then by insertion. Only those of the nearest millisecond are in a
+ * heap, since one heap of a large fleet's events would miss the cache at every level.
  */
 final class EventQueue {
   private static final int BUCKET_SHIFT = 20;

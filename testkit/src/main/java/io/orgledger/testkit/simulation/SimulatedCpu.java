@@ -100,7 +100,9 @@ final class SimulatedCpu {
 
   /** Touches no state of another process, so it may run in parallel with their turns. */
   void runTurn() {
- if (getLeadNanos() == 0) { chargeWork(machine.costs().wakeUpNanos()); }
+    if (getLeadNanos() == 0) {
+      chargeWork(machine.costs().wakeUpNanos());
+    }
     long inputLimitNanos = getLeadNanos() + INPUT_SLICE_NANOS;
     while (!inputs.isEmpty() && mayRunUntil(inputLimitNanos)) {
       Input input = inputs.remove();

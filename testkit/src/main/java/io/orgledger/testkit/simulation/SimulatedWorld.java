@@ -1,11 +1,11 @@
 package io.orgledger.testkit.simulation;
 
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.testkit.simulation.EventQueue.Event;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -35,7 +35,7 @@ public final class SimulatedWorld {
 
   private final long seed;
   private final SplittableRandom random;
-  private final PriorityQueue<Event> queue = new PriorityQueue<>();
+  private final EventQueue queue = new EventQueue();
   private final SimulatedStore store;
   private final SimulatedNetwork network;
   private final ClientPorts clientPorts = new ClientPorts(this);
@@ -46,7 +46,7 @@ public final class SimulatedWorld {
   private long maxTaskDelayNanos;
   private long nowNanos;
   private long wallAdvanceMillis;
-  private long nextSequence;
+
   private long eventCount;
   private int instantEventCount;
   private long digest;
@@ -153,7 +153,7 @@ public final class SimulatedWorld {
     if (runningInParallel) {
       NEW_EVENTS.get().add(event);
     } else {
-      enqueueEvent(event);
+      queue.addEvent(event);
     }
     return event;
   }
@@ -184,12 +184,7 @@ public final class SimulatedWorld {
               NEW_EVENTS.set(List.of());
             });
     runningInParallel = false;
-    eventsByTask.forEach(events -> events.forEach(this::enqueueEvent));
-  }
-
-  private void enqueueEvent(Event event) {
-    event.sequence = nextSequence++;
-    queue.add(event);
+    eventsByTask.forEach(events -> events.forEach(queue::addEvent));
   }
 
   public void runFor(Duration duration) {
@@ -200,12 +195,12 @@ public final class SimulatedWorld {
   public boolean runUntil(BooleanSupplier condition, Duration timeout) {
     long deadlineNanos = nowNanos + timeout.toNanos();
     while (!condition.getAsBoolean()) {
-      Event event = queue.peek();
-      if (event == null || event.timeNanos > deadlineNanos) {
+      Event event = queue.pollEvent(deadlineNanos);
+      if (event == null) {
         nowNanos = deadlineNanos;
         return condition.getAsBoolean();
       }
-      runEvent(queue.remove());
+      runEvent(event);
     }
     return true;
   }
@@ -234,29 +229,5 @@ public final class SimulatedWorld {
     eventCount++;
     updateDigest(nowNanos + event.sequence);
     task.run();
-  }
-
-  private static final class Event implements Comparable<Event>, Scheduler.Cancellable {
-    final long timeNanos;
-    long sequence;
-    @Nullable Runnable task;
-
-    Event(long timeNanos, Runnable task) {
-      this.timeNanos = timeNanos;
-
-      this.task = task;
-    }
-
-    @Override
-    public void cancel() {
-      task = null;
-    }
-
-    @Override
-    public int compareTo(Event other) {
-      return timeNanos != other.timeNanos
-          ? Long.compare(timeNanos, other.timeNanos)
-          : Long.compare(sequence, other.sequence);
-    }
   }
 }

@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Test;
 
 class SimulatedCpuTest {
   private static final long MILLISECOND = MILLISECONDS.toNanos(1);
-  private static final Machine MACHINE = new Machine(new CpuCosts(0, 0, MILLISECOND, 10 * MILLISECOND, 0, 0, 0), 1);
+  private static final Machine MACHINE =
+      new Machine(new CpuCosts(0, 0, MILLISECOND, 10 * MILLISECOND, 0, 0, 0), 1);
 
   private final SimulatedWorld world = new SimulatedWorld(1);
   private final SimulatedProcess process = world.startProcess("a");

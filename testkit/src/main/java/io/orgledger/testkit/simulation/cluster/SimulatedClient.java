@@ -5,7 +5,6 @@ import io.orgledger.internal.placement.FleetThresholds;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.runtime.ResultCallbacks;
-import io.orgledger.testkit.simulation.ClientPorts;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import java.time.Duration;
@@ -23,7 +22,10 @@ public final class SimulatedClient {
   private final ClientEngine engine;
 
   public SimulatedClient(
-      SimulatedWorld world, SimulatedProcess process, String seedAddress, FleetThresholds thresholds) {
+      SimulatedWorld world,
+      SimulatedProcess process,
+      String seedAddress,
+      FleetThresholds thresholds) {
     this.world = world;
     this.process = process;
     engine =
@@ -34,6 +36,10 @@ public final class SimulatedClient {
             thresholds,
             MAX_PENDING_BYTES,
             new ResultCallbacks());
+  }
+
+  public SimulatedProcess getProcess() {
+    return process;
   }
 
   /** Submits {@code request}, which the client resends until {@code timeout}. */

@@ -109,7 +109,8 @@ public final class SimulatedCluster {
    */
   public void startJavaClient(String seedAddress, double share) {
     javaClient =
-        new SimulatedClient(world, world.startProcess(JAVA_CLIENT_ADDRESS), seedAddress, settings.thresholds());
+        new SimulatedClient(
+            world, world.startProcess(JAVA_CLIENT_ADDRESS), seedAddress, settings.thresholds());
     javaClientShare = share;
   }
 

@@ -32,7 +32,13 @@ final class Counters {
   private long writeCount;
 
   /** One increment; {@code minTotal} exceeds every total that was acknowledged before it began. */
-  record Increment(int keyIndex, int minTotal, Request request) {}
+  record Increment(int keyIndex, int minTotal, long writeNumber, long wallMillis) {
+    Request encodeRequest() {
+      RequestId requestId = RequestId.of(Long.toString(writeNumber), wallMillis);
+      return Messages.encodeSubmission(
+          Write.of(KeyNames.formatKey(keyIndex), requestId, ADD, 1L), writeNumber);
+    }
+  }
 
   Counters(int keyCount) {
     submittedCounts = new int[keyCount];
@@ -43,12 +49,7 @@ final class Counters {
 
   Increment startIncrement(int keyIndex, long wallMillis) {
     totalSurpluses[keyIndex] -= ++submittedCounts[keyIndex];
-    RequestId requestId = RequestId.of(Long.toString(++writeCount), wallMillis);
-    return new Increment(
-        keyIndex,
-        highestTotals[keyIndex] + 1,
-        Messages.encodeSubmission(
-            Write.of(KeyNames.formatKey(keyIndex), requestId, ADD, 1L), writeCount));
+    return new Increment(keyIndex, highestTotals[keyIndex] + 1, ++writeCount, wallMillis);
   }
 
   /** Checks {@code response}, and returns whether it acknowledges the write. */
@@ -62,8 +63,8 @@ final class Counters {
     long total = Codec.LONG.decode(response.getResult().toByteArray());
     check(
         total >= increment.minTotal() && total <= submittedCounts[keyIndex],
-        "key=%s: a write is lost or doubled: total %d, expected [%d, %d]",
-        increment.request().getKey(),
+        "key index %d: a write is lost or doubled: total %d, expected [%d, %d]",
+        keyIndex,
         total,
         increment.minTotal(),
         submittedCounts[keyIndex]);
@@ -77,8 +78,8 @@ final class Counters {
     for (int keyIndex = 0; keyIndex < submittedCounts.length; keyIndex++) {
       check(
           hasFailedWrite[keyIndex] || totalSurpluses[keyIndex] == 0,
-          "key=%s: a write is lost or doubled: the totals are not 1 to %d",
-          KeyNames.formatKey(keyIndex),
+          "key index %d: a write is lost or doubled: the totals are not 1 to %d",
+          keyIndex,
           submittedCounts[keyIndex]);
     }
   }

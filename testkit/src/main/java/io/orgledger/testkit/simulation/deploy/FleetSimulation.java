@@ -1,6 +1,5 @@
 package io.orgledger.testkit.simulation.deploy;
 
-import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.StoreRequest.Method;
 import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
@@ -74,9 +73,8 @@ public final class FleetSimulation {
     fleet = new Fleet(world, settings, random.split());
     load = new Load(world, settings, fleet, random.split());
 
-    
     load.preloadKeys();
-    
+
     load.start();
     world.runFor(WARM_UP_PERIOD);
     fleet.enableCpuCosts();

@@ -1,6 +1,5 @@
 package io.orgledger.testkit.simulation.deploy;
 
-import io.orgledger.testkit.simulation.ClientPorts;
 import static io.orgledger.testkit.simulation.model.Violation.check;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -10,6 +9,8 @@ import io.orgledger.internal.base.Text;
 import io.orgledger.internal.placement.FleetThresholds;
 import io.orgledger.internal.placement.Placement;
 import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.testkit.simulation.ClientPorts;
 import io.orgledger.testkit.simulation.Machine;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedWorld;
@@ -18,12 +19,13 @@ import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
 import io.orgledger.testkit.simulation.deploy.Counters.Increment;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Open-loop writes to uniformly random keys, through Java clients that have CPU to spare. */
@@ -62,16 +64,20 @@ final class Load {
   void preloadKeys() {
     List<SimulatedReplica> replicas = fleet.getReadyReplicas();
     Placement placement = replicas.get(0).getEngine().getView().getPlacement();
-    Map<String, IntStream.Builder> keysByOwner = new HashMap<>();
-    replicas.forEach(replica -> keysByOwner.put(replica.getName(), IntStream.builder()));
-    for (int keyIndex = 0; keyIndex < settings.getKeyCount(); keyIndex++) {
-      long keyHash = Text.computeHash(KeyNames.formatKey(keyIndex));
-      String owner = requireNonNull(placement.findPreferredOwner(keyHash)).name();
-      requireNonNull(keysByOwner.get(owner)).add(keyIndex);
-    }
+    Map<String, List<Integer>> keysByOwner =
+        IntStream.range(0, settings.getKeyCount())
+            .parallel()
+            .boxed()
+            .collect(
+                Collectors.groupingBy(
+                    keyIndex ->
+                        requireNonNull(
+                                placement.findPreferredOwner(
+                                    Text.computeHash(KeyNames.formatKey(keyIndex))))
+                            .name()));
     for (SimulatedReplica replica : replicas) {
       preloadBatch(
-          replica, requireNonNull(keysByOwner.get(replica.getName())).build().toArray(), 0);
+          replica, sortByHeadName(keysByOwner.getOrDefault(replica.getName(), List.of())), 0);
     }
     world.waitUntil(() -> pendingCount == 0, Duration.ofHours(1));
     check(phase.getFailedWriteCount() == 0, "%d first writes failed", phase.getFailedWriteCount());
@@ -81,7 +87,9 @@ final class Load {
     for (int index = 0; index < settings.getClientCount(); index++) {
       SimulatedProcess process = world.startProcess("client-" + index);
       process.setMachine(Machine.UNLIMITED);
-      clients.add(new SimulatedClient(world, process, ClientPorts.LOAD_BALANCER_ADDRESS, FleetThresholds.DEFAULT));
+      clients.add(
+          new SimulatedClient(
+              world, process, ClientPorts.LOAD_BALANCER_ADDRESS, FleetThresholds.DEFAULT));
     }
     nextWriteNanos = world.getNanos();
     runTick();
@@ -107,6 +115,14 @@ final class Load {
     counters.checkTotalsAreDistinct();
   }
 
+  /** In this order all replicas use one part of the store's index at a time, which stays cached. */
+  private static int[] sortByHeadName(List<Integer> keyIndexes) {
+    Map<String, Integer> indexesByName = new TreeMap<>();
+    keyIndexes.forEach(
+        index -> indexesByName.put(ObjectNames.getHeadName(KeyNames.formatKey(index)), index));
+    return indexesByName.values().stream().mapToInt(Integer::intValue).toArray();
+  }
+
   private void preloadBatch(SimulatedReplica replica, int[] keyIndexes, int startIndex) {
     int endIndex = Math.min(keyIndexes.length, startIndex + PRELOAD_BATCH_SIZE);
     int[] remainingCount = {endIndex - startIndex};
@@ -127,7 +143,7 @@ final class Load {
                   replica
                       .getEngine()
                       .submit(
-                          increment.request(),
+                          increment.encodeRequest(),
                           WRITE_TIMEOUT.toNanos(),
                           response -> world.schedule(0, () -> onResponse.accept(response))));
     }
@@ -142,9 +158,12 @@ final class Load {
       nextWriteNanos += Math.round(meanGapNanos * random.nextExponential());
       Increment increment =
           counters.startIncrement(random.nextInt(settings.getKeyCount()), world.getWallMillis());
-      clients
-          .get(random.nextInt(clients.size()))
-          .submitRequest(increment.request(), WRITE_TIMEOUT, startWrite(increment));
+      SimulatedClient client = clients.get(random.nextInt(clients.size()));
+      Consumer<Response> recorder = startWrite(increment);
+      // In the client's turn, the encoding runs in parallel with other work.
+      client
+          .getProcess()
+          .execute(() -> client.submitRequest(increment.encodeRequest(), WRITE_TIMEOUT, recorder));
     }
     world.schedule(TICK_NANOS, this::runTick);
   }

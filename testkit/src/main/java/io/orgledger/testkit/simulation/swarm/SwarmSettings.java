@@ -1,6 +1,5 @@
 package io.orgledger.testkit.simulation.swarm;
 
-import io.orgledger.testkit.simulation.ClientPorts;
 import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.emulator.admin.LatencyModel.Lognormal;
 import io.orgledger.internal.engine.EngineSettings;
@@ -8,6 +7,7 @@ import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.log.LogSettings;
 import io.orgledger.internal.placement.FleetThresholds;
 import io.orgledger.internal.state.StateSettings;
+import io.orgledger.testkit.simulation.ClientPorts;
 import io.orgledger.testkit.simulation.Machine;
 import io.orgledger.testkit.simulation.Sampler;
 import io.orgledger.testkit.simulation.SimulatedWorld;
@@ -64,7 +64,8 @@ final class SwarmSettings {
     }
     // The client retries a refused key until its timeout, and its last attempt may hide the cause.
     if (engine.ownership().maxHeldKeys() > MAX_SAMPLED_KEY_LIMIT && sampler.sampleBoolean(0.35)) {
-      cluster.startJavaClient(ClientPorts.LOAD_BALANCER_ADDRESS, sampler.sampleElement(List.of(0.3, 0.9)));
+      cluster.startJavaClient(
+          ClientPorts.LOAD_BALANCER_ADDRESS, sampler.sampleElement(List.of(0.3, 0.9)));
     }
     return cluster;
   }

@@ -43,7 +43,10 @@ class JavaClientScenarioTest {
 
     Call write = scenario.submitWrite(holder);
     scenario.waitUntil(() -> scenario.audit.getSavedVersion(Scenario.KEY) == 2);
-    scenario.world.getNetwork().partition(List.of("a"), List.of(SimulatedCluster.JAVA_CLIENT_ADDRESS));
+    scenario
+        .world
+        .getNetwork()
+        .partition(List.of("a"), List.of(SimulatedCluster.JAVA_CLIENT_ADDRESS));
 
     assertThat(scenario.waitForResponse(write)).matches(Call::isAcknowledged);
     assertThat(write.getLatency()).isBetween(Duration.ofMillis(400), Duration.ofSeconds(1));

@@ -29,6 +29,10 @@ class HandoffRecorderTest {
 
   private void addWrite(int keyIndex, long round, long startMillis, long answerMillis) {
     recorder.addWrite(
-        keyIndex, round, MILLISECONDS.toNanos(startMillis), MILLISECONDS.toNanos(answerMillis), phase);
+        keyIndex,
+        round,
+        MILLISECONDS.toNanos(startMillis),
+        MILLISECONDS.toNanos(answerMillis),
+        phase);
   }
 }

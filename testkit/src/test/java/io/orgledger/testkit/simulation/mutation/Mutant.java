@@ -23,6 +23,8 @@ record Mutant(String name, Pattern expectedFailure, @Nullable String scenario, L
   private static final Path DEFINITIONS = Path.of("src/test/resources/mutants.txt");
   private static final Path CORE_ROOT = Path.of("../core/src/main/java/io/orgledger/internal");
   private static final Path LEDGER_ROOT = Path.of("../ledger/src/main/java/io/orgledger");
+  private static final Path CLIENT_ROOT = Path.of("../client/src/main/java/io/orgledger");
+  private static final String CLIENT_PREFIX = "client/";
   private static final String LEDGER_PREFIX = "ledger/";
   private static final Pattern HEADER =
       Pattern.compile("(\\S+)\\nexpect: (.+)\\n(?:invariant: (.+)\\n)?(?:scenario: (.+)\\n)?");
@@ -60,6 +62,13 @@ record Mutant(String name, Pattern expectedFailure, @Nullable String scenario, L
     return mutants;
   }
 
+  private static Path resolveSource(String file) {
+    if (file.startsWith(CLIENT_PREFIX)) {
+      return CLIENT_ROOT.resolve(file);
+    }
+    return (file.startsWith(LEDGER_PREFIX) ? LEDGER_ROOT : CORE_ROOT).resolve(file);
+  }
+
   private static String stripMarks(String lines) {
     return lines.replaceAll("(?m)^[-+] ", "");
   }
@@ -76,9 +85,7 @@ record Mutant(String name, Pattern expectedFailure, @Nullable String scenario, L
       String source =
           sources.containsKey(edit.file)
               ? sources.get(edit.file)
-              : Files.readString(
-                  (edit.file.startsWith(LEDGER_PREFIX) ? LEDGER_ROOT : CORE_ROOT)
-                      .resolve(edit.file));
+              : Files.readString(resolveSource(edit.file));
       // White space is ignored, so that reformatting the source does not break a definition.
       Pattern search =
           Pattern.compile(
