@@ -20,9 +20,11 @@ import picocli.CommandLine.Spec;
 
 /** The flags of the commands that call a replica's HTTP API, for use as a {@code @Mixin}. */
 final class ApiOptions {
+  static final String DEFAULT_URL = "http://127.0.0.1:8080";
+
   @Option(
       names = "--url",
-      defaultValue = "http://127.0.0.1:8080",
+      defaultValue = DEFAULT_URL,
       paramLabel = "URL",
       description = "The HTTP API of any replica. Default: ${DEFAULT-VALUE}.")
   URI url;

@@ -1,32 +1,42 @@
 package io.orgledger.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.orgledger.api.TlsSettings;
+import io.orgledger.client.OrgledgerClient;
 import io.orgledger.ledger.value.Identifiers;
 import java.io.IOException;
+import java.net.URI;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.Spec;
 
 /** {@code orgledger resume}. */
 @Command(
     name = "resume",
-    description = "Start the jobs and webhooks of paused organizations, as after an import.",
+    description = {
+      "Start the jobs, timers and outboxes of paused organizations, as after an import.",
+      "With --store and no --url it calls the replicas' peer port, so it needs no HTTP API."
+    },
     footer = {
       "",
       "Example:",
-      "  orgledger resume --url http://127.0.0.1:8001 --all --except disputed-org"
+      "  orgledger resume --url http://127.0.0.1:8001 --all --except disputed-org",
+      "  orgledger resume --store s3://billing --endpoint http://127.0.0.1:9000 --all"
     })
 final class ResumeCommand implements Callable<Integer> {
   @Mixin ApiOptions options;
+  @Mixin StoreOptions store;
 
   @Parameters(paramLabel = "ORG", description = "The organizations to resume.")
   List<String> orgs = new ArrayList<>();
@@ -40,14 +50,58 @@ final class ResumeCommand implements Callable<Integer> {
       description = "Leave this organization paused. May be repeated.")
   List<String> excludedOrgs = new ArrayList<>();
 
+  @Option(names = "--tls", description = "With --store: use TLS. --tls-ca implies it.")
+  boolean tlsRequested;
+
+  @Option(
+      names = "--tls-server-name",
+      paramLabel = "NAME",
+      description = "With --store: the name in the replicas' certificates. Default: their hosts.")
+  @Nullable String serverName;
+
   @Spec CommandSpec spec;
 
   @Override
   public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
     Flags.checkUsage(spec, allRequested == orgs.isEmpty(), "give either ORG... or --all");
     orgs.forEach(org -> Identifiers.checkIdentifier("ORG", org));
-    ReplicaApi api = options.openApi();
     Set<String> excluded = Set.copyOf(excludedOrgs);
+    BulkWriter.Outcome outcome =
+        isStoreSelected() ? resumeThroughPeers(excluded) : resumeThroughHttp(excluded);
+    JsonNode summary =
+        ReplicaApi.MAPPER
+            .createObjectNode()
+            .put("resumed_orgs", outcome.successCount())
+            .put("failed_orgs", outcome.failureCount());
+    TextOutput.printDocument(spec.commandLine().getOut(), summary, options.jsonRequested);
+    return outcome.failureCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  /** An argument takes precedence over an environment variable, and a URL over a store. */
+  private boolean isStoreSelected() {
+    ParseResult arguments = spec.commandLine().getParseResult();
+    boolean hasDefaultUrl = options.url.equals(URI.create(ApiOptions.DEFAULT_URL));
+    return !arguments.hasMatchedOption("--url")
+        && (arguments.hasMatchedOption("--store") || (store.isGiven() && hasDefaultUrl));
+  }
+
+  private BulkWriter.Outcome resumeThroughPeers(Set<String> excluded) throws IOException {
+    OrgledgerClient.Builder client = OrgledgerClient.newBuilder();
+    if (options.apiToken != null) {
+      client.setToken(options.apiToken.strip());
+    }
+    if (tlsRequested || options.trustedCertificates != null || serverName != null) {
+      client.setTls(new TlsSettings(null, null, options.trustedCertificates, serverName));
+    }
+    try (var resumer =
+        new PeerResumer(store.getLocation(), client, excluded, spec.commandLine().getErr())) {
+      return allRequested ? resumer.resumeAll() : resumer.resumeKeys(orgs);
+    }
+  }
+
+  private BulkWriter.Outcome resumeThroughHttp(Set<String> excluded)
+      throws IOException, InterruptedException, GeneralSecurityException {
+    ReplicaApi api = options.openApi();
     try (BulkWriter writer = new BulkWriter(api, spec.commandLine().getErr())) {
       if (allRequested) {
         api.readPages(
@@ -67,14 +121,7 @@ final class ResumeCommand implements Callable<Integer> {
         }
         resumeIfPaused(writer, org, excluded);
       }
-      BulkWriter.Outcome outcome = writer.awaitOutcome();
-      JsonNode summary =
-          ReplicaApi.MAPPER
-              .createObjectNode()
-              .put("resumed_orgs", outcome.successCount())
-              .put("failed_orgs", outcome.failureCount());
-      TextOutput.printDocument(spec.commandLine().getOut(), summary, options.jsonRequested);
-      return outcome.failureCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+      return writer.awaitOutcome();
     }
   }
 

@@ -27,7 +27,8 @@ public final class ReplicaBuilder {
   /** With 512 MB, the request-id filters of 5,000 keys at 375 writes/s need more than a quarter. */
   private static final int PAGE_CACHE_HEAP_DIVISOR = 3;
 
-  private final Application.Builder application = Application.newBuilder();
+  private final Application.Builder application =
+      Application.newBuilder().addCommand(Pauses.RESUME);
   private final List<OwnershipListener> ownershipListeners = new ArrayList<>();
   private @Nullable StoreLocation store;
   private @Nullable String name;

@@ -3,6 +3,7 @@ package io.orgledger.internal.direct;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.api.ImportTransaction;
 import io.orgledger.api.StoreWriter.ImportStatus;
 import io.orgledger.internal.execution.ImportedState;
@@ -16,6 +17,7 @@ import io.orgledger.internal.log.RootRegister.StoredRoot;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.StateStore;
 import io.orgledger.internal.state.StoredRequest;
+import io.orgledger.internal.store.ObjectNames;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -129,7 +131,16 @@ final class KeyImport {
         key,
         ended.getRound() + 1,
         content.imageFactory().createImage(previousVersion + 1, rejections),
-        result -> putHead(ended, result));
+        result -> putPauseMarker(() -> putHead(ended, result)));
+  }
+
+  /** Precedes the head, so that no interruption leaves a paused key that nobody reports. */
+  private void putPauseMarker(Runnable next) {
+    if (content.paused()) {
+      operation.session.client.put(ObjectNames.getPauseMarkerName(key), ByteString.EMPTY, next);
+    } else {
+      next.run();
+    }
   }
 
   private void putHead(EndedRound ended, StateStore.BuildResult result) {

@@ -50,6 +50,7 @@ final class RunningReplica implements Engine.Listener {
   final Environment.Adapters adapters;
   final LogEngine engine;
   final RequestPump pump;
+  private final PausedImportMonitor pausedImports;
   final StoreReader storeReader;
 
   private final ReplicaSettings settings;
@@ -94,6 +95,7 @@ final class RunningReplica implements Engine.Listener {
               settings.execution(),
               settings.engine());
       engine.setFirstRound(adapters.firstRound());
+      pausedImports = new PausedImportMonitor(adapters.scheduler(), adapters.store(), metrics);
     } catch (RuntimeException e) {
       loop.close();
       throw e;
@@ -114,6 +116,7 @@ final class RunningReplica implements Engine.Listener {
           null);
     }
     adapters.serveClients().accept(engine);
+    loop.execute(pausedImports::pollMarkers);
   }
 
   boolean isReady() {

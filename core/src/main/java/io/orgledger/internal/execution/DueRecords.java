@@ -14,7 +14,7 @@ final class DueRecords {
 
   /** Returns the queue position of {@code millis}; 0 is reserved for "not queued". */
   static long toQueueMillis(long millis) {
-    return Math.max(1, millis);
+    return Math.max(1, Math.min(millis, OperationRunner.PAUSED_DUE_MILLIS - 1));
   }
 
   /** Returns the delay after failure number {@code failureCount}, which doubles up to a limit. */

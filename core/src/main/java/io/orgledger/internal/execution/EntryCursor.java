@@ -19,6 +19,9 @@ import java.util.Optional;
 public record EntryCursor(int regionIndex, NameRange range) {
   public static final EntryCursor START = new EntryCursor(0, NameRange.ALL);
 
+  /** Skips the ledger's prefix, but not its entries without one. */
+  public static final EntryCursor AFTER_LEDGER = new EntryCursor(1, NameRange.ALL);
+
   private static final List<String> REGION_PREFIXES =
       List.of(StoredNames.LEDGER_PREFIX, StoredNames.NAMESPACE_PREFIX);
 

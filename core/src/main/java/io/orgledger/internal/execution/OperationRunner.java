@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs application code synchronously on the protocol thread. It knows nothing of saving. */
 public interface OperationRunner {
+  /** The next due time of a paused key, by which a holder recognizes one without reading a page. */
+  long PAUSED_DUE_MILLIS = Long.MAX_VALUE;
+
   /** Runs a write or query. Only an outcome with status SAVED has changed {@code state}. */
   Outcome runRequest(String key, long round, KeyState state, Request request, PagePins pins);
 

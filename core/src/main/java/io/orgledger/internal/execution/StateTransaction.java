@@ -237,7 +237,7 @@ class StateTransaction extends StateReader implements Transaction {
       return state.getNextDueMillis();
     }
     if (isPaused()) {
-      return 0;
+      return OperationRunner.PAUSED_DUE_MILLIS;
     }
     Position timer = DueTable.TIMERS.findEarliest(overlay);
     Position entry = DueTable.OUTBOX.findEarliest(overlay);

@@ -48,6 +48,7 @@ public final class KeyTable {
   private final StateEvictor evictor;
   private final Checkpointer checkpointer;
   private final TimerQueue timers;
+  private final PausedKeys pausedKeys;
   private final RequestExecutor executor;
   private final NoTakeoverReads noTakeoverReads;
 
@@ -113,6 +114,7 @@ public final class KeyTable {
     timers =
         new TimerQueue(
             scheduler, lifetime, runner, committer, loader, checkpointer, corruption, metrics);
+    pausedKeys = new PausedKeys(scheduler, lifetime, backgroundStore, metrics);
     executor =
         new RequestExecutor(
             scheduler, runner, router, committer, loader, checkpointer, explainer, corruption);
@@ -145,6 +147,7 @@ public final class KeyTable {
     keys.addKey(held);
     evictor.onStateLoaded(held);
     timers.updateKey(held);
+    pausedKeys.addKey(held, /* imported= */ event.getCause().equals("imported"));
     history.recordTakeover(event);
     return held;
   }
@@ -162,6 +165,7 @@ public final class KeyTable {
     keys.removeKey(held);
     timers.updateKey(held);
     checkpointer.removeKey(held);
+    pausedKeys.removeKey(held);
     endRound(held);
     onReleased.run();
     held.removeBlockedCalls().forEach(router::route);
@@ -208,6 +212,7 @@ public final class KeyTable {
   /** Starts the checkpoints and unloads that are due. */
   public void runTick() {
     checkpointer.runTick();
+    pausedKeys.runTick();
   }
 
   /** Returns why a request may not start a round here, or null if it may. */
@@ -231,6 +236,7 @@ public final class KeyTable {
 
   private void onWrite(HeldKey held, long nowNanos) {
     timers.updateKey(held);
+    pausedKeys.updateKey(held);
     checkpointer.onWrite(held, nowNanos);
   }
 }

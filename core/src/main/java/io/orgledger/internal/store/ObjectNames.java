@@ -22,6 +22,7 @@ public final class ObjectNames {
   public static final String LOG_PREFIX = "logs/";
   public static final String MEMBER_PREFIX = "members/";
   public static final String GENERATION_PREFIX = "generations/";
+  public static final String PAUSE_MARKER_PREFIX = "paused/";
   public static final String PEER_KEY_PREFIX = "peer-keys/";
 
   private static final String ROOT_SUFFIX = "/root";
@@ -46,6 +47,22 @@ public final class ObjectNames {
   public static String parseHeadName(String headName) {
     String encoded = headName.substring(HEAD_PREFIX.length() + HASH_DIGITS + 1);
     return decodeBase64(joinSegments(encoded));
+  }
+
+  public static String getPauseMarkerName(String key) {
+    return PAUSE_MARKER_PREFIX + encodeText(key);
+  }
+
+  public static boolean isPauseMarkerName(String name) {
+    try {
+      return name.equals(getPauseMarkerName(parsePauseMarkerName(name)));
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      return false;
+    }
+  }
+
+  public static String parsePauseMarkerName(String name) {
+    return parseHeadName(HEAD_PREFIX + name.substring(PAUSE_MARKER_PREFIX.length()));
   }
 
   /** Returns the prefix of all pages of {@code key}, and of no other object. */

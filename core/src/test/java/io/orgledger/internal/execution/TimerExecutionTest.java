@@ -138,7 +138,7 @@ class TimerExecutionTest {
     fixture.write(transaction -> transaction.setPaused(true));
     setTimer("b", start);
 
-    assertThat(fixture.state.getNextDueMillis()).isZero();
+    assertThat(fixture.state.getNextDueMillis()).isEqualTo(OperationRunner.PAUSED_DUE_MILLIS);
     assertThat(fixture.fireTimer().response().getStatus())
         .isEqualTo(Response.Status.STATUS_UNAVAILABLE);
 

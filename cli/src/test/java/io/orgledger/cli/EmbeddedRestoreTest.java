@@ -1,0 +1,164 @@
+package io.orgledger.cli;
+
+import static io.orgledger.cli.TestDeployment.expectJson;
+import static io.orgledger.cli.TestDeployment.parseJson;
+import static io.orgledger.cli.TestDeployment.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import io.orgledger.api.Codec;
+import io.orgledger.api.Command;
+import io.orgledger.api.Empty;
+import io.orgledger.api.Outbox;
+import io.orgledger.api.Pauses;
+import io.orgledger.api.Replica;
+import io.orgledger.api.RequestId;
+import io.orgledger.internal.store.ObjectNames;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A service without the ledger, restored from an export with three paused keys. */
+@Timeout(60)
+class EmbeddedRestoreTest {
+  private static final Outbox<String, Empty> MAIL =
+      Outbox.of("mail", Codec.STRING, Codec.EMPTY, (transaction, id, message, answer) -> {});
+  private static final Command<String, Empty> SEND =
+      Command.of(
+          "send",
+          1,
+          Codec.STRING,
+          Codec.EMPTY,
+          (transaction, id) -> {
+            transaction.enqueue(MAIL, id, "text");
+            return Empty.INSTANCE;
+          });
+
+  private final List<String> deliveries = new CopyOnWriteArrayList<>();
+  private TestDeployment deployment;
+
+  @BeforeEach
+  void restoreExport(@TempDir Path directory) throws IOException {
+    deployment = new TestDeployment(directory);
+    expectJson(
+        0, deployment.runCommand("import", "--json", DamagedExportTest.FORMAT_1_EXPORT.toString()));
+  }
+
+  @AfterEach
+  void stopStore() throws IOException {
+    deployment.close();
+  }
+
+  @Test
+  void countsAndLogsPausedKeysBeforeAndAfterTheirFirstRequest() throws Exception {
+    var log = new ByteArrayOutputStream();
+    PrintStream standardError = System.err;
+    System.setErr(new PrintStream(log, true, UTF_8));
+    try (Replica replica = startReplica()) {
+      waitUntil(() -> getGauge(replica, "paused_imported_keys") == 3);
+      assertThat(getGauge(replica, "paused_keys")).isZero();
+
+      replica.submit("application", RequestId.random(), SEND, "new").join().requireValue();
+      assertThat(getGauge(replica, "paused_keys")).isEqualTo(1);
+      waitUntil(
+          () -> log.toString(UTF_8).contains("1 held keys are paused, such as \"application\""));
+      assertThat(log.toString(UTF_8)).contains("3 imported keys are paused");
+      assertThat(deliveries).isEmpty();
+
+      assertThat(Pauses.resumeAll(replica)).isEqualTo(3);
+      waitUntil(() -> deliveries.contains("application/new"));
+      assertThat(getGauge(replica, "paused_keys")).isZero();
+      waitUntil(() -> getGauge(replica, "paused_imported_keys") == 0);
+    } finally {
+      System.setErr(standardError);
+    }
+  }
+
+  @Test
+  void resumesThroughThePeerPort() throws Exception {
+    assertThat(deployment.runCommand("resume", "--all").err()).contains("no replica runs");
+    try (Replica replica = startReplica()) {
+      for (String key : List.of("application", "both")) {
+        replica.submit(key, RequestId.random(), SEND, "new").join().requireValue();
+      }
+
+      CommandResult result = deployment.runCommand("resume", "--json", "application", "typo");
+      assertThat(expectJson(0, result)).isEqualTo(parseJson("{'resumed_orgs':1,'failed_orgs':0}"));
+      assertThat(result.err()).contains("typo is not paused");
+      waitUntil(() -> deliveries.contains("application/new"));
+
+      JsonNode rest =
+          expectJson(0, deployment.runCommand("resume", "--json", "--all", "--except", "both"));
+      assertThat(rest.get("resumed_orgs").asInt()).isEqualTo(1);
+      assertThat(getGauge(replica, "paused_keys")).isEqualTo(1);
+      assertThat(deliveries).doesNotContain("both/new");
+    }
+  }
+
+  @Test
+  void deletesTheMarkerOfAKeyThatHasHadAHolder() throws Exception {
+    try (Replica replica = startReplica()) {
+      Pauses.resumeAll(replica);
+    }
+    String markerName = ObjectNames.getPauseMarkerName("both");
+    GoldenFleetTest.putObjects(deployment, Map.of(markerName, ByteString.EMPTY));
+
+    try (Replica replica = startReplica()) {
+      waitUntil(() -> !GoldenFleet.readBucket(deployment.getLocation()).containsKey(markerName));
+      assertThat(getGauge(replica, "paused_keys")).isZero();
+    }
+  }
+
+  @Test
+  void getShowsNoKeyWithEntriesAsEmpty() throws IOException {
+    JsonNode both = expectJson(0, deployment.runCommand("get", "both", "--entries")).get("entries");
+    assertThat(both)
+        .hasSize(11)
+        .contains(
+            parseJson("{'name':'credit','value':'500','entry_version':1}"),
+            parseJson("{'name':'max_seats','value_base64':'AAAAAAAAAAU='}"));
+
+    JsonNode usage = expectJson(0, deployment.runCommand("get", "application"));
+    assertThat(usage.get("meters")).isEmpty();
+    assertThat(usage.get("has_other_entries").asBoolean()).isTrue();
+
+    expectJson(0, deployment.importText("{'org':'metered','meters':{'m':{'total':1}}}"));
+    JsonNode metered = expectJson(0, deployment.runCommand("get", "metered", "--entries"));
+    assertThat(metered.get("has_other_entries").asBoolean()).isTrue();
+    assertThat(expectJson(0, deployment.runCommand("get", "absent", "--entries")))
+        .isEqualTo(parseJson("{'org':'absent','round':0,'version':0,'entries':[]}"));
+  }
+
+  private Replica startReplica() {
+    Replica replica =
+        Replica.newBuilder()
+            .setStore(deployment.getLocation())
+            .setApiToken(TestDeployment.TOKEN)
+            .addCommand(SEND)
+            .addOutbox(
+                MAIL,
+                delivery -> {
+                  deliveries.add(delivery.key() + "/" + delivery.id());
+                  return CompletableFuture.completedFuture(Empty.INSTANCE);
+                })
+            .build();
+    replica.start();
+    return replica;
+  }
+
+  private static long getGauge(Replica replica, String name) {
+    return replica.getMetrics().join().get(name);
+  }
+}

@@ -1,0 +1,77 @@
+package io.orgledger.api;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Finds and resumes {@linkplain Transaction#setPaused paused} keys, such as those of a restore.
+ * Every replica has registered {@link #RESUME}, so this needs no command of the application.
+ */
+public final class Pauses {
+  /** Ends the pause of a key. Submit it like any command, through a replica or a client. */
+  public static final Command<Empty, Empty> RESUME =
+      Command.of(
+          "orgledger:resume",
+          1,
+          Codec.EMPTY,
+          Codec.EMPTY,
+          (transaction, none) -> {
+            transaction.setPaused(false);
+            return none;
+          });
+
+  private static final int PAGE_SIZE = 500;
+  private static final Query<Empty, Boolean> IS_PAUSED =
+      Query.of(
+          "orgledger:paused",
+          1,
+          Codec.EMPTY,
+          Codec.of(paused -> new byte[paused ? 1 : 0], bytes -> bytes.length != 0),
+          (view, none) -> view.isPaused());
+
+  private Pauses() {}
+
+  /**
+   * Resumes every paused key, and returns their number. Blocks, so do not call it from a callback.
+   *
+   * @throws RuntimeException if a read or write fails; calling this again continues the work
+   */
+  public static long resumeAll(Replica replica) {
+    long[] resumedCount = {0};
+    forEachPage(
+        replica.getStoreReader(),
+        keys -> {
+          keys.stream()
+              .map(key -> replica.submit(key, RequestId.random(), RESUME, Empty.INSTANCE))
+              .toList()
+              .forEach(result -> result.join().requireValue());
+          resumedCount[0] += keys.size();
+        });
+    return resumedCount[0];
+  }
+
+  /** Reads every key, and passes the paused ones to {@code consumer}, up to 500 at a time. */
+  public static void forEachPage(StoreReader reader, Consumer<List<String>> consumer) {
+    String cursor = null;
+    do {
+      KeyPage page = reader.listKeys(cursor, PAGE_SIZE).join();
+      consumer.accept(selectPaused(reader, page.keys()));
+      cursor = page.nextCursor();
+    } while (cursor != null);
+  }
+
+  /** Reads {@code keys} in parallel, and returns the paused ones. Blocks. */
+  public static List<String> selectPaused(StoreReader reader, List<String> keys) {
+    List<CompletableFuture<QueryResult<Boolean>>> results =
+        keys.stream().map(key -> reader.query(key, IS_PAUSED, Empty.INSTANCE)).toList();
+    List<String> pausedKeys = new ArrayList<>();
+    for (int index = 0; index < keys.size(); index++) {
+      if (results.get(index).join().requireValue()) {
+        pausedKeys.add(keys.get(index));
+      }
+    }
+    return pausedKeys;
+  }
+}
