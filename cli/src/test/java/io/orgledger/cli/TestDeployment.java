@@ -27,6 +27,7 @@ import java.util.concurrent.Callable;
 /** An emulator and, on demand, a replica with an API token. JSON is written with single quotes. */
 final class TestDeployment implements AutoCloseable {
   static final String TOKEN = "test-api-token";
+  private static final String ADMIN_TOKEN = "test-admin-token";
   private static final String STORE = "s3://ledger/test";
   private static final HttpClient HTTP = HttpClient.newHttpClient();
 
@@ -75,7 +76,13 @@ final class TestDeployment implements AutoCloseable {
         LedgerServer.start(
             replica,
             new ServerSettings(
-                address, TOKEN, null, null, null, 1, ServerSettings.DEFAULT_MAX_IN_FLIGHT_BYTES));
+                address,
+                TOKEN,
+                ADMIN_TOKEN,
+                null,
+                null,
+                1,
+                ServerSettings.DEFAULT_MAX_IN_FLIGHT_BYTES));
     replica.start();
   }
 
@@ -110,7 +117,7 @@ final class TestDeployment implements AutoCloseable {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create(server.getUrl() + path))
             .version(HttpClient.Version.HTTP_1_1)
-            .header("Authorization", "Bearer " + TOKEN)
+            .header("Authorization", "Bearer " + (method.equals("DELETE") ? ADMIN_TOKEN : TOKEN))
             .header("Idempotency-Key", path)
             .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
             .build();

@@ -67,6 +67,9 @@ public final class ErrorCodes {
   /** The operation succeeded, but the caller's result codec threw, so the value is null. */
   public static final String UNDECODABLE_RESULT = "undecodable_result";
 
+  /** A duplicate or a repeated rejection whose stored answer an {@link Erasure} has removed. */
+  public static final String ERASED = "erased";
+
   /** The key's stored state is damaged. The message names the cause. */
   public static final String CORRUPT_STATE = "corrupt_state";
 

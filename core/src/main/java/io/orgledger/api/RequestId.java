@@ -13,10 +13,11 @@ import org.jspecify.annotations.Nullable;
  * Identifies a write within its key, so that a retry is applied once. Only a 96-bit fingerprint of
  * the id's text is sent and stored.
  *
- * <p>Every id is matched against all that the key received in the last 24 hours. An id with a
- * timestamp is matched for 35 days, and after that it is rejected with {@link
+ * <p>An id is matched for 24 hours after its write, whatever the timestamps. With the same
+ * timestamp it is matched for 35 days from that timestamp, and then rejected with {@link
  * ErrorCodes#OUTSIDE_WINDOW}, so it is never applied twice; that answer does not say whether the
- * first attempt was saved. A retry must repeat the timestamp.
+ * first attempt was saved. A retry must repeat the timestamp: after 24 hours, the id with another
+ * one can be applied, and is then listed in {@link IdCollisions}.
  *
  * @param fingerprintHigh the first 64 bits of the fingerprint
  * @param fingerprintLow the other 32 bits

@@ -97,4 +97,12 @@ public interface StateView {
 
   /** Returns whether the key's timers and outbox entries are paused. */
   boolean isPaused();
+
+  /**
+   * Returns the latest {@link Transaction#clearKey} of an earlier write, or null if there is none.
+   */
+  @Nullable Erasure findErasure();
+
+  /** Returns the writes that reused the request id of an earlier write. */
+  IdCollisions getIdCollisions();
 }

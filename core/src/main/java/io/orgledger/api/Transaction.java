@@ -46,8 +46,10 @@ public interface Transaction extends StateView {
   void clear();
 
   /**
-   * Removes the entries, timers and outbox entries of the application and of all namespaces, and
-   * ends a pause, in constant time. The key keeps its round, version and request ids.
+   * Erases the key: removes the entries, timers and outbox entries of all namespaces and the stored
+   * results of earlier writes, and ends a pause, in constant time. The key keeps its round, version
+   * and request ids. The holder then deletes every copy from the bucket, which involves all
+   * replicas; {@link #findErasure} shows when it has finished.
    */
   default void clearKey() {
     // Only implementations outside this library, such as test doubles, use this body.

@@ -49,6 +49,8 @@ public final class Ledger {
         .addCommand(Organizations.PAUSE)
         .addCommand(Organizations.RESUME)
         .addQuery(Organizations.IS_PAUSED)
+        .addQuery(Organizations.GET_ERASURE)
+        .addQuery(Organizations.GET_ID_COLLISIONS)
         .build();
   }
 }

@@ -6,9 +6,14 @@ import static io.orgledger.ledger.storage.LedgerOperations.newQuery;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
+import io.orgledger.api.Erasure;
+import io.orgledger.api.IdCollisions;
 import io.orgledger.api.Query;
+import io.orgledger.api.RejectedException;
+import io.orgledger.api.StateView;
 import io.orgledger.api.Transaction;
 import io.orgledger.ledger.storage.EntryNames;
+import io.orgledger.ledger.value.Rejections;
 
 /** The operations on an organization as a whole. */
 public final class Organizations {
@@ -39,7 +44,33 @@ public final class Organizations {
           Codec.of(paused -> new byte[paused ? 1 : 0], bytes -> bytes.length != 0),
           (view, none) -> view.isPaused());
 
+  /** Returns the latest erasure; rejected with {@code not_found} if there has been none. */
+  public static final Query<Empty, Erasure> GET_ERASURE =
+      newQuery(
+          "org.erasure",
+          1,
+          Codec.EMPTY,
+          OrganizationCodecs.ERASURE,
+          (view, none) -> getErasure(view));
+
+  /** Returns the events that were counted although an earlier event had their id. */
+  public static final Query<Empty, IdCollisions> GET_ID_COLLISIONS =
+      newQuery(
+          "org.id_collisions",
+          1,
+          Codec.EMPTY,
+          OrganizationCodecs.ID_COLLISIONS,
+          (view, none) -> view.getIdCollisions());
+
   private Organizations() {}
+
+  private static Erasure getErasure(StateView view) {
+    Erasure erasure = view.findErasure();
+    if (erasure == null) {
+      throw new RejectedException(Rejections.NOT_FOUND, "the organization has not been erased");
+    }
+    return erasure;
+  }
 
   private static Empty eraseState(Transaction transaction) {
     long lastNumber = transaction.getLong(EntryNames.LAST_INVOICE_NUMBER);

@@ -117,6 +117,9 @@ public final class ApplicationRunner implements OperationRunner {
     }
     if (lookup instanceof RequestLookup.Duplicate duplicate) {
       long version = duplicate.version();
+      if (version < state.getErasure().getVersion()) {
+        return createErasedAnswer(round, duplicate, state.getErasure().getVersion());
+      }
       return createWriteAnswer(
           newResponse(Status.STATUS_DUPLICATE, round, version)
               .setSameSubmission(submissions.contains(request.getSubmissionId(), round, version)),
@@ -260,6 +263,21 @@ public final class ApplicationRunner implements OperationRunner {
 
   private static Outcome createAnswer(Status status, long round, long version, ByteString result) {
     return new Completed(newResponse(status, round, version).setResult(result).build(), null);
+  }
+
+  private static Outcome createErasedAnswer(
+      long round, RequestLookup.Duplicate duplicate, long erasedVersion) {
+    Response.Builder response =
+        newResponse(Status.STATUS_DUPLICATE, round, duplicate.version())
+            .setRejected(duplicate.rejected())
+            .setErrorCode(ErrorCodes.ERASED)
+            .setErrorMessage(
+                "the request was %s at version %d, and its answer was erased at version %d"
+                    .formatted(
+                        duplicate.rejected() ? "rejected" : "applied",
+                        duplicate.version(),
+                        erasedVersion));
+    return new Completed(response.build(), null);
   }
 
   private static Outcome createUnsupported(long round, KeyState state, Request request) {

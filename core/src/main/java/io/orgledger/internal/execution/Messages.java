@@ -99,11 +99,14 @@ public final class Messages {
           case STATUS_UNAVAILABLE -> WriteResult.Status.UNAVAILABLE;
           case STATUS_UNKNOWN, STATUS_READ, UNRECOGNIZED -> WriteResult.Status.UNKNOWN;
         };
+    // An empty result has nothing to lose.
+    boolean isErased =
+        response.getErrorCode().equals(ErrorCodes.ERASED) && !codec.equals(Codec.EMPTY);
     boolean saved = status == WriteResult.Status.SAVED || status == WriteResult.Status.DUPLICATE;
     return decodeResult(
         response,
         status,
-        saved ? codec::decode : null,
+        saved && !isErased ? codec::decode : null,
         (sameStatus, round, version, value, code, message) ->
             new WriteResult<R>(sameStatus, round, version, value, code, message, replayed));
   }

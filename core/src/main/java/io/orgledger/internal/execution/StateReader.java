@@ -7,6 +7,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Entry;
+import io.orgledger.api.Erasure;
+import io.orgledger.api.IdCollisions;
 import io.orgledger.api.NameRange;
 import io.orgledger.api.Namespace;
 import io.orgledger.api.Outbox;
@@ -166,6 +168,16 @@ public class StateReader implements StateView {
   @Override
   public boolean isPaused() {
     return overlay.get(StoredNames.PAUSED) != null;
+  }
+
+  @Override
+  public @Nullable Erasure findErasure() {
+    return KeyMetadata.findErasure(state);
+  }
+
+  @Override
+  public IdCollisions getIdCollisions() {
+    return KeyMetadata.getIdCollisions(state);
   }
 
   /** Returns the content hash of the import that created the key, if one did. */

@@ -15,8 +15,8 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
- * Folds saved writes into heads (safety rule 6): by age, by size, and so that a state can be
- * unloaded.
+ * Folds saved writes into heads (safety rule 6): by age, by size, for an erasure, and so that a
+ * state can be unloaded.
  */
 final class Checkpointer {
   private static final int MAX_CONCURRENCY = 48;
@@ -93,16 +93,23 @@ final class Checkpointer {
       long period = settings.checkpointPeriodNanos();
       held.checkpointDueNanos = nowNanos + period / 2 + scheduler.getRandom().nextLong(period);
     }
-    // A large key does not queue behind the many small ones, and erased pages are deleted at once.
-    KeyState state = held.getListing().getState();
-    if (!held.isCheckpointing()
-        && (held.logBytes >= settings.checkpointBytes()
-            || (state != null && state.hasClearedPages()))) {
-      if (runningCount < 2 * MAX_CONCURRENCY) {
-        startCheckpoint(held);
-      } else {
-        queue.add(held);
-      }
+    if (!held.isCheckpointing() && held.logBytes >= settings.checkpointBytes()) {
+      startUrgentCheckpoint(held);
+    }
+  }
+
+  /** Checkpoints {@code held} even if its head has the current version. */
+  void forceCheckpoint(HeldKey held) {
+    held.checkpointForced = true;
+    startUrgentCheckpoint(held);
+  }
+
+  /** A large or erased key does not queue behind the many small ones. */
+  private void startUrgentCheckpoint(HeldKey held) {
+    if (runningCount < 2 * MAX_CONCURRENCY) {
+      startCheckpoint(held);
+    } else {
+      queue.add(held);
     }
   }
 
@@ -159,9 +166,10 @@ final class Checkpointer {
     KeyState state = held.getListing().getState();
     if (state == null
         || !held.allowsEvent(Event.START_CHECKPOINT)
-        || held.getListing().isCheckpointed()) {
+        || (held.getListing().isCheckpointed() && !held.checkpointForced)) {
       return;
     }
+    held.checkpointForced = false;
     held.applyEvent(Event.START_CHECKPOINT);
     held.checkpointDueNanos = null;
     runningCount++;

@@ -45,6 +45,7 @@ public final class HeldKey {
   long logBytes;
 
   @Nullable Long checkpointDueNanos;
+  boolean checkpointForced;
 
   /** The position in {@link TimerQueue}, or 0 if the key has none. */
   long queuedDueMillis;
@@ -126,7 +127,13 @@ public final class HeldKey {
 
   /** Frees the state's memory if the head holds all of it and nothing uses it. */
   boolean tryUnloadState() {
-    boolean unused = allowsEvent(Event.UNLOAD) && listing.isCheckpointed() && pageLoadCount == 0;
+    KeyState state = listing.getState();
+    boolean unused =
+        allowsEvent(Event.UNLOAD)
+            && listing.isCheckpointed()
+            && pageLoadCount == 0
+            && state != null
+            && !state.isErasurePending();
     if (unused) {
       applyEvent(Event.UNLOAD);
       listing.replaceState(null);

@@ -15,6 +15,7 @@ import io.orgledger.internal.log.LogWriter;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.HandoffEvent;
 import io.orgledger.internal.proto.Head;
+import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.routing.Call;
@@ -49,6 +50,8 @@ public final class KeyTable {
   private final Checkpointer checkpointer;
   private final TimerQueue timers;
   private final PausedKeys pausedKeys;
+  private final FleetPurger purger;
+  private final Eraser eraser;
   private final RequestExecutor executor;
   private final NoTakeoverReads noTakeoverReads;
 
@@ -108,6 +111,8 @@ public final class KeyTable {
     checkpointer =
         new Checkpointer(
             scheduler, log, heads, keys.getKeys(), evictor, corruption, settings, metrics);
+    purger = new FleetPurger(scheduler, log, backgroundStore, router.getOutbox());
+    eraser = new Eraser(lifetime, checkpointer, purger, metrics);
     var committer = new OutcomeCommitter(scheduler, log, router, this::onWrite);
     var loader =
         new StateLoader(scheduler, log, headReads, factory.stateStore, router, evictor, corruption);
@@ -148,6 +153,7 @@ public final class KeyTable {
     evictor.onStateLoaded(held);
     timers.updateKey(held);
     pausedKeys.addKey(held, /* imported= */ event.getCause().equals("imported"));
+    eraser.updateKey(held);
     history.recordTakeover(event);
     return held;
   }
@@ -166,6 +172,7 @@ public final class KeyTable {
     timers.updateKey(held);
     checkpointer.removeKey(held);
     pausedKeys.removeKey(held);
+    eraser.removeKey(held);
     endRound(held);
     onReleased.run();
     held.removeBlockedCalls().forEach(router::route);
@@ -209,10 +216,16 @@ public final class KeyTable {
     keys.prefetchStates(calls);
   }
 
-  /** Starts the checkpoints and unloads that are due. */
+  /** Starts the checkpoints, unloads and steps of erasures that are due. */
   public void runTick() {
     checkpointer.runTick();
     pausedKeys.runTick();
+    eraser.runTick();
+  }
+
+  /** Handles the parts of {@code message} that belong to erasures. */
+  public void onMessage(long senderLogId, OwnershipMessage message) {
+    purger.onMessage(senderLogId, message);
   }
 
   /** Returns why a request may not start a round here, or null if it may. */
@@ -238,5 +251,6 @@ public final class KeyTable {
     timers.updateKey(held);
     pausedKeys.updateKey(held);
     checkpointer.onWrite(held, nowNanos);
+    eraser.updateKey(held);
   }
 }

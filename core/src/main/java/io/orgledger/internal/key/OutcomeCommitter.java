@@ -1,5 +1,7 @@
 package io.orgledger.internal.key;
 
+import static java.util.Objects.requireNonNull;
+
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.execution.OperationRunner.Completed;
 import io.orgledger.internal.log.EarlyConfirmation;
@@ -54,7 +56,9 @@ final class OutcomeCommitter {
       log.appendWrite(listing, answer);
       onWrite.accept(held, nowNanos);
     } else if (status == Status.STATUS_DUPLICATE) {
-      listing.whenSaved(response.getVersion(), answer);
+      // Whether the first answer is erased depends on a later write.
+      long erasedVersion = requireNonNull(listing.getState()).getErasure().getVersion();
+      listing.whenSaved(Math.max(response.getVersion(), erasedVersion), answer);
     } else if (status == Status.STATUS_UNAVAILABLE) {
       answer.run();
     } else if (call != null && !router.tryRetainResult(call, response)) {

@@ -27,6 +27,7 @@ import io.orgledger.internal.store.StoreScheduler;
 import io.orgledger.internal.store.StoreScheduler.Priority;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,7 @@ public final class LogWriter {
   private final CommitPacer pacer;
   private final HedgePolicy hedging;
   private final RunSet runSet;
+  private final RecordPurger purger;
 
   private final Metrics.Counter commitCount;
   private final Metrics.Counter commitNanos;
@@ -110,6 +112,7 @@ public final class LogWriter {
               cancelTimer();
               scheduleCommit();
             });
+    purger = new RecordPurger(logId, scheduler, stores, lifetime, runSet, this::commitRoot);
     commitCount = metrics.getCounter("log_commits_total");
     commitNanos = metrics.getCounter("log_commit_nanoseconds_total");
     savedWriteCount = metrics.getCounter("saved_writes_total");
@@ -185,6 +188,15 @@ public final class LogWriter {
     scheduleCommit();
   }
 
+  /**
+   * Runs {@code onPurged} once no object of this log has a write of one of the keys below its
+   * version in {@code versionsByKey}. That waits until the key's head has those writes, and until
+   * its earlier rounds have left custody.
+   */
+  public void purgeRecords(Map<String, Long> versionsByKey, Runnable onPurged) {
+    purger.purgeRecords(versionsByKey, onPurged);
+  }
+
   /** Starts the next commit without a pause, and hedges it and the running one at once. */
   public void expediteCommit() {
     expedited = true;
@@ -208,6 +220,9 @@ public final class LogWriter {
   }
 
   public void close() {
+    if (lifetime.isActive()) {
+      purger.collectAfterClose();
+    }
     lifetime.close();
     cancelTimer();
   }

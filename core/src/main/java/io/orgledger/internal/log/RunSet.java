@@ -10,8 +10,12 @@ import io.orgledger.internal.proto.RunReference;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * The contents of the next root: its runs and its batches. Off the commit path, one spill at a time
@@ -47,6 +51,7 @@ final class RunSet {
   private final List<Run> runs = new ArrayList<>();
   private final List<Batch> batches = new ArrayList<>();
   private final List<String> pendingDeletions = new ArrayList<>();
+  private final Set<Long> uploadingRunIds = new HashSet<>();
   private List<String> replacedRunNames = new ArrayList<>();
   private Segment deferredKeys = new Segment(0);
   private long batchBytes;
@@ -148,6 +153,39 @@ final class RunSet {
     }
   }
 
+  /** Returns whether any record has {@code erased} writes, and starts a rewrite if it can. */
+  boolean rewriteErasedRecords(ErasedWrites erased) {
+    if (batches.stream().anyMatch(erased::occurIn)) {
+      if (!spilling) {
+        startSpill();
+      }
+      return true;
+    }
+    int[] indexes =
+        IntStream.range(0, runs.size()).filter(i -> erased.occurIn(runs.get(i).segment)).toArray();
+    if (indexes.length == 0) {
+      return false;
+    }
+    int end = indexes[indexes.length - 1] + 1;
+    if (!merging
+        && runs.subList(indexes[0], end).stream()
+            .noneMatch(run -> run.beingReplaced || erased.surviveRewrite(run.segment))) {
+      mergeRuns(indexes[0], end);
+    }
+    return true;
+  }
+
+  /** Matches the names of the runs that no root built from now on can reference. */
+  Predicate<String> matchObsoleteRuns() {
+    Set<Long> keptIds = new HashSet<>(uploadingRunIds);
+    runs.forEach(run -> keptIds.add(run.reference.getRunId()));
+    long endId = nextRunId;
+    return name -> {
+      long runId = ObjectNames.parseRunId(name).orElse(endId);
+      return runId < endId && !keptIds.contains(runId);
+    };
+  }
+
   private void startSpill() {
     spilling = true;
     spillCount.increment();
@@ -182,14 +220,17 @@ final class RunSet {
       Run oldest = runs.get(first);
       totalBytes -= oldest.sizeBytes;
       if (oldest.isDueForMerge(totalBytes, nowNanos)) {
-        merging = true;
-        mergeCount.increment();
-        nextMergeNanos = nowNanos + settings.mergeIntervalNanos();
-        writeRun(
-            first, end, List.of(), new ArrayList<>(), backgroundStore, output -> merging = false);
+        mergeRuns(first, end);
         return;
       }
     }
+  }
+
+  private void mergeRuns(int first, int end) {
+    merging = true;
+    mergeCount.increment();
+    nextMergeNanos = scheduler.getNanos() + settings.mergeIntervalNanos();
+    writeRun(first, end, List.of(), new ArrayList<>(), backgroundStore, output -> merging = false);
   }
 
   /** Returns the index of the oldest run that a spill rewrites together with the batches. */
@@ -223,6 +264,7 @@ final class RunSet {
       sources.add(input.segment);
     }
     long runId = nextRunId++;
+    uploadingRunIds.add(runId);
     Consumer<RunBuilder.Output> upload =
         output ->
             store.put(
@@ -260,6 +302,7 @@ final class RunSet {
   }
 
   private void installRun(long runId, RunBuilder.Output output, List<Run> inputs) {
+    uploadingRunIds.remove(runId);
     int index = inputs.isEmpty() ? runs.size() : runs.indexOf(inputs.get(0));
     runs.subList(index, index + inputs.size()).clear();
     RunReference reference =

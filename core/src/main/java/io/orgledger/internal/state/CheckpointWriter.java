@@ -1,5 +1,6 @@
 package io.orgledger.internal.state;
 
+import io.orgledger.internal.proto.CollisionSearch;
 import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.state.KeyState.PageFailure;
 import io.orgledger.internal.store.CorruptObjectException;
@@ -38,6 +39,7 @@ final class CheckpointWriter {
   /**
    * The state at one version.
    *
+   * @param erasedVersion the version of the latest erasure, below which results are omitted
    * @param items all buffered items, sorted by name
    * @param recentItems those after the base version, newest first
    * @param ids of which the first {@code idCount}, with a size of {@code idBytes}, are captured
@@ -45,6 +47,7 @@ final class CheckpointWriter {
   record Capture(
       Layout layout,
       long ageSeconds,
+      long erasedVersion,
       List<Item> items,
       List<Item> recentItems,
       IdRecords ids,
@@ -87,7 +90,20 @@ final class CheckpointWriter {
             : List.of();
     context.scheduler.execute(() -> flushItems(flushedItems, new PagePins()));
     context.scheduler.execute(
-        overflows && capture.idBytes() > limitBytes / 2 ? this::flushIds : this::finishFlush);
+        (overflows && capture.idBytes() > limitBytes / 2) || hasErasedResults() || hasStaleIds()
+            ? this::flushIds
+            : this::finishFlush);
+  }
+
+  private boolean hasErasedResults() {
+    return capture.ids().findFirstResultVersion() < capture.erasedVersion();
+  }
+
+  /** Only ids in runs are searched for collisions, so those of a quiet key are flushed daily. */
+  private boolean hasStaleIds() {
+    return !runs.isEmpty()
+        && !IdWindows.isRecent(runs.get(runs.size() - 1), capture.ageSeconds())
+        && runs.stream().anyMatch(IdRun::hasMinTimestampMillis);
   }
 
   /** The key may get no further write, and its pages must not outlive their entries. */
@@ -173,6 +189,7 @@ final class CheckpointWriter {
         new IdRunWriter(
             key,
             round,
+            capture.erasedVersion(),
             context,
             run -> {
               runs.add(run);
@@ -218,10 +235,18 @@ final class CheckpointWriter {
       return;
     }
     compactor.publishOutputs(runs).forEach(this::dropRun);
+    // Twice the pages that this checkpoint adds, so that the search keeps up with a busy key.
+    int rangeCount = 2 * (1 + flushedIdCount / context.settings.idPageCount());
+    new CollisionFinder(
+            key, context, runs, capture.ageSeconds(), capture.layout().collisions(), this::finish)
+        .searchRanges(rangeCount);
+  }
+
+  private void finish(CollisionSearch collisions) {
     dropExpiredRuns();
     onWritten.accept(
         new Result(
-            new Layout(root, List.copyOf(runs), idFloorMillis),
+            new Layout(root, List.copyOf(runs), idFloorMillis, collisions),
             SortedItems.of(bufferedItems),
             flushedIdCount,
             droppedPages));

@@ -1,5 +1,6 @@
 package io.orgledger.internal.state;
 
+import io.orgledger.internal.proto.Request;
 import org.jspecify.annotations.Nullable;
 
 /** The request ids that are not in runs, in order of arrival, with a hash index. */
@@ -55,29 +56,31 @@ final class IdBuffer {
 
   private void indexRecord(int index) {
     int hash = (int) records.getSortKey(index);
-    slots[findSlot(hash, records.getIdHigh(index), records.getIdLow(index))] =
-        (hash & ~getMask()) | (index + 1);
+    int mask = getMask();
+    int slot = hash & mask;
+    while (slots[slot] != 0) {
+      slot = (slot + 1) & mask;
+    }
+    slots[slot] = (hash & ~mask) | (index + 1);
   }
 
   private int getMask() {
     return slots.length - 1;
   }
 
-  private int findSlot(int hash, long idHigh, int idLow) {
+  IdRecords.@Nullable Match find(Request request) {
+    long idHigh = request.getIdHigh();
+    int idLow = request.getIdLow();
+    int hash = (int) IdRecords.computeSortKey(idHigh, idLow);
     int mask = getMask();
-    int slot = hash & mask;
-    for (int entry = slots[slot]; entry != 0; entry = slots[slot]) {
-      if (((entry ^ hash) & ~mask) == 0 && records.hasId((entry & mask) - 1, idHigh, idLow)) {
-        break;
+    IdRecords.Match match = null;
+    for (int slot = hash & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
+      int index = (slots[slot] & mask) - 1;
+      if (((slots[slot] ^ hash) & ~mask) == 0 && records.hasId(index, idHigh, idLow)) {
+        match = IdMatcher.selectMatch(request, match, records.get(index));
       }
-      slot = (slot + 1) & mask;
     }
-    return slot;
-  }
-
-  IdRecords.@Nullable Match find(long idHigh, int idLow) {
-    int entry = slots[findSlot((int) IdRecords.computeSortKey(idHigh, idLow), idHigh, idLow)];
-    return entry == 0 ? null : records.get((entry & getMask()) - 1);
+    return match;
   }
 
   int prefetchLast(int depth) {

@@ -7,13 +7,16 @@ import io.orgledger.internal.state.KeyState.PageFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Merges one key's adjacent runs of similar size in the background. No checkpoint waits for a
- * merge: the first checkpoint after its end publishes the output and drops the inputs.
+ * Merges one key's adjacent runs of similar size in the background, and rewrites those that have
+ * erased results. No checkpoint waits for a merge: the first checkpoint after its end publishes the
+ * output and drops the inputs.
  */
 final class IdCompactor {
   private static final Logger LOGGER = LoggerFactory.getLogger(IdCompactor.class);
@@ -35,9 +38,9 @@ final class IdCompactor {
     final IdRunWriter writer;
     @Nullable IdRun output;
 
-    Merge(long round, List<IdRun> inputs) {
+    Merge(long round, long erasedVersion, List<IdRun> inputs) {
       this.inputs = inputs;
-      this.writer = new IdRunWriter(key, round, context, this::complete, this::fail);
+      this.writer = new IdRunWriter(key, round, erasedVersion, context, this::complete, this::fail);
     }
 
     private void complete(IdRun run) {
@@ -59,16 +62,27 @@ final class IdCompactor {
     this.context = context;
   }
 
-  /** Starts the merges that the saved {@code runs} need, smallest first, while permits last. */
-  void startMerges(long round, List<IdRun> runs) {
-    for (int end = runs.size(); end >= MIN_INPUT_COUNT && !stopped; end--) {
-      List<IdRun> inputs = selectInputs(runs, end);
-      if (!inputs.isEmpty() && context.tryAcquireMergePermit()) {
-        Merge merge = new Merge(round, inputs);
-        merges.add(merge);
-        inputs.forEach(merge.writer::addRun);
-        merge.writer.start();
+  /**
+   * Starts what the saved {@code runs} need while permits last: the removal of results below {@code
+   * erasedVersion}, and then merges, smallest first. No checkpoint may be running.
+   */
+  void startMerges(long round, long erasedVersion, List<IdRun> runs) {
+    for (IdRun run : runs) {
+      if (IdRunWriter.hasErasedResults(run, erasedVersion) && !isInput(run)) {
+        tryStartMerge(round, erasedVersion, List.of(run));
       }
+    }
+    for (int end = runs.size(); end >= MIN_INPUT_COUNT; end--) {
+      tryStartMerge(round, erasedVersion, selectInputs(runs, end));
+    }
+  }
+
+  private void tryStartMerge(long round, long erasedVersion, List<IdRun> inputs) {
+    if (!stopped && !inputs.isEmpty() && context.tryAcquireMergePermit()) {
+      Merge merge = new Merge(round, erasedVersion, inputs);
+      merges.add(merge);
+      inputs.forEach(merge.writer::addRun);
+      merge.writer.start();
     }
   }
 
@@ -119,6 +133,19 @@ final class IdCompactor {
     }
     merges.removeIf(merge -> merge.output != null);
     return replaced;
+  }
+
+  /** Returns whether a checkpoint would publish a merge. */
+  boolean hasOutputs() {
+    return merges.stream().anyMatch(merge -> merge.output != null);
+  }
+
+  /** Returns the names of the pages that later checkpoints may publish. */
+  Set<String> listUnpublishedPages() {
+    return merges.stream()
+        .flatMap(merge -> merge.writer.getWrittenPages().stream())
+        .map(PageAddress::getObjectName)
+        .collect(Collectors.toSet());
   }
 
   boolean hasMerges() {

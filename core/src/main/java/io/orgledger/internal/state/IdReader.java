@@ -18,6 +18,9 @@ final class IdReader {
   private List<IdRun> runs = List.of();
   private RecentIdRuns recentRuns = RecentIdRuns.EMPTY;
 
+  /** The results of lower versions are erased, even if a buffer or page still has them. */
+  private long erasedVersion;
+
   IdReader(String key, PageStore pages, IdBuffer buffer) {
     this.key = key;
     this.pages = pages;
@@ -28,6 +31,10 @@ final class IdReader {
   void setRuns(List<IdRun> newRuns, long ageSeconds) {
     runs = newRuns;
     recentRuns = newRuns.isEmpty() ? RecentIdRuns.EMPTY : new RecentIdRuns(newRuns, ageSeconds);
+  }
+
+  void setErasedVersion(long version) {
+    erasedVersion = version;
   }
 
   int prefetchRuns() {
@@ -42,13 +49,13 @@ final class IdReader {
             : StoredRequest.NO_TIMESTAMP;
     IdRecords.Match match = null;
     if (!IdWindows.isPastGracePeriod(timestampMillis, nowMillis)) {
-      match = buffer.find(request.getIdHigh(), request.getIdLow());
-      if (match == null) {
-        match = findInRuns(request, timestampMillis, pins);
+      match = buffer.find(request);
+      if (!IdMatcher.isExact(request, match)) {
+        match = IdMatcher.selectMatch(request, match, findInRuns(request, timestampMillis, pins));
       }
     }
     if (match != null && (match.late() || !IdWindows.isTooOld(timestampMillis, nowMillis))) {
-      StoredRequest stored = match.request();
+      StoredRequest stored = match.request().hideErasedResult(erasedVersion);
       return stored.requestHash() == request.getRequestHash()
           ? new RequestLookup.Duplicate(stored.version(), stored.result(), stored.rejected())
           : new RequestLookup.Conflict(stored.version());
@@ -69,15 +76,16 @@ final class IdReader {
     IdRecords.Match match = null;
     // A miss does not end the search, so that the filters of all runs load in parallel.
     boolean missed = false;
-    for (int index = runs.size() - 1; index >= 0 && match == null; index--) {
+    for (int index = runs.size() - 1; index >= 0 && !IdMatcher.isExact(request, match); index--) {
       IdRun run = runs.get(index);
       boolean isRecent = index >= recentRuns.firstRunIndex;
       if (!isRecent && !IdWindows.coversTimestamp(run, timestampMillis)) {
         continue;
       }
-      PageAddress address = PageAddress.ofFilter(key, run.getRound(), findPage(run, sortKey));
+      PageAddress address =
+          PageAddress.ofFilter(key, run.getRound(), run.getPages(findPageIndex(run, sortKey)));
       try {
-        match = findInPage(address, sortKey, request, pins);
+        match = IdMatcher.selectMatch(request, match, findInPage(address, sortKey, request, pins));
       } catch (PageMissException e) {
         missed = true;
       }
@@ -92,7 +100,7 @@ final class IdReader {
   }
 
   /** Returns the last page whose first key is at most {@code sortKey}, or else the first. */
-  private static IdRun.Page findPage(IdRun run, long sortKey) {
+  static int findPageIndex(IdRun run, long sortKey) {
     int low = 0;
     int high = run.getPagesCount() - 1;
     while (low < high) {
@@ -103,10 +111,9 @@ final class IdReader {
         high = middle - 1;
       }
     }
-    return run.getPages(low);
+    return low;
   }
 
-  /** Returns the latest match, since an id that is reused after its window occurs twice. */
   private IdRecords.@Nullable Match findInPage(
       PageAddress address, long sortKey, Request request, PagePins pins) {
     IdPageFilter filter = (IdPageFilter) pages.get(address, pins, true);
@@ -115,14 +122,11 @@ final class IdReader {
         candidate >= 0;
         candidate = filter.findCandidate(sortKey, candidate + 1)) {
       int block = filter.findBlock(candidate);
-      int offset = filter.getBlockOffset(block);
-      PageAddress blockAddress = address.toBlock(offset, filter.getBlockOffset(block + 1) - offset);
-      IdRecords records = (IdRecords) pages.get(blockAddress, pins, false);
+      IdRecords records = (IdRecords) pages.get(address.toBlock(filter, block), pins, false);
       int index = candidate - filter.getBlockStart(block);
       if (index < records.getCount()
-          && records.hasId(index, request.getIdHigh(), request.getIdLow())
-          && (match == null || records.getVersion(index) > match.request().version())) {
-        match = records.get(index);
+          && records.hasId(index, request.getIdHigh(), request.getIdLow())) {
+        match = IdMatcher.selectMatch(request, match, records.get(index));
       }
     }
     return match;
@@ -147,9 +151,9 @@ final class IdReader {
     return new RequestBatch(listRequests(buffer.getRecords()), OptionalLong.empty());
   }
 
-  private static List<StoredRequest> listRequests(IdRecords records) {
+  private List<StoredRequest> listRequests(IdRecords records) {
     return IntStream.range(0, records.getCount())
-        .mapToObj(index -> records.get(index).request())
+        .mapToObj(index -> records.get(index).request().hideErasedResult(erasedVersion))
         .toList();
   }
 }

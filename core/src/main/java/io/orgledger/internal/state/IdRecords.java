@@ -91,9 +91,14 @@ final class IdRecords implements Page {
   }
 
   void append(IdRecords source, int index) {
+    appendWithoutResult(source, index);
+    setResult(count - 1, source.getResult(index));
+  }
+
+  void appendWithoutResult(IdRecords source, int index) {
     reserve(1);
     System.arraycopy(source.bytes, index * RECORD_BYTES, bytes, count * RECORD_BYTES, RECORD_BYTES);
-    setResult(count++, source.getResult(index));
+    count++;
   }
 
   void appendBlock(String objectName, IdBlock block) throws CorruptObjectException {
@@ -261,6 +266,17 @@ final class IdRecords implements Page {
   long getTimestampMillis(int index) {
     long biased = getTimestampField(index) & ~LATE_FLAG;
     return biased == 0 ? StoredRequest.NO_TIMESTAMP : biased - TIMESTAMP_BIAS;
+  }
+
+  /** Returns the lowest version that has a result, or {@link Long#MAX_VALUE}. */
+  long findFirstResultVersion() {
+    long firstVersion = Long.MAX_VALUE;
+    for (int index = 0; index < Math.min(count, results.length); index++) {
+      if (results[index] != null) {
+        firstVersion = Math.min(firstVersion, getVersion(index));
+      }
+    }
+    return firstVersion;
   }
 
   private ByteString getResult(int index) {

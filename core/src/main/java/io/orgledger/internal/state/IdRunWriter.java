@@ -13,12 +13,14 @@ import java.util.function.Consumer;
 
 /**
  * Merges runs and sorted records into a new run. It holds one page of each input and of the output,
- * and returns to the event loop after each page. A failed or cancelled writer deletes its pages.
+ * and returns to the event loop after each page. It omits the results of versions below {@code
+ * erasedVersion}. A failed or cancelled writer deletes its pages.
  */
 final class IdRunWriter {
   private static final long EXHAUSTED = -1;
 
   private final String key;
+  private final long erasedVersion;
   private final StateContext context;
   private final Consumer<IdRun> onWritten;
   private final Consumer<PageFailure> onFailure;
@@ -28,6 +30,7 @@ final class IdRunWriter {
   private IdRecords output = new IdRecords(0);
   private long remainingBytes;
   private long targetBytes;
+  private long firstResultVersion = Long.MAX_VALUE;
   private boolean cancelled;
 
   private record EncodedPage(IdRun.Page reference, PageStore.NewPage object) {}
@@ -54,10 +57,12 @@ final class IdRunWriter {
   IdRunWriter(
       String key,
       long round,
+      long erasedVersion,
       StateContext context,
       Consumer<IdRun> onWritten,
       Consumer<PageFailure> onFailure) {
     this.key = key;
+    this.erasedVersion = erasedVersion;
     this.context = context;
     this.onWritten = onWritten;
     this.onFailure = onFailure;
@@ -104,9 +109,20 @@ final class IdRunWriter {
     }
   }
 
+  /** Returns whether {@code run} may have the result of a version below {@code erasedVersion}. */
+  static boolean hasErasedResults(IdRun run, long erasedVersion) {
+    long firstVersion = run.hasFirstResultVersion() ? run.getFirstResultVersion() : 1;
+    return firstVersion != 0 && firstVersion < erasedVersion;
+  }
+
   void start() {
     startPage();
     context.scheduler.execute(this::advance);
+  }
+
+  /** Returns the pages that are stored, or being stored. */
+  List<PageAddress> getWrittenPages() {
+    return writtenPages;
   }
 
   /** Stops without a callback, once the request in flight has ended. */
@@ -150,14 +166,28 @@ final class IdRunWriter {
         }
       }
       if (next == null && output.getCount() == 0) {
+        run.setFirstResultVersion(firstResultVersion == Long.MAX_VALUE ? 0 : firstResultVersion);
         return () -> onWritten.accept(run.build());
       }
       if (next == null || isPageComplete(next.sortKey)) {
         EncodedPage page = encodePage(pageId);
         return () -> writePage(page);
       }
-      output.append(next.records, next.index);
+      appendRecord(next.records, next.index);
       next.seek(next.index + 1);
+    }
+  }
+
+  private void appendRecord(IdRecords source, int index) {
+    long version = source.getVersion(index);
+    if (version > run.getLastVersion()) {
+      run.setLastVersion(version);
+    }
+    if (version >= erasedVersion) {
+      output.append(source, index);
+    } else {
+      output.appendWithoutResult(source, index);
+      remainingBytes -= source.getSizeBytes(index) - IdRecords.RECORD_BYTES;
     }
   }
 
@@ -185,6 +215,7 @@ final class IdRunWriter {
   }
 
   private EncodedPage encodePage(long pageId) {
+    firstResultVersion = Math.min(firstResultVersion, output.findFirstResultVersion());
     IdFilter.Builder filter = IdPageFilter.encode(output);
     ByteString blocks = encodeBlocks(pageId, filter);
     ByteString filterFrame =

@@ -69,6 +69,11 @@ final class IdWindows {
     return ageSeconds - run.getLastAgeSeconds() <= RECENT_AGE_SECONDS;
   }
 
+  /** Returns whether lookups at {@code ageSeconds} can skip live ids of {@code run}. */
+  static boolean mayHideCollision(IdRun run, long ageSeconds) {
+    return run.hasMinTimestampMillis() && !isRecent(run, ageSeconds);
+  }
+
   static boolean coversTimestamp(IdRun run, long timestampMillis) {
     return run.hasMinTimestampMillis()
         && timestampMillis >= run.getMinTimestampMillis()

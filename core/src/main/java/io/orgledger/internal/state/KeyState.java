@@ -3,7 +3,9 @@ package io.orgledger.internal.state;
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Prefetcher;
 import io.orgledger.internal.base.WireBuffer;
+import io.orgledger.internal.proto.CollisionSearch;
 import io.orgledger.internal.proto.Delta;
+import io.orgledger.internal.proto.ErasureMark;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.proto.WarmHint;
@@ -75,8 +77,23 @@ public interface KeyState {
   /** Estimates the total size of the entries, in constant time. */
   long getStateBytes();
 
-  /** Returns whether the store has pages of cleared entries, which a checkpoint would delete. */
-  boolean hasClearedPages();
+  /**
+   * Returns the latest clear, or version 0. The results of the request ids below its version are
+   * erased: {@link #findRequest} and {@link #scanRequests} return them empty.
+   */
+  ErasureMark getErasure();
+
+  /** Returns the latest clear before which the bucket has no content, or version 0. */
+  ErasureMark getCompletedErasure();
+
+  /** Returns whether the holder must call {@link #advanceErasure}. */
+  boolean isErasurePending();
+
+  /** Starts the background work of a pending erasure, and returns what it needs next. */
+  ErasureStep advanceErasure(long round);
+
+  /** Returns the request ids that were saved twice, as far as checkpoints have found them. */
+  CollisionSearch getCollisions();
 
   WarmHint getWarmHint();
 
@@ -145,10 +162,23 @@ public interface KeyState {
   void prepareCheckpoint(long round, Consumer<CheckpointResult> callback);
 
   /**
-   * Stops background merges and deletes their unpublished pages. Omitting this call costs only that
-   * work, and garbage until a later round collects it.
+   * Stops background merges and deletes their unpublished pages, and those of a checkpoint that a
+   * successor has overtaken. Omitting this call costs only that work, and garbage until a later
+   * round collects it.
    */
   void discard();
+
+  /** What an erasure needs from the key's holder. */
+  sealed interface ErasureStep {}
+
+  /** Nothing, until running work has ended. */
+  record Wait() implements ErasureStep {}
+
+  /** A checkpoint, even if the head has the current version. */
+  record SaveCheckpoint() implements ErasureStep {}
+
+  /** {@code onPurged} must run once no log has a record of a write below {@code version}. */
+  record PurgeLogs(long version, Runnable onPurged) implements ErasureStep {}
 
   /** The order of a scan. */
   enum Direction {

@@ -1,5 +1,6 @@
 package io.orgledger.internal.state;
 
+import io.orgledger.internal.proto.CollisionSearch;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.proto.Snapshot;
@@ -7,9 +8,10 @@ import io.orgledger.internal.store.CorruptObjectException;
 import java.util.List;
 
 /** The part of a snapshot that references pages. A checkpoint replaces it as a whole. */
-record Layout(Node root, List<IdRun> idRuns, long idFloorMillis) {
+record Layout(Node root, List<IdRun> idRuns, long idFloorMillis, CollisionSearch collisions) {
   private static final int RUN_HEAP_BYTES = 150;
   private static final int ID_PAGE_HEAP_BYTES = 72;
+  private static final int COLLISION_HEAP_BYTES = 88;
 
   static Layout decode(String objectName, Snapshot snapshot) throws CorruptObjectException {
     Node root = snapshot.hasRoot() ? Node.decode(objectName, snapshot.getRoot()) : Node.EMPTY_ROOT;
@@ -21,7 +23,19 @@ record Layout(Node root, List<IdRun> idRuns, long idFloorMillis) {
         throw new CorruptObjectException(objectName, "id run has no pages or invalid ones");
       }
     }
-    return new Layout(root, List.copyOf(snapshot.getIdRunsList()), snapshot.getIdFloorMillis());
+    return new Layout(
+        root,
+        List.copyOf(snapshot.getIdRunsList()),
+        snapshot.getIdFloorMillis(),
+        snapshot.getCollisions());
+  }
+
+  static Layout ofTree(Node root) {
+    return new Layout(root, List.of(), 0, CollisionSearch.getDefaultInstance());
+  }
+
+  Layout withRoot(Node newRoot) {
+    return new Layout(newRoot, idRuns, idFloorMillis, collisions);
   }
 
   private static boolean isValid(IdRun run) {
@@ -35,7 +49,7 @@ record Layout(Node root, List<IdRun> idRuns, long idFloorMillis) {
     return run.getPagesCount() > 0;
   }
 
-  Snapshot encode(Delta buffer) {
+  Snapshot.Builder encode(Delta buffer) {
     Snapshot.Builder snapshot =
         Snapshot.newBuilder()
             .setBuffer(buffer)
@@ -44,11 +58,14 @@ record Layout(Node root, List<IdRun> idRuns, long idFloorMillis) {
     if (root.items().getCount() > 0) {
       snapshot.setRoot(root.encode());
     }
-    return snapshot.build();
+    if (collisions.getSerializedSize() > 0) {
+      snapshot.setCollisions(collisions);
+    }
+    return snapshot;
   }
 
   long computeHeapBytes() {
-    long sum = root.getHeapBytes();
+    long sum = root.getHeapBytes() + (long) COLLISION_HEAP_BYTES * collisions.getLatestCount();
     for (IdRun run : idRuns) {
       sum += RUN_HEAP_BYTES + (long) ID_PAGE_HEAP_BYTES * run.getPagesCount();
     }

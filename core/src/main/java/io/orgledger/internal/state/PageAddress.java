@@ -48,8 +48,10 @@ record PageAddress(
     return run.getPagesList().stream().map(page -> ofFilter(key, run.getRound(), page)).toList();
   }
 
-  /** Returns a block of the id page whose filter this is; offset 0 follows the filter. */
-  PageAddress toBlock(int blockOffset, int blockLength) {
+  /** Returns a block of the id page whose {@code filter} has this address. */
+  PageAddress toBlock(IdPageFilter filter, int block) {
+    int blockOffset = filter.getBlockOffset(block);
+    int blockLength = filter.getBlockOffset(block + 1) - blockOffset;
     return new PageAddress(key, round, pageId, Kind.ID_BLOCK, 0, length + blockOffset, blockLength);
   }
 

@@ -7,7 +7,6 @@ import io.orgledger.internal.store.ObjectNames;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -60,25 +59,9 @@ public final class PageAuditor {
     new PageAuditor(pages, key, true, callback).walk(layout);
   }
 
-  /**
-   * Deletes the pages of rounds below {@code round} that the saved {@code layout} does not reach.
-   */
-  static void collectPages(PageStore pages, String key, long round, Layout layout) {
-    Consumer<Audit> deleteUnreachable =
-        audit ->
-            pages.listObjects(
-                key,
-                names ->
-                    pages.deleteObjects(
-                        names.stream().filter(name -> audit.isCollectable(name, round)).toList()));
-    new PageAuditor(pages, key, false, deleteUnreachable).walk(layout);
-  }
-
-  /** Deletes the pages below {@code root}, a whole tree that a saved checkpoint has dropped. */
-  static void deleteTree(PageStore pages, String key, Node root) {
-    Consumer<Audit> deleteReachable =
-        audit -> pages.deleteObjects(audit.reachableNames().stream().sorted().toList());
-    new PageAuditor(pages, key, false, deleteReachable).walk(new Layout(root, List.of(), 0));
+  /** Like {@link #verifyPages}, but reads only the pages that reference others. */
+  static void findPages(PageStore pages, String key, Layout layout, Consumer<Audit> callback) {
+    new PageAuditor(pages, key, false, callback).walk(layout);
   }
 
   private void walk(Layout layout) {

@@ -9,6 +9,7 @@ import io.orgledger.internal.state.KeyState.PageFailure;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.StoreClient;
 import java.util.ArrayDeque;
@@ -213,13 +214,32 @@ final class PageStore {
   /** Deletes pages that no head references or ever will. */
   void delete(List<PageAddress> addresses) {
     addresses.forEach(cache::remove);
-    deleteObjects(addresses.stream().map(PageAddress::getObjectName).toList());
+    deleteObjects(addresses.stream().map(PageAddress::getObjectName).toList(), () -> {});
   }
 
-  void deleteObjects(List<String> names) {
-    if (!names.isEmpty()) {
-      background.client().deleteAll(names, () -> deleteCount.add(names.size()));
+  void deleteObjects(List<String> names, Runnable onDeleted) {
+    if (names.isEmpty()) {
+      onDeleted.run();
+      return;
     }
+    background
+        .client()
+        .deleteAll(
+            names,
+            () -> {
+              deleteCount.add(names.size());
+              onDeleted.run();
+            });
+  }
+
+  /** Reads a whole object; an absent one is empty. */
+  void readObject(String name, Consumer<ByteString> callback) {
+    background
+        .client()
+        .get(
+            GetRequest.of(name),
+            result ->
+                callback.accept(result instanceof Found found ? found.body() : ByteString.EMPTY));
   }
 
   void listObjects(String key, Consumer<List<String>> callback) {

@@ -6,7 +6,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.orgledger.internal.base.WireBuffer;
+import io.orgledger.internal.proto.CollisionSearch;
 import io.orgledger.internal.proto.Delta;
+import io.orgledger.internal.proto.ErasureMark;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.proto.WarmHint;
@@ -16,9 +18,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A key's state as a layout of immutable pages, plus buffers of entries and request ids. */
 final class PagedKeyState implements KeyState {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PagedKeyState.class);
   private static final long NANOS_PER_SECOND = 1_000_000_000;
   private static final int DELTA_OVERHEAD_BYTES = 16;
   private static final int OBJECT_OVERHEAD_BYTES = 600;
@@ -44,7 +49,13 @@ final class PagedKeyState implements KeyState {
   /** The reading of this process's monotonic clock that corresponds to age 0. */
   private long ageOriginNanos;
 
+  private @Nullable ErasureProgress erasure;
   private boolean checkpointing;
+
+  /** Whether the running checkpoint has stored all its pages. */
+  private boolean checkpointPrepared;
+
+  private boolean discarded;
   private boolean mayCollect = true;
 
   PagedKeyState(String key, Snapshot snapshot, StateContext context) throws CorruptObjectException {
@@ -63,12 +74,14 @@ final class PagedKeyState implements KeyState {
     this.idReader = new IdReader(key, context.pages, ids);
     this.limits = new SizeLimits(entries, entryReader, context.settings.maxStateBytes());
     this.compactor = new IdCompactor(key, context);
+    this.erasure = ErasureProgress.fromSnapshot(snapshot);
     this.baseVersion = buffer.getLastVersion();
     DeltaReplay.checkVersion(headName, baseVersion);
     if (ids.findFirstAfter(baseVersion) != ids.getRecords().getCount()) {
       throw new CorruptObjectException(headName, "an id is newer than version " + baseVersion);
     }
     advanceTo(buffer);
+    idReader.setErasedVersion(buffer.getErasure().getVersion());
     idReader.setRuns(layout.idRuns(), ageSeconds);
   }
 
@@ -138,6 +151,11 @@ final class PagedKeyState implements KeyState {
     output.writeVarintField(
         Delta.CLEARED_FIELD_NUMBER, entries.isClearedAfter(afterVersion) ? 1 : 0);
     output.writeVarintField(Delta.DELAY_START_MILLIS_FIELD_NUMBER, delayStartMillis);
+    if (erasure != null && erasure.getLatest().getVersion() > afterVersion) {
+      int erasureStart = output.beginField(Delta.ERASURE_FIELD_NUMBER);
+      output.writeBytes(erasure.getLatest().toByteString());
+      output.endField(erasureStart);
+    }
   }
 
   @Override
@@ -159,17 +177,39 @@ final class PagedKeyState implements KeyState {
   }
 
   private Delta.Builder encodeHeader() {
-    return Delta.newBuilder()
-        .setLastVersion(version)
-        .setNextDueMillis(nextDueMillis)
-        .setDelayStartMillis(delayStartMillis)
-        .setAgeSeconds(ageSeconds);
+    Delta.Builder header =
+        Delta.newBuilder()
+            .setLastVersion(version)
+            .setNextDueMillis(nextDueMillis)
+            .setDelayStartMillis(delayStartMillis)
+            .setAgeSeconds(ageSeconds);
+    return erasure == null ? header : header.setErasure(erasure.getLatest());
+  }
+
+  private static Snapshot encodeSnapshot(
+      Layout source, Delta.Builder buffer, ErasureMark completedErasure) {
+    Snapshot.Builder snapshot = source.encode(buffer.build());
+    if (completedErasure.getVersion() > 0) {
+      snapshot.setCompletedErasure(completedErasure);
+    }
+    return snapshot.build();
   }
 
   @Override
   public void applyDelta(Delta delta) throws CorruptObjectException {
     DeltaReplay.replayDelta(key, delta, version, entries, ids);
     advanceTo(delta);
+    if (delta.hasErasure()) {
+      startErasure(delta.getErasure());
+    }
+  }
+
+  private void startErasure(ErasureMark mark) {
+    if (erasure == null) {
+      erasure = new ErasureProgress();
+    }
+    erasure.start(mark);
+    idReader.setErasedVersion(mark.getVersion());
   }
 
   @Override
@@ -183,7 +223,7 @@ final class PagedKeyState implements KeyState {
     if (records.getCount() > 0) {
       buffer.setIds(records.encode(0, records.getCount()));
     }
-    return layout.encode(buffer.build());
+    return encodeSnapshot(layout, buffer, getCompletedErasure());
   }
 
   @Override
@@ -203,9 +243,48 @@ final class PagedKeyState implements KeyState {
     return limits.estimateStateBytes(getVisibleRoot(layout));
   }
 
-  @Override
-  public boolean hasClearedPages() {
+  /** A clear of format 1 has no erasure mark, and needs only a checkpoint. */
+  private boolean hasClearedPages() {
     return entries.hidesTree() && layout.root().items().getCount() > 0;
+  }
+
+  @Override
+  public ErasureMark getErasure() {
+    return erasure == null ? ErasureMark.getDefaultInstance() : erasure.getLatest();
+  }
+
+  @Override
+  public ErasureMark getCompletedErasure() {
+    return erasure == null ? ErasureMark.getDefaultInstance() : erasure.getCompleted();
+  }
+
+  @Override
+  public boolean isErasurePending() {
+    return (erasure != null && erasure.isPending()) || hasClearedPages();
+  }
+
+  @Override
+  public ErasureStep advanceErasure(long round) {
+    ErasureProgress progress = erasure;
+    if (progress == null || !progress.isPending()) {
+      return hasClearedPages() ? new SaveCheckpoint() : new Wait();
+    }
+    if (progress.needsFirstCheckpoint() || progress.getCompletableVersion() > 0) {
+      return new SaveCheckpoint();
+    }
+    long purgeVersion = progress.findVersionToPurge(layout.idRuns());
+    if (purgeVersion > 0) {
+      return new PurgeLogs(purgeVersion, () -> progress.setPurgedVersion(purgeVersion));
+    }
+    if (!checkpointing) {
+      compactor.startMerges(round, getErasure().getVersion(), layout.idRuns());
+    }
+    return compactor.hasOutputs() ? new SaveCheckpoint() : new Wait();
+  }
+
+  @Override
+  public CollisionSearch getCollisions() {
+    return layout.collisions();
   }
 
   private Node getVisibleRoot(Layout source) {
@@ -283,6 +362,7 @@ final class PagedKeyState implements KeyState {
     for (Mutation mutation : mutations) {
       if (mutation == Mutation.CLEAR) {
         entries.clear(version);
+        startErasure(ErasureMark.newBuilder().setVersion(version).setTimeMillis(nowMillis).build());
       } else {
         entries.put(Item.ofValue(mutation.name(), mutation.value()), version);
       }
@@ -344,13 +424,40 @@ final class PagedKeyState implements KeyState {
   public void prepareCheckpoint(long round, Consumer<CheckpointResult> callback) {
     checkInvariant(!checkpointing, "key %s: the previous checkpoint is not saved", key);
     checkpointing = true;
+    checkpointPrepared = false;
+    ErasureProgress progress = erasure;
+    long erasedVersion = progress == null ? 0 : progress.getCompletableVersion();
+    if (progress == null || erasedVersion == 0) {
+      writeCheckpoint(round, getCompletedErasure(), callback);
+      return;
+    }
+    getCollector()
+        .collectAll(
+            round,
+            compactor::listUnpublishedPages,
+            collected -> {
+              ErasureMark.Builder completed = progress.getCompleted().toBuilder();
+              if (collected) {
+                completed
+                    .setVersion(erasedVersion)
+                    .setTimeMillis(context.scheduler.getWallMillis());
+              } else {
+                progress.setPurgedVersion(0);
+              }
+              writeCheckpoint(round, completed.build(), callback);
+            });
+  }
+
+  private void writeCheckpoint(
+      long round, ErasureMark completedErasure, Consumer<CheckpointResult> callback) {
     Delta.Builder buffer = encodeHeader();
     IdRecords records = ids.getRecords();
     Node clearedRoot = entries.hidesTree() ? layout.root() : Node.EMPTY_ROOT;
     CheckpointWriter.Capture capture =
         new CheckpointWriter.Capture(
-            new Layout(getVisibleRoot(layout), layout.idRuns(), layout.idFloorMillis()),
+            layout.withRoot(getVisibleRoot(layout)),
             ageSeconds,
+            getErasure().getVersion(),
             entries.openCursor(ScanRange.ALL).readAll(),
             entries.getItemsAfter(baseVersion),
             records,
@@ -363,44 +470,74 @@ final class PagedKeyState implements KeyState {
             buffer.setIds(records.encode(0, capture.idCount()));
           }
           long idBytes = buffer.hasIds() ? capture.idBytes() : 0;
+          Snapshot snapshot = encodeSnapshot(result.layout(), buffer, completedErasure);
+          checkpointPrepared = true;
+          collectIfAbandoned();
           callback.accept(
               new Checkpoint(
-                  result.layout().encode(buffer.build()),
+                  snapshot,
                   () -> {
-                    completeCheckpoint(round, buffer.getLastVersion(), idBytes, result);
-                    PageAuditor.deleteTree(context.pages, key, clearedRoot);
+                    completeCheckpoint(round, snapshot, idBytes, result);
+                    getCollector().deleteTree(clearedRoot);
                   }));
         };
     Consumer<PageFailure> onFailure =
         failure -> {
           checkpointing = false;
+          getCollector().collectFromHead();
           callback.accept(failure);
         };
     new CheckpointWriter(key, round, context, compactor, capture, onWritten, onFailure).start();
   }
 
   private void completeCheckpoint(
-      long round, long savedVersion, long bufferedIdBytes, CheckpointWriter.Result result) {
+      long round, Snapshot snapshot, long bufferedIdBytes, CheckpointWriter.Result result) {
+    long savedVersion = snapshot.getBuffer().getLastVersion();
     checkInvariant(checkpointing, "key %s: checkpoint %d was saved twice", key, savedVersion);
     checkpointing = false;
     baseVersion = savedVersion;
+    reportCollisions(result.layout().collisions());
+    if (erasure != null) {
+      erasure.onCheckpointSaved(snapshot);
+    }
     layout = result.layout();
     layoutHeapBytes = layout.computeHeapBytes();
     idReader.setRuns(layout.idRuns(), ageSeconds);
     entries.rebase(savedVersion, result.items());
     ids.rebase(result.flushedIdCount(), bufferedIdBytes);
     context.pages.delete(result.droppedPages());
-    compactor.startMerges(round, layout.idRuns());
+    compactor.startMerges(round, getErasure().getVersion(), layout.idRuns());
     if (mayCollect
         && round > 1
         && context.scheduler.getRandom().nextInt(context.settings.collectionPeriod()) == 0) {
-      PageAuditor.collectPages(context.pages, key, round, layout);
+      getCollector().collectEarlierRounds(round, layout);
     }
     mayCollect = false;
   }
 
+  private void reportCollisions(CollisionSearch saved) {
+    long newCount = saved.getCount() - layout.collisions().getCount();
+    if (newCount > 0) {
+      context.collisionCount.add(newCount);
+      LOGGER.warn("key {}: {} writes reused the request id of an earlier one", key, newCount);
+    }
+  }
+
+  private PageCollector getCollector() {
+    return new PageCollector(context.pages, key);
+  }
+
+  /** The pages may have been stored after a successor had erased the key and collected its own. */
+  private void collectIfAbandoned() {
+    if (discarded && checkpointing && checkpointPrepared) {
+      getCollector().collectFromHead();
+    }
+  }
+
   @Override
   public void discard() {
+    discarded = true;
     compactor.stop();
+    collectIfAbandoned();
   }
 }

@@ -30,7 +30,7 @@ public final class PagedStateStore implements StateStore {
       StateSettings settings) {
     PageStore pages =
         new PageStore(scheduler, foreground, background, metrics, settings.cacheBytes());
-    context = new StateContext(scheduler, settings, pages);
+    context = new StateContext(scheduler, settings, pages, metrics);
     metrics.setGauge("id_merges_running", context::getMergeCount);
   }
 

@@ -28,16 +28,21 @@ final class SnapshotBuilder {
     this.image = image;
     this.settings = context.settings;
     this.callback = callback;
-    Snapshot empty =
+    Snapshot.Builder empty =
         Snapshot.newBuilder()
             .setBuffer(
                 Delta.newBuilder()
                     .setLastVersion(image.version())
                     .setNextDueMillis(image.nextDueMillis()))
-            .setIdFloorMillis(image.requestFloorMillis())
-            .build();
+            .setIdFloorMillis(image.requestFloorMillis());
+    if (image.erasure().getVersion() > 0) {
+      empty
+          .setCompletedErasure(image.completedErasure())
+          .getBufferBuilder()
+          .setErasure(image.erasure());
+    }
     try {
-      this.state = new PagedKeyState(key, empty, context);
+      this.state = new PagedKeyState(key, empty.build(), context);
     } catch (CorruptObjectException e) {
       throw new IllegalArgumentException("invalid image version " + image.version(), e);
     }

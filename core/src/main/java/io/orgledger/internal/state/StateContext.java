@@ -1,5 +1,6 @@
 package io.orgledger.internal.state;
 
+import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 
 /** What the states of one replica share. */
@@ -10,12 +11,14 @@ final class StateContext {
   final Scheduler scheduler;
   final StateSettings settings;
   final PageStore pages;
+  final Metrics.Counter collisionCount;
   private int mergeCount;
 
-  StateContext(Scheduler scheduler, StateSettings settings, PageStore pages) {
+  StateContext(Scheduler scheduler, StateSettings settings, PageStore pages, Metrics metrics) {
     this.scheduler = scheduler;
     this.settings = settings;
     this.pages = pages;
+    collisionCount = metrics.getCounter("id_collisions_total");
   }
 
   boolean tryAcquireMergePermit() {

@@ -1,5 +1,6 @@
 package io.orgledger.internal.state;
 
+import io.orgledger.internal.proto.ErasureMark;
 import java.util.Iterator;
 
 /**
@@ -9,10 +10,31 @@ import java.util.Iterator;
  * @param entries in any order; ascending order writes each page once
  * @param requests in any order; each keeps its version, and its 24 hours start again
  * @param requestFloorMillis the source's {@link KeyState#getRequestFloorMillis}, or 0
+ * @param erasure the source's latest erasure, with the time of its start; version 0 for none
+ * @param completedErasure the same erasure, with the time of its completion
  */
 public record StateImage(
     long version,
     long nextDueMillis,
     Iterator<StateEntry> entries,
     Iterator<StoredRequest> requests,
-    long requestFloorMillis) {}
+    long requestFloorMillis,
+    ErasureMark erasure,
+    ErasureMark completedErasure) {
+  /** Creates the image of a key that has never been erased. */
+  public StateImage(
+      long version,
+      long nextDueMillis,
+      Iterator<StateEntry> entries,
+      Iterator<StoredRequest> requests,
+      long requestFloorMillis) {
+    this(
+        version,
+        nextDueMillis,
+        entries,
+        requests,
+        requestFloorMillis,
+        ErasureMark.getDefaultInstance(),
+        ErasureMark.getDefaultInstance());
+  }
+}

@@ -35,4 +35,12 @@ public record StoredRequest(
         result,
         rejected);
   }
+
+  /** Returns this request without its result if its version is below {@code erasedVersion}. */
+  StoredRequest hideErasedResult(long erasedVersion) {
+    return version >= erasedVersion
+        ? this
+        : new StoredRequest(
+            idHigh, idLow, requestHash, timestampMillis, version, ByteString.EMPTY, rejected);
+  }
 }

@@ -29,6 +29,8 @@ public final class ObjectNames {
   private static final HexFormat HEX = HexFormat.of();
   private static final Pattern PAGE_NAME =
       Pattern.compile(PAGE_PREFIX + ".+/([0-9]{1,18})-[0-9a-f]{16}");
+  private static final Pattern RUN_NAME =
+      Pattern.compile(LOG_PREFIX + "[0-9a-f]{16}/run-([0-9]{1,18})");
   private static final int HASH_DIGITS = 8;
 
   /** File-backed stores such as MinIO limit each path segment to 255 bytes. */
@@ -76,10 +78,7 @@ public final class ObjectNames {
 
   /** Returns the round in a name from {@link #getPageName}, or nothing for any other name. */
   public static OptionalLong parsePageRound(String name) {
-    Matcher matcher = PAGE_NAME.matcher(name);
-    return matcher.matches()
-        ? OptionalLong.of(Long.parseLong(matcher.group(1)))
-        : OptionalLong.empty();
+    return parseNumber(PAGE_NAME, name);
   }
 
   public static String formatLogId(long logId) {
@@ -100,6 +99,18 @@ public final class ObjectNames {
 
   public static String getRunName(long logId, long runId) {
     return getRunPrefix(logId) + runId;
+  }
+
+  /** Returns the id in a name from {@link #getRunName}, or nothing for any other name. */
+  public static OptionalLong parseRunId(String name) {
+    return parseNumber(RUN_NAME, name);
+  }
+
+  private static OptionalLong parseNumber(Pattern pattern, String name) {
+    Matcher matcher = pattern.matcher(name);
+    return matcher.matches()
+        ? OptionalLong.of(Long.parseLong(matcher.group(1)))
+        : OptionalLong.empty();
   }
 
   public static String getGenerationName(String replicaName) {

@@ -189,6 +189,7 @@ public final class Owner implements LocalKeys {
     message.getLookupsList().forEach(lookup -> lookups.answerLookup(senderLogId, lookup));
     message.getLocationsList().forEach(lookups::receiveLocations);
     message.getPrefetchHintsList().forEach(prefetches::receiveHint);
+    keys.onMessage(senderLogId, message);
     prefetches.receiveAnswers(senderLogId, message.getAnswersList());
     for (Acquired acquired : message.getAcquiredList()) {
       custody.onAcquired(acquired.getKey(), acquired.getRound());

@@ -134,6 +134,7 @@ class KeyStateModelTest {
     if (hasClears && random.nextInt(25) == 0) {
       mutations.add(Mutation.CLEAR);
       expectedEntries.clear();
+      expectedRequests.replaceAll(request -> request.hideErasedResult(Long.MAX_VALUE));
     }
     for (int count = random.nextInt(random.nextInt(10) == 0 ? 60 : 4); count > 0; count--) {
       String name = selectName();

@@ -211,10 +211,10 @@ class PagedStateStoreTest {
     assertThat(state.scan("", null, Direction.ASCENDING, 1, new PagePins())).isEmpty();
     assertThat(fixture.getCounter(READS)).isEqualTo(readCount);
     assertThat(state.encodeDelta(state.getVersion() - 1).getSerializedSize()).isLessThan(20);
-    assertThat(state.hasClearedPages()).isTrue();
+    assertThat(state.advanceErasure(2)).isEqualTo(new KeyState.SaveCheckpoint());
     fixture.saveCheckpoint(state, 2);
     fixture.runUntilIdle();
-    assertThat(state.hasClearedPages()).isFalse();
+    assertThat(state.advanceErasure(2)).isInstanceOf(KeyState.PurgeLogs.class);
     assertThat(fixture.objects).isEmpty();
   }
 

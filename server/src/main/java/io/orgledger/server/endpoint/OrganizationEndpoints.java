@@ -7,8 +7,9 @@ import io.orgledger.server.http.Exchange;
 import io.orgledger.server.http.JsonWriter;
 import io.orgledger.server.http.Router;
 import io.orgledger.server.http.Router.Access;
+import io.orgledger.server.json.OrganizationJson;
 
-/** Erasing, pausing and resuming an organization. */
+/** The operations on an organization as a whole. */
 record OrganizationEndpoints(OwnerCalls owner) {
   private static final String ORG = "/v1/orgs/{org}";
 
@@ -23,6 +24,21 @@ record OrganizationEndpoints(OwnerCalls owner) {
                 Empty.INSTANCE,
                 OrganizationEndpoints::putPaused));
     router.addRoute("DELETE", ORG, Access.ADMIN_TOKEN, this::eraseOrganization);
+    router.addRoute(
+        "GET",
+        ORG + "/erasure",
+        exchange ->
+            owner.runQuery(
+                exchange, Organizations.GET_ERASURE, Empty.INSTANCE, OrganizationJson::putErasure));
+    router.addRoute(
+        "GET",
+        ORG + "/id-collisions",
+        exchange ->
+            owner.runQuery(
+                exchange,
+                Organizations.GET_ID_COLLISIONS,
+                Empty.INSTANCE,
+                OrganizationJson::putCollisions));
     router.addRoute("POST", ORG + "/pause", exchange -> runCommand(exchange, Organizations.PAUSE));
     router.addRoute(
         "POST", ORG + "/resume", exchange -> runCommand(exchange, Organizations.RESUME));

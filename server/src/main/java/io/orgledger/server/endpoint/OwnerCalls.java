@@ -98,6 +98,10 @@ final class OwnerCalls {
           if (result.replayed()) {
             exchange.putHeader("idempotent-replayed", "true");
           }
+          if (result.isSaved() && result.errorCode().equals(ErrorCodes.ERASED)) {
+            outcome.sendProblem(410, ErrorCodes.ERASED, result.errorMessage());
+            return;
+          }
           switch (result.status()) {
             case SAVED, DUPLICATE ->
                 outcome.sendValue(successStatus, result.requireValue(), putMembers);

@@ -18,6 +18,7 @@ import io.orgledger.testkit.simulation.Machine;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.model.Action;
+import io.orgledger.testkit.simulation.model.ErasureCheck;
 import io.orgledger.testkit.simulation.model.ReferenceModel;
 import io.orgledger.testkit.simulation.model.SimulatedApplication;
 import io.orgledger.testkit.simulation.model.StoreAudit;
@@ -45,6 +46,7 @@ public final class SimulatedCluster {
   private final ClusterSettings settings;
   private final StoreAudit audit;
   private final ReferenceModel model;
+  private final ErasureCheck erasures;
   private final SimulatedApplication application;
   private final SimulatedProcess readerProcess;
   private final SimulatedReader reader;
@@ -67,6 +69,8 @@ public final class SimulatedCluster {
     audit = new StoreAudit(world.getStore().getObjects());
     world.getStore().addObserver(audit);
     model = new ReferenceModel(audit);
+    erasures = new ErasureCheck(world.getStore().getObjects(), audit, model);
+    world.getStore().addObserver(erasures);
     application = new SimulatedApplication(model);
     readerProcess = world.startProcess(READER_ADDRESS);
     reader =
@@ -88,6 +92,10 @@ public final class SimulatedCluster {
 
   public ReferenceModel getModel() {
     return model;
+  }
+
+  public ErasureCheck getErasures() {
+    return erasures;
   }
 
   public SimulatedProcess getReaderProcess() {

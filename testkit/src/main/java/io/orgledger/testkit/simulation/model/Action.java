@@ -45,7 +45,12 @@ public record Action(Kind kind, long id, long attemptId, int index, int amount) 
   }
 
   byte[] createValue() {
-    byte[] value = new byte[amount];
+    return createValue(amount);
+  }
+
+  /** Returns the first {@code byteCount} bytes of the value. */
+  byte[] createValue(int byteCount) {
+    byte[] value = new byte[byteCount];
     new SplittableRandom(id).nextBytes(value);
     return value;
   }

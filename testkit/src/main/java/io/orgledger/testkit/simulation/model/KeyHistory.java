@@ -1,13 +1,18 @@
 package io.orgledger.testkit.simulation.model;
 
 import static io.orgledger.testkit.simulation.model.Violation.check;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +27,12 @@ final class KeyHistory {
   private final Set<Long> refusedAttemptIds = new HashSet<>();
   private final Map<Long, Long> rejectionVersionsById = new HashMap<>();
   private final Map<Long, Long> rejectedIdsByVersion = new HashMap<>();
+
+  /** The action ids of answers without a result, by version, until the saved path gets there. */
+  private final NavigableMap<Long, Long> erasedAnswers = new TreeMap<>();
+
   private Execution lastSaved;
+  private long savedErasureVersion;
 
   /** One run of the command; the root of the tree has no action. */
   static final class Execution {
@@ -48,6 +58,10 @@ final class KeyHistory {
       this.version = version;
       this.state = state;
       maxObservedVersion = version;
+    }
+
+    boolean isErasure() {
+      return action != null && action.kind() == Action.Kind.ERASE;
     }
   }
 
@@ -120,6 +134,69 @@ final class KeyHistory {
         version);
   }
 
+  /** Returns the version of the latest erasure that an observation has shown to be saved. */
+  long getSavedErasureVersion() {
+    return savedErasureVersion;
+  }
+
+  /** Checks the answer that {@code action} has {@code version}, whose result is erased. */
+  void addErasedAnswer(Action action, boolean rejected, long version, long savedVersion) {
+    check(
+        executionsByDigest.values().stream()
+            .anyMatch(
+                node -> node.isErasure() && node.version > version && node.version <= savedVersion),
+        "erasure: key=%s: the result of version %d is erased, but no erasure up to version %d is",
+        key,
+        version,
+        savedVersion);
+    if (rejected) {
+      addRejection(action, version);
+    } else {
+      erasedAnswers.put(version, action.id());
+      checkErasedAnswers();
+    }
+  }
+
+  private void checkErasedAnswers() {
+    Map<Long, Long> answers = erasedAnswers.headMap(lastSaved.version, true);
+    answers.forEach(
+        (version, actionId) -> {
+          Execution saved = savedRequestsById.get(actionId);
+          check(
+              saved != null && saved.version == version,
+              "promise 6: key=%s: action %d is answered with version %d, which did not apply it",
+              key,
+              actionId,
+              version);
+        });
+    answers.clear();
+  }
+
+  /**
+   * Returns the first eight bytes of the values, results and messages that only executions below
+   * {@code version} have produced.
+   */
+  Set<Long> listContentBefore(long version) {
+    Set<Long> earlier = new HashSet<>();
+    Set<Long> later = new HashSet<>();
+    executionsByDigest.forEach(
+        (digest, node) -> {
+          if (node.action != null) {
+            Set<Long> markers = node.version < version ? earlier : later;
+            markers.add(digest);
+            markers.add(
+                ByteBuffer.wrap(
+                        HexFormat.of().toHexDigits(digest).substring(0, 8).getBytes(US_ASCII))
+                    .getLong());
+            if (node.action.kind() == Action.Kind.PUT && node.action.amount() >= Long.BYTES) {
+              markers.add(ByteBuffer.wrap(node.action.createValue(Long.BYTES)).getLong());
+            }
+          }
+        });
+    earlier.removeAll(later);
+    return earlier;
+  }
+
   boolean hasPendingJobs() {
     return lastSaved.state != null && lastSaved.state.hasPendingJobs();
   }
@@ -138,7 +215,11 @@ final class KeyHistory {
       checkExecution(node);
       lastSaved.savedChild = node;
       lastSaved = node;
+      if (node.isErasure()) {
+        savedErasureVersion = node.version;
+      }
     }
+    checkErasedAnswers();
   }
 
   private void checkExecution(Execution node) {

@@ -27,7 +27,18 @@ public final class ReferenceModel {
   public Consumer<Response> startWrite(String key, Action action) {
     long minVersion =
         startVersionsById.computeIfAbsent(action.id(), id -> audit.getSavedVersion(key));
+    long erasedVersion = getSavedErasureVersion(key);
     return response -> {
+      if (response.getErrorCode().equals(ErrorCodes.ERASED)) {
+        checkErasedAnswer(key, action, response);
+        return;
+      }
+      check(
+          response.getStatus() != Status.STATUS_DUPLICATE || response.getVersion() >= erasedVersion,
+          "erasure: key=%s: %s got its result after the erasure at version %d",
+          key,
+          action,
+          erasedVersion);
       switch (response.getStatus()) {
         case STATUS_SAVED, STATUS_DUPLICATE -> checkSavedWrite(key, action, response);
         case STATUS_REJECTED -> checkRejection(key, action, response, minVersion);
@@ -81,6 +92,18 @@ public final class ReferenceModel {
   /** Returns whether the latest observed state has a timer or an outbox entry. */
   public boolean hasPendingJobs(String key) {
     return getHistory(key).hasPendingJobs();
+  }
+
+  /** Returns the version of the latest erasure that has been observed, or 0. */
+  public long getSavedErasureVersion(String key) {
+    return getHistory(key).getSavedErasureVersion();
+  }
+
+  private void checkErasedAnswer(String key, Action action, Response response) {
+    check(response.getResult().isEmpty(), "erasure: key=%s: %s got %s", key, action, response);
+    getHistory(key)
+        .addErasedAnswer(
+            action, response.getRejected(), response.getVersion(), audit.getSavedVersion(key));
   }
 
   KeyHistory getHistory(String key) {

@@ -34,6 +34,7 @@ final class LivenessCheck {
 
   private static final Duration TIME_PER_JOB = Duration.ofMillis(250);
   private static final Duration CLEANUP_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration ERASURE_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
   /** Stays below the smallest limit on pending requests that a run can draw. */
@@ -71,6 +72,7 @@ final class LivenessCheck {
     if (cluster.getLiveReplicas().isEmpty()) {
       processes.startNewReplica();
     }
+    long lastFaultNanos = world.getNanos();
     world.runFor(STABLE_PERIOD);
     cluster.getLiveReplicas().forEach(SimulatedReplica::checkCallsAnswered);
     // A write would wake a key whose timer is orphaned, so keys with jobs get theirs afterwards.
@@ -89,6 +91,9 @@ final class LivenessCheck {
           "promise 7: key=%s has a job, but no due time in the store",
           key);
     }
+    waitUntilResolved(
+        () -> cluster.getErasures().findPendingErasure(keys),
+        ERASURE_TIMEOUT.minusNanos(world.getNanos() - lastFaultNanos));
     waitUntilResolved(this::findMisplacedKey, CLEANUP_TIMEOUT);
     GarbageCheck garbage = new GarbageCheck(cluster);
     waitUntilResolved(garbage::findLogGarbage, CLEANUP_TIMEOUT);

@@ -1,0 +1,48 @@
+package io.orgledger.internal.execution;
+
+import io.orgledger.api.Erasure;
+import io.orgledger.api.IdCollisions;
+import io.orgledger.api.RequestId;
+import io.orgledger.internal.proto.CollisionSearch;
+import io.orgledger.internal.proto.ErasureMark;
+import io.orgledger.internal.state.KeyState;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/** Converts what a key's head records besides entries to the public types. */
+final class KeyMetadata {
+  private KeyMetadata() {}
+
+  static @Nullable Erasure findErasure(KeyState state) {
+    ErasureMark started = state.getErasure();
+    ErasureMark completed = state.getCompletedErasure();
+    if (started.getVersion() == 0) {
+      return null;
+    }
+    return new Erasure(
+        started.getVersion(),
+        Instant.ofEpochMilli(started.getTimeMillis()),
+        completed.getVersion() == started.getVersion()
+            ? Instant.ofEpochMilli(completed.getTimeMillis())
+            : null);
+  }
+
+  static IdCollisions getIdCollisions(KeyState state) {
+    CollisionSearch search = state.getCollisions();
+    return new IdCollisions(
+        search.getCount(),
+        search.getSearchedVersion(),
+        search.getLatestList().stream().map(KeyMetadata::decodeCollision).toList());
+  }
+
+  private static IdCollisions.Collision decodeCollision(CollisionSearch.Collision stored) {
+    return new IdCollisions.Collision(
+        new RequestId(stored.getIdHigh(), stored.getIdLow(), stored.getFirstTimestampMillis()),
+        stored.getFirstVersion(),
+        new RequestId(
+            stored.getIdHigh(),
+            stored.getIdLow(),
+            stored.hasTimestampMillis() ? stored.getTimestampMillis() : null),
+        stored.getVersion());
+  }
+}

@@ -1,0 +1,134 @@
+package io.orgledger.internal.key;
+
+import io.orgledger.internal.base.Lifetime;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.proto.PurgeRequest;
+import io.orgledger.internal.state.KeyState;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives the erasures of the held keys to completion, whether or not the keys get further writes. A
+ * pending erasure is part of the key's saved state, so the next holder continues it. See
+ * journal/erasure.md.
+ */
+final class Eraser {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Eraser.class);
+
+  /** Bounds the size of the message that every replica gets. */
+  private static final int MAX_PURGED_KEY_COUNT = 1024;
+
+  private final Checkpointer checkpointer;
+  private final FleetPurger purger;
+  private final Metrics.Counter completionCount;
+  private final Map<HeldKey, Entry> entries = new LinkedHashMap<>();
+  private boolean purging;
+
+  /** A key's state, which is not unloaded before its erasure is complete, and what was logged. */
+  private static final class Entry {
+    final KeyState state;
+    long startedVersion;
+    long completedVersion;
+
+    Entry(KeyState state) {
+      this.state = state;
+      completedVersion = state.getCompletedErasure().getVersion();
+      startedVersion = completedVersion;
+    }
+  }
+
+  Eraser(Lifetime lifetime, Checkpointer checkpointer, FleetPurger purger, Metrics metrics) {
+    this.checkpointer = checkpointer;
+    this.purger = purger;
+    completionCount = metrics.getCounter("erasures_completed_total");
+    metrics.setGauge("erasures_pending", () -> lifetime.isActive() ? entries.size() : 0);
+  }
+
+  /** Starts work on the key's erasure, after a takeover or a write. */
+  void updateKey(HeldKey held) {
+    KeyState state = held.getListing().getState();
+    if (state != null && state.isErasurePending()) {
+      trackErasure(held, state);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A reload replaces the state.
+  private void trackErasure(HeldKey held, KeyState state) {
+    Entry entry = entries.get(held);
+    if (entry == null || entry.state != state) {
+      removeKey(held);
+      entry = new Entry(state);
+      entries.put(held, entry);
+    }
+    long version = state.getErasure().getVersion();
+    if (version > entry.startedVersion) {
+      entry.startedVersion = version;
+      held.getListing()
+          .whenSaved(
+              version,
+              () ->
+                  LOGGER.info(
+                      "key {}: erasing everything before version {}", held.getKey(), version));
+    }
+  }
+
+  void removeKey(HeldKey held) {
+    Entry entry = entries.remove(held);
+    if (entry != null) {
+      reportCompletion(held, entry);
+    }
+  }
+
+  private void reportCompletion(HeldKey held, Entry entry) {
+    long version = entry.state.getCompletedErasure().getVersion();
+    if (version > entry.completedVersion) {
+      entry.completedVersion = version;
+      completionCount.increment();
+      LOGGER.info("key {}: erasure complete before version {}", held.getKey(), version);
+    }
+  }
+
+  void runTick() {
+    entries.forEach(this::reportCompletion);
+    entries.values().removeIf(entry -> !entry.state.isErasurePending());
+    Map<String, KeyState.PurgeLogs> purges = new LinkedHashMap<>();
+    List<HeldKey> checkpoints = new ArrayList<>();
+    entries.forEach(
+        (held, entry) -> {
+          if (held.isReleaseRequested()) {
+            return;
+          }
+          KeyState.ErasureStep step = entry.state.advanceErasure(held.getRound());
+          if (step instanceof KeyState.SaveCheckpoint && !held.isCheckpointing()) {
+            checkpoints.add(held);
+          } else if (step instanceof KeyState.PurgeLogs purge
+              && !purging
+              && purges.size() < MAX_PURGED_KEY_COUNT) {
+            purges.put(held.getKey(), purge);
+          }
+        });
+    checkpoints.forEach(checkpointer::forceCheckpoint);
+    if (!purges.isEmpty()) {
+      purgeLogs(purges);
+    }
+  }
+
+  private void purgeLogs(Map<String, KeyState.PurgeLogs> purges) {
+    purging = true;
+    List<PurgeRequest.Key> keys = new ArrayList<>();
+    purges.forEach(
+        (key, purge) ->
+            keys.add(
+                PurgeRequest.Key.newBuilder().setKey(key).setVersion(purge.version()).build()));
+    purger.purgeLogs(
+        keys,
+        () -> {
+          purging = false;
+          purges.values().forEach(purge -> purge.onPurged().run());
+        });
+  }
+}

@@ -1,0 +1,156 @@
+package io.orgledger.internal.key;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.log.LogWriter;
+import io.orgledger.internal.membership.MemberCodec;
+import io.orgledger.internal.proto.OwnershipMessage;
+import io.orgledger.internal.proto.PurgeRequest;
+import io.orgledger.internal.routing.PeerOutbox;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.StoreClient;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has every log delete its records of erased writes, and does so for other replicas. Any log that
+ * ever held a key may have such records, and views can be incomplete, so the logs come from a
+ * listing of the members. An open log confirms its purge. A sealed log is done when its member
+ * object is gone, which happens after its runs are deleted.
+ */
+final class FleetPurger {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FleetPurger.class);
+  private static final long RETRY_NANOS = SECONDS.toNanos(2);
+  private static final int RETRIES_PER_WARNING = 30;
+
+  private final Scheduler scheduler;
+  private final LogWriter log;
+  private final StoreClient store;
+  private final PeerOutbox outbox;
+
+  /** The id of the request that this log is working on, for each requesting log. */
+  private final Map<Long, Long> servedPurgeIds = new HashMap<>();
+
+  private @Nullable Purge purge;
+
+  private record Purge(PurgeRequest request, Set<Long> remainingLogIds, Runnable onPurged) {}
+
+  FleetPurger(Scheduler scheduler, LogWriter log, StoreClient store, PeerOutbox outbox) {
+    this.scheduler = scheduler;
+    this.log = log;
+    this.store = store;
+    this.outbox = outbox;
+  }
+
+  /** Runs {@code onPurged} once no log has a write below the versions. One call at a time. */
+  void purgeLogs(List<PurgeRequest.Key> keys, Runnable onPurged) {
+    PurgeRequest request =
+        PurgeRequest.newBuilder()
+            .setPurgeId(scheduler.getRandom().nextLong())
+            .addAllKeys(keys)
+            .build();
+    listLogs(
+        logIds -> {
+          purge = new Purge(request, logIds, onPurged);
+          sendRequests(purge, 1);
+          purgeOwnLog(request, () -> receiveCompletion(log.getLogId(), request.getPurgeId()));
+        });
+  }
+
+  private void listLogs(Consumer<Set<Long>> callback) {
+    store.listAll(
+        ObjectNames.MEMBER_PREFIX,
+        names -> {
+          Set<Long> logIds = new TreeSet<>(Set.of(log.getLogId()));
+          for (String name : names) {
+            try {
+              logIds.add(MemberCodec.parseObjectName(name).logId());
+            } catch (CorruptObjectException e) {
+              LOGGER.debug("not a member object: {}", e.getMessage());
+            }
+          }
+          callback.accept(logIds);
+        });
+  }
+
+  private void sendRequests(Purge running, int attempt) {
+    Set<Long> remainingLogIds = running.remainingLogIds();
+    if (attempt % RETRIES_PER_WARNING == 0) {
+      LOGGER.warn(
+          "the erasure of {} keys is waiting for the logs {}",
+          running.request().getKeysCount(),
+          remainingLogIds.stream().map(ObjectNames::formatLogId).toList());
+    }
+    for (long logId : remainingLogIds) {
+      if (logId != log.getLogId()) {
+        outbox
+            .getMessage(logId, running.request().getSerializedSize())
+            .addPurgeRequests(running.request());
+      }
+    }
+    scheduler.schedule(RETRY_NANOS, log.getLifetime().bindTask(() -> retry(running, attempt + 1)));
+  }
+
+  private void retry(Purge running, int attempt) {
+    if (running.remainingLogIds().isEmpty()) {
+      return;
+    }
+    listLogs(
+        logIds -> {
+          if (running.remainingLogIds().retainAll(logIds)) {
+            finishIfComplete(running);
+          }
+          if (!running.remainingLogIds().isEmpty()) {
+            sendRequests(running, attempt);
+          }
+        });
+  }
+
+  void onMessage(long senderLogId, OwnershipMessage message) {
+    message.getPurgeRequestsList().forEach(request -> receiveRequest(senderLogId, request));
+    message.getCompletedPurgeIdsList().forEach(id -> receiveCompletion(senderLogId, id));
+  }
+
+  private void receiveRequest(long senderLogId, PurgeRequest request) {
+    Long purgeId = request.getPurgeId();
+    if (!purgeId.equals(servedPurgeIds.put(senderLogId, purgeId))) {
+      purgeOwnLog(
+          request,
+          () -> {
+            servedPurgeIds.remove(senderLogId, purgeId);
+            outbox.getMessage(senderLogId, 0).addCompletedPurgeIds(purgeId);
+          });
+    }
+  }
+
+  private void purgeOwnLog(PurgeRequest request, Runnable onPurged) {
+    Map<String, Long> versionsByKey = new HashMap<>();
+    request.getKeysList().forEach(key -> versionsByKey.put(key.getKey(), key.getVersion()));
+    log.purgeRecords(versionsByKey, onPurged);
+  }
+
+  private void receiveCompletion(long logId, long purgeId) {
+    Purge running = purge;
+    if (running != null
+        && running.request().getPurgeId() == purgeId
+        && running.remainingLogIds().remove(logId)) {
+      finishIfComplete(running);
+    }
+  }
+
+  private void finishIfComplete(Purge running) {
+    if (running.remainingLogIds().isEmpty()) {
+      purge = null;
+      running.onPurged().run();
+    }
+  }
+}

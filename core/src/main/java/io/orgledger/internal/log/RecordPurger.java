@@ -1,0 +1,128 @@
+package io.orgledger.internal.log;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.base.Lifetime;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.proto.LogState;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.ObjectStore.GetResult;
+import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.store.StoreScheduler;
+import io.orgledger.internal.store.StoreScheduler.Priority;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Deletes the records of erased writes from this replica's log: it has the batches and runs with
+ * such records rewritten, commits a root without them, and deletes every run that no later root can
+ * reference. Requests that arrive during one pass share the next.
+ */
+final class RecordPurger {
+  private static final long POLL_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Lets the puts end that were in flight when the log was closed. */
+  private static final long CLOSED_LOG_DELAY_NANOS = SECONDS.toNanos(10);
+
+  private final long logId;
+  private final Scheduler scheduler;
+  private final Lifetime lifetime;
+  private final StoreClient store;
+  private final StoreClient storeAfterClose;
+  private final RunSet runSet;
+  private final Consumer<Runnable> commitRoot;
+  private Map<String, Long> queuedVersions = new HashMap<>();
+  private List<Runnable> queuedCallbacks = new ArrayList<>();
+  private boolean running;
+
+  RecordPurger(
+      long logId,
+      Scheduler scheduler,
+      StoreScheduler stores,
+      Lifetime lifetime,
+      RunSet runSet,
+      Consumer<Runnable> commitRoot) {
+    this.logId = logId;
+    this.scheduler = scheduler;
+    this.lifetime = lifetime;
+    this.runSet = runSet;
+    this.commitRoot = commitRoot;
+    store = stores.createClient(Priority.BACKGROUND, lifetime);
+    storeAfterClose = stores.createClient(Priority.BACKGROUND, new Lifetime());
+  }
+
+  void purgeRecords(Map<String, Long> versionsByKey, Runnable onPurged) {
+    versionsByKey.forEach((key, version) -> queuedVersions.merge(key, version, Math::max));
+    queuedCallbacks.add(onPurged);
+    startPass();
+  }
+
+  private void startPass() {
+    if (running || queuedCallbacks.isEmpty()) {
+      return;
+    }
+    running = true;
+    ErasedWrites erased = new ErasedWrites(queuedVersions);
+    List<Runnable> callbacks = queuedCallbacks;
+    queuedVersions = new HashMap<>();
+    queuedCallbacks = new ArrayList<>();
+    rewriteRecords(
+        erased,
+        lifetime.bindTask(
+            () -> {
+              running = false;
+              callbacks.forEach(Runnable::run);
+              startPass();
+            }));
+  }
+
+  private void rewriteRecords(ErasedWrites erased, Runnable onPurged) {
+    if (runSet.rewriteErasedRecords(erased)) {
+      scheduler.schedule(POLL_NANOS, lifetime.bindTask(() -> rewriteRecords(erased, onPurged)));
+    } else {
+      Predicate<String> isObsolete = runSet.matchObsoleteRuns();
+      commitRoot.accept(() -> deleteRuns(store, isObsolete, onPurged));
+    }
+  }
+
+  private void deleteRuns(StoreClient client, Predicate<String> filter, Runnable onDeleted) {
+    client.listAll(
+        ObjectNames.getRunPrefix(logId),
+        names -> client.deleteAll(names.stream().filter(filter).toList(), onDeleted));
+  }
+
+  /**
+   * Deletes the runs that this replica stored after its log was retired, as it can after a pause.
+   * Nobody else looks for them, and they may have writes that have since been erased.
+   */
+  void collectAfterClose() {
+    scheduler.schedule(
+        CLOSED_LOG_DELAY_NANOS,
+        () ->
+            storeAfterClose.get(
+                GetRequest.of(ObjectNames.getRootName(logId)),
+                result -> {
+                  if (isRetired(result)) {
+                    deleteRuns(storeAfterClose, name -> true, () -> {});
+                  }
+                }));
+  }
+
+  private boolean isRetired(GetResult result) {
+    try {
+      return result instanceof Found found
+          && ObjectFormat.decodeRoot(logId, found.body()).getState() == LogState.LOG_STATE_RETIRED;
+    } catch (CorruptObjectException e) {
+      return false;
+    }
+  }
+}
