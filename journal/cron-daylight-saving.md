@@ -7,8 +7,8 @@ not produce two. A job that runs every few minutes should instead keep its inter
 
 ## Choice
 
-cron-utils parses expressions and matches local times, always in UTC. `CronSchedule` maps those to instants
-with `ZoneRules`, by the two rules of Vixie cron that `docs/http.md` states. Passing it a zoned time was not
+`CronPattern` matches local times; cron-utils did until it was replaced (below). `CronSchedule` maps those to instants
+with `ZoneRules`, by the two rules of Vixie cron that `docs/jobs.md` states. Passing it a zoned time was not
 tried: the billing rule should not depend on how a library version treats a transition.
 
 ## What checking cron-utils 9.2.1 found
@@ -24,7 +24,12 @@ tried: the billing rule should not depend on how a library version treats a tran
 - For an impossible date such as `0 0 31 2 *` it searched for 23 ms, in a cold JVM. The HTTP layer therefore
   validates a schedule before it reaches the protocol thread.
 
-## Catching up
+## Replacing cron-utils
 
-The job stores its scheduled time, apart from its timer's due time. After a missed run the next timer is set
-100 ms ahead, so one job catches up at ten runs a second, and each run keeps its own scheduled time.
+Billing on a month's last day needs `L`. With `L`, `W` and `#` turned on, cron-utils ignored the `L` of `1,L`, ran `28W` on
+Sunday, 28 February 2027, ran `1W,15W` on Saturdays, threw for `30W` in February, and read `5L` in the day of month as `L`.
+Computing those days beside the library would have left it only the ranges, so `CronField` and `CronPattern` replace it. They
+also tell whether two spellings are equivalent, which edits need (job-edits.md).
+
+Stored expressions must keep their meaning. Of 1.5 million random token sequences in one field, cron-utils accepted 3,901
+distinct ones. The first parser refused 822 of them, such as `+5` and `*/5/`. The final one gives the same 70 next runs for all.
