@@ -304,6 +304,7 @@
       <!-- Off by default, so that the main build does not download Spring Boot. -->
       <id>examples</id>
       <modules>
+        <module>examples/postgresql</module>
         <module>examples/spring-boot</module>
       </modules>
     </profile>
