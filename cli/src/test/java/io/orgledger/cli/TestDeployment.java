@@ -8,6 +8,7 @@ import io.orgledger.api.StoreLocation;
 import io.orgledger.emulator.Emulator;
 import io.orgledger.emulator.EmulatorOptions;
 import io.orgledger.ledger.Ledger;
+import io.orgledger.ledger.webhook.WebhookHandler;
 import io.orgledger.server.LedgerServer;
 import io.orgledger.server.ServerSettings;
 import java.io.IOException;
@@ -65,11 +66,15 @@ final class TestDeployment implements AutoCloseable {
   }
 
   void startReplica() {
+    startReplica(WebhookHandler.UNCONFIGURED);
+  }
+
+  void startReplica(WebhookHandler webhooks) {
     replica =
         Replica.newBuilder()
             .setName("a")
             .setStore(getLocation())
-            .addApplication(Ledger.newApplication())
+            .addApplication(Ledger.newApplication(webhooks))
             .build();
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     server =

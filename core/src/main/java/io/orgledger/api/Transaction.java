@@ -83,6 +83,13 @@ public interface Transaction extends StateView {
   @Nullable Timer getFiredTimer();
 
   /**
+   * Returns whether an export was ever imported into this cluster. If so, the exported cluster may
+   * have run this command with another outcome, and delivered its messages, even for a key that the
+   * export lacks. False within an import.
+   */
+  boolean isRestored();
+
+  /**
    * Adds an outbox entry. Once this write is saved, {@code message} is delivered to the outbox's
    * handler at least once.
    *

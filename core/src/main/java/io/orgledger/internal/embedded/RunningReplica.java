@@ -26,6 +26,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -87,14 +88,15 @@ final class RunningReplica implements Engine.Listener {
       MembershipSettings membership =
           MembershipSettings.of(settings.name(), adapters.address())
               .withMaxViewDelayNanos(settings.maxViewDelay().toNanos());
+      LongSupplier firstRound = adapters.firstRound();
       engine =
           factory.createEngine(
               factory.createMembership(membership),
               settings.application(),
               callbackExecutor,
-              settings.execution(),
+              settings.execution().withRestored(() -> firstRound.getAsLong() != 0),
               settings.engine());
-      engine.setFirstRound(adapters.firstRound());
+      engine.setFirstRound(firstRound);
       pausedImports = new PausedImportMonitor(adapters.scheduler(), adapters.store(), metrics);
     } catch (RuntimeException e) {
       loop.close();

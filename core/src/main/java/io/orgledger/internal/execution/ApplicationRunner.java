@@ -19,6 +19,7 @@ import io.orgledger.internal.state.PageMissException;
 import io.orgledger.internal.state.PagePins;
 import io.orgledger.internal.state.RequestLookup;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ public final class ApplicationRunner implements OperationRunner {
   private static final int SUBMISSIONS_HEAP_DIVISOR = 64;
 
   private final Scheduler scheduler;
+  private final BooleanSupplier isRestored;
   private final OperationTable<StateTransaction> commands;
   private final OperationTable<StateReader> queries;
   private final RenamedCommands renamedCommands;
@@ -57,6 +59,7 @@ public final class ApplicationRunner implements OperationRunner {
       Executor handlerExecutor,
       ExecutionSettings settings) {
     this.scheduler = scheduler;
+    isRestored = settings.isRestored();
     commands = new OperationTable<>(scheduler, metrics, settings.slowCommandNanos());
     queries = new OperationTable<>(scheduler, metrics, settings.slowCommandNanos());
     timers = new TimerRunner(commands, metrics);
@@ -109,7 +112,8 @@ public final class ApplicationRunner implements OperationRunner {
     try {
       lookup = state.findRequest(request, nowMillis, pins);
     } catch (PageMissException e) {
-      recordCommandMisses(new StateTransaction(key, state, pins, nowMillis), request, pins);
+      recordCommandMisses(
+          new StateTransaction(key, state, pins, nowMillis, isRestored), request, pins);
       return PAGE_MISS;
     }
     if (lookup instanceof RequestLookup.Conflict) {
@@ -141,7 +145,11 @@ public final class ApplicationRunner implements OperationRunner {
     return command == null
         ? createUnsupported(round, state, request)
         : applyRequest(
-            command, new StateTransaction(key, state, pins, nowMillis), round, request, pins);
+            command,
+            new StateTransaction(key, state, pins, nowMillis, isRestored),
+            round,
+            request,
+            pins);
   }
 
   /** Matches an id that was imported without its content, or saved under another command name. */
@@ -234,7 +242,7 @@ public final class ApplicationRunner implements OperationRunner {
 
   private Outcome fireEarliest(String key, long round, KeyState state, PagePins pins) {
     long nowMillis = scheduler.getWallMillis();
-    var transaction = new StateTransaction(key, state, pins, nowMillis);
+    var transaction = new StateTransaction(key, state, pins, nowMillis, isRestored);
     if (Delays.restartLatestDelay(transaction)) {
       return createAnswer(Status.STATUS_SAVED, round, state.getVersion(), ByteString.EMPTY);
     }

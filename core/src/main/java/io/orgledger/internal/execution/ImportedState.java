@@ -57,7 +57,7 @@ public final class ImportedState extends StateTransaction implements ImportTrans
   }
 
   public ImportedState(String key, KeyState emptyState, long nowMillis) {
-    super(key, emptyState, new PagePins(), nowMillis);
+    super(key, emptyState, new PagePins(), nowMillis, () -> false);
   }
 
   @Override

@@ -21,15 +21,24 @@ import io.orgledger.internal.state.PagePins;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a command. Its changes stay in the overlay until the caller applies them. */
 class StateTransaction extends StateReader implements Transaction {
+  private final BooleanSupplier isRestored;
   private @Nullable Timer firedTimer;
   private boolean dueTimeChanged;
 
-  StateTransaction(String key, KeyState state, PagePins pins, long nowMillis) {
+  StateTransaction(
+      String key, KeyState state, PagePins pins, long nowMillis, BooleanSupplier isRestored) {
     super(key, state, pins, nowMillis);
+    this.isRestored = isRestored;
+  }
+
+  @Override
+  public boolean isRestored() {
+    return isRestored.getAsBoolean();
   }
 
   @Override

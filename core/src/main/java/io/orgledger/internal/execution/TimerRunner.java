@@ -67,7 +67,12 @@ final class TimerRunner {
             command == null ? MAX_UNSUPPORTED_BACKOFF_MILLIS : MAX_FAILURE_BACKOFF_MILLIS);
     // A new transaction, so that the changes of the failed command are dropped.
     var postponement =
-        new StateTransaction(transaction.getKey(), transaction.state, pins, transaction.nowMillis);
+        new StateTransaction(
+            transaction.getKey(),
+            transaction.state,
+            pins,
+            transaction.nowMillis,
+            transaction::isRestored);
     postponement.setStoredTimer(
         id,
         timer.toBuilder()

@@ -184,7 +184,10 @@ public final class Invoices {
     }
     long number = transaction.add(EntryNames.LAST_INVOICE_NUMBER, 1);
     transaction.put(EntryNames.ofInvoiceId(request.getId()), Codec.LONG, number);
-    Invoice.Builder invoice = InvoiceDraft.buildInvoice(transaction, request).setNumber(number);
+    Invoice.Builder invoice =
+        InvoiceDraft.buildInvoice(transaction, request)
+            .setNumber(number)
+            .setRequiresAmount(transaction.isRestored());
     return request.getCollect() && InvoiceCollection.isCollectable(invoice)
         ? InvoiceCollection.startCollection(transaction, invoice)
         : putInvoice(transaction, invoice);

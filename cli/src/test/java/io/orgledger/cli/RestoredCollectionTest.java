@@ -1,0 +1,172 @@
+package io.orgledger.cli;
+
+import static io.orgledger.cli.TestDeployment.expectJson;
+import static io.orgledger.cli.TestDeployment.waitUntil;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.api.Empty;
+import io.orgledger.api.Outbox.Delivery;
+import io.orgledger.ledger.proto.CollectionAnswer;
+import io.orgledger.ledger.proto.CollectionResult;
+import io.orgledger.ledger.proto.Webhook;
+import io.orgledger.ledger.webhook.WebhookHandler;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Work that ran after an export, and runs again in the cluster that is restored from it. */
+@Timeout(120)
+class RestoredCollectionTest {
+  private static final String ORG = "/v1/orgs/acme";
+  private static final String INVOICE =
+      "{'id':'x','currency':'USD','lines':[{'amount':5}],'collect':%b}";
+
+  private final Provider provider = new Provider();
+  private final Instant eventTime = Instant.now().minusSeconds(7200);
+  private final Instant runTime = eventTime.plusSeconds(3600);
+
+  @TempDir Path directory;
+  private TestDeployment source;
+  private TestDeployment target;
+
+  /** Charges once per webhook id, and repeats its first answer. */
+  private static final class Provider implements WebhookHandler {
+    final Map<String, Long> chargesById = new ConcurrentHashMap<>();
+    final List<String> jobWebhookIds = new CopyOnWriteArrayList<>();
+    volatile boolean statesAmount = true;
+
+    @Override
+    public CompletionStage<CollectionAnswer> collectInvoice(Delivery<Webhook> delivery) {
+      long amount =
+          chargesById.computeIfAbsent(
+              delivery.id(), id -> delivery.message().getInvoice().getTotal());
+      var answer = CollectionAnswer.newBuilder().setResult(CollectionResult.COLLECTION_RESULT_PAID);
+      return completedFuture((statesAmount ? answer.setAmount(amount) : answer).build());
+    }
+
+    @Override
+    public CompletionStage<Empty> sendJobWebhook(Delivery<Webhook> delivery) {
+      jobWebhookIds.add(delivery.id());
+      return completedFuture(Empty.INSTANCE);
+    }
+  }
+
+  @BeforeEach
+  void startSource() throws Exception {
+    source = new TestDeployment(directory.resolve("source"));
+    target = new TestDeployment(directory.resolve("target"));
+    source.startReplica(provider);
+    source.postEvent("other", "e", 1, eventTime);
+  }
+
+  @AfterEach
+  void stopDeployments() throws IOException {
+    source.close();
+    target.close();
+  }
+
+  @Test
+  void repeatsWebhookIdsWhateverTheInvoiceNumberAndThePayload() throws Exception {
+    String job = "{'run_at':'" + runTime + "','action':{'type':'webhook','payload':%d}}";
+    restoreTarget();
+    source.requestJson("POST", ORG + "/invoices", INVOICE.formatted(true));
+    source.requestJson("PUT", ORG + "/jobs/j", job.formatted(1));
+    waitUntilPaid(source, "x");
+
+    // The query only makes the idempotency key differ.
+    target.requestJson("POST", ORG + "/invoices?timeout_ms=9000", "{'id':'y','currency':'USD'}");
+    assertThat(
+            target
+                .requestJson("POST", ORG + "/invoices", INVOICE.formatted(true))
+                .get("number")
+                .asInt())
+        .isEqualTo(2);
+    target.requestJson("PUT", ORG + "/jobs/j", job.formatted(2));
+
+    waitUntilPaid(target, "x");
+    assertThat(provider.chargesById.values()).containsExactly(5L);
+    waitUntil(() -> provider.jobWebhookIds.size() >= 2);
+    assertThat(provider.jobWebhookIds).containsOnly(provider.jobWebhookIds.get(0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void leavesUnpaidAJobInvoiceThatHasAnotherTotalAfterTheRestore(
+      boolean statesAmount, boolean isOrgInBackup) throws Exception {
+    provider.statesAmount = statesAmount;
+    String invoiceId = "j-" + Instant.ofEpochMilli(runTime.toEpochMilli());
+    String job =
+        "{'run_at':'%s','action':{'type':'invoice','currency':'USD','collect':true,'usage':{'unit_prices':{'m':1}}}}"
+            .formatted(runTime);
+    if (isOrgInBackup) {
+      source.postEvent("acme", "first", 700, eventTime);
+    }
+    restoreTarget();
+    source.postEvent("acme", "first", 700, eventTime);
+    source.requestJson("PUT", ORG + "/jobs/j", job);
+    waitUntilPaid(source, invoiceId);
+
+    target.postEvent("acme", "first", 700, eventTime);
+    target.postEvent("acme", "late", 5000, eventTime);
+    target.requestJson("PUT", ORG + "/jobs/j", job);
+
+    waitUntil(
+        () ->
+            target.sendRequest("GET", ORG + "/deliveries", "").contains("amount_mismatch")
+                || getStatus(target, invoiceId).equals("paid"));
+    assertThat(getStatus(target, invoiceId)).isEqualTo("collecting");
+    assertThat(provider.chargesById.values()).containsExactly(700L);
+  }
+
+  @Test
+  void needsNoAmountForAnInvoiceThatIsInTheBackup() throws Exception {
+    provider.statesAmount = false;
+    source.requestJson("POST", ORG + "/invoices", INVOICE.formatted(false));
+    restoreTarget();
+
+    target.requestJson("POST", ORG + "/invoices/x/collect", "");
+
+    waitUntilPaid(target, "x");
+    assertThat(provider.chargesById.values()).containsExactly(5L);
+  }
+
+  @Test
+  void needsNoAmountAfterAMigration() throws Exception {
+    provider.statesAmount = false;
+    expectJson(0, target.importText("{'org':'acme','next_invoice_number':7}"));
+    target.startReplica(provider);
+
+    target.requestJson("POST", ORG + "/invoices", INVOICE.formatted(true));
+
+    waitUntilPaid(target, "x");
+    assertThat(provider.chargesById.values()).containsExactly(5L);
+  }
+
+  private void restoreTarget() throws IOException {
+    String backup = directory.resolve("backup.jsonl").toString();
+    expectJson(0, source.runCommand("export", "--json", backup));
+    expectJson(0, target.runCommand("import", "--json", backup));
+    target.startReplica(provider);
+  }
+
+  private static void waitUntilPaid(TestDeployment deployment, String id) throws Exception {
+    waitUntil(() -> getStatus(deployment, id).equals("paid"));
+  }
+
+  private static String getStatus(TestDeployment deployment, String id) throws Exception {
+    return deployment.requestJson("GET", ORG + "/invoices/" + id, "").get("status").asText();
+  }
+}
