@@ -9,9 +9,11 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,6 +32,8 @@ class ErasureApiTest {
       "{'id':'i','currency':'USD','metadata':{'name':'" + MARKER + "'}}";
   private static final String REJECTED_PATH = ORG + "/invoices/" + MARKER + "/pay";
   private static final Pattern OBJECT_KEY = Pattern.compile("<Key>([^<]+)</Key>");
+  private static final Pattern BASE64_VALUE =
+      Pattern.compile("\"(?:value|result|input|message)\":\"([^\"]*)\"");
   private static final HttpClient HTTP = HttpClient.newHttpClient();
 
   private final Instant eventTime = Instant.now();
@@ -106,5 +110,25 @@ class ErasureApiTest {
     assertRetriesAreErased(source);
     assertThat(source.sendRequest("GET", "/v1/orgs/other/invoices/i", "")).contains("kept");
     assertThat(source.runCommand("fsck").exitCode()).isZero();
+  }
+
+  @Test
+  void exportsNoContentAndRestoresTheErasure() throws Exception {
+    source.requestJson("DELETE", ORG, "");
+    Path file = directory.resolve("export.jsonl");
+
+    assertThat(source.runCommand("export", file.toString()).exitCode()).isZero();
+
+    assertThat(BASE64_VALUE.matcher(Files.readString(file)).results())
+        .map(match -> new String(Base64.getDecoder().decode(match.group(1)), ISO_8859_1))
+        .anyMatch(value -> value.contains("kept"))
+        .noneMatch(value -> value.contains(MARKER));
+    try (TestDeployment target = new TestDeployment(directory.resolve("target"))) {
+      assertThat(target.runCommand("import", file.toString()).exitCode()).isZero();
+      target.startReplica();
+      assertRetriesAreErased(target);
+      assertThat(target.requestJson("GET", ORG + "/erasure", "").get("status").asText())
+          .isEqualTo("complete");
+    }
   }
 }

@@ -31,6 +31,12 @@ public interface ImportTransaction extends Transaction {
   /** Passes the entries written so far to {@code consumer}, as a {@link KeyVisitor} gets them. */
   void forEachEntry(Consumer<Entry> consumer);
 
+  /**
+   * Restores the erasure of {@link KeyVisitor#onErasure}, so that retries of earlier requests are
+   * answered as erased. It is complete in the new bucket, which has never had their content.
+   */
+  void restoreErasure(Erasure erasure);
+
   /** Restores an exported timer. */
   void restoreTimer(Timer timer);
 

@@ -13,6 +13,9 @@ public interface KeyVisitor {
    */
   void onStart(long round, long version, boolean paused, long requestFloorMillis);
 
+  /** Receives the latest erasure, if there is one. The requests before it have no results. */
+  default void onErasure(Erasure erasure) {}
+
   /**
    * Receives the entries, those of the application by name. The name of an entry in a namespace is
    * {@linkplain Namespace#qualifyName qualified}, and {@link ImportTransaction#put} accepts it.

@@ -1,5 +1,6 @@
 package io.orgledger.internal.direct;
 
+import io.orgledger.api.Erasure;
 import io.orgledger.api.KeyVisitor;
 import io.orgledger.api.NameRange;
 import io.orgledger.api.OutboxEntry;
@@ -7,6 +8,7 @@ import io.orgledger.api.RequestId;
 import io.orgledger.api.SavedRequest;
 import io.orgledger.api.Timer;
 import io.orgledger.internal.execution.EntryCursor;
+import io.orgledger.internal.execution.KeyMetadata;
 import io.orgledger.internal.execution.StateReader;
 import io.orgledger.internal.state.StoredRequest;
 import java.util.List;
@@ -38,11 +40,17 @@ final class KeyScan {
   void start() {
     long version = stored.state.getVersion();
     long floorMillis = stored.state.getRequestFloorMillis();
+    Erasure erasure = KeyMetadata.findErasure(stored.state);
     stored.read(
         (view, pins) -> view.isPaused(),
         paused ->
             operation.runCallback(
-                () -> visitor.onStart(stored.round, version, paused, floorMillis),
+                () -> {
+                  visitor.onStart(stored.round, version, paused, floorMillis);
+                  if (erasure != null) {
+                    visitor.onErasure(erasure);
+                  }
+                },
                 () -> scanEntries(EntryCursor.START)));
   }
 

@@ -1,12 +1,14 @@
 package io.orgledger.internal.execution;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Entry;
+import io.orgledger.api.Erasure;
 import io.orgledger.api.ImportTransaction;
 import io.orgledger.api.Limits;
 import io.orgledger.api.NameRange;
@@ -15,6 +17,7 @@ import io.orgledger.api.OutboxEntry;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.SavedRequest;
 import io.orgledger.api.Timer;
+import io.orgledger.internal.proto.ErasureMark;
 import io.orgledger.internal.state.EntryNames;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.Mutation;
@@ -23,6 +26,7 @@ import io.orgledger.internal.state.StateEntry;
 import io.orgledger.internal.state.StateImage;
 import io.orgledger.internal.state.StateSettings;
 import io.orgledger.internal.state.StoredRequest;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -40,11 +44,13 @@ public final class ImportedState extends StateTransaction implements ImportTrans
 
   private static final int SCAN_BATCH_SIZE = 4096;
 
-  /** Keyed by fingerprint, so that an id listed twice is stored once. */
+  /** An id that is listed twice with the same timestamp is stored once. */
   private final Map<RequestId, StoredRequest> requests = new LinkedHashMap<>();
 
   private long version = 1;
   private long requestFloorMillis;
+  private ErasureMark erasure = ErasureMark.getDefaultInstance();
+  private ErasureMark completedErasure = ErasureMark.getDefaultInstance();
   private @Nullable Long contentHash;
   private boolean pauseChosen;
 
@@ -105,7 +111,7 @@ public final class ImportedState extends StateTransaction implements ImportTrans
     RequestId id = request.requestId();
     // An id can be saved again after its window. The later write is the one a retry must match.
     requests.merge(
-        new RequestId(id.fingerprintHigh(), id.fingerprintLow(), null),
+        id,
         new StoredRequest(
             id.fingerprintHigh(),
             id.fingerprintLow(),
@@ -143,6 +149,21 @@ public final class ImportedState extends StateTransaction implements ImportTrans
       batch.entries().forEach(consumer);
       cursor = batch.next();
     }
+  }
+
+  @Override
+  public void restoreErasure(Erasure restored) {
+    if (restored.version() < 1) {
+      throw new IllegalArgumentException(
+          "version of an erasure must be positive, got " + restored.version());
+    }
+    Instant completionTime = requireNonNullElse(restored.completionTime(), getTime());
+    erasure =
+        ErasureMark.newBuilder()
+            .setVersion(restored.version())
+            .setTimeMillis(restored.startTime().toEpochMilli())
+            .build();
+    completedErasure = erasure.toBuilder().setTimeMillis(completionTime.toEpochMilli()).build();
   }
 
   @Override
@@ -184,6 +205,13 @@ public final class ImportedState extends StateTransaction implements ImportTrans
             "a request has version " + request.version() + ", above the key's version " + version);
       }
     }
+    if (erasure.getVersion() > version) {
+      throw new IllegalArgumentException(
+          "the erasure has version "
+              + erasure.getVersion()
+              + ", above the key's version "
+              + version);
+    }
     long hash = contentHash != null ? contentHash : hashContent(entries);
     entries.add(
         0, new StateEntry(StoredNames.IMPORT_HASH, ByteString.copyFrom(Codec.LONG.encode(hash))));
@@ -194,7 +222,9 @@ public final class ImportedState extends StateTransaction implements ImportTrans
                 nextDueMillis,
                 entries.iterator(),
                 mergeRequests(rejections).iterator(),
-                requestFloorMillis),
+                requestFloorMillis,
+                erasure,
+                completedErasure),
         hash,
         paused);
   }

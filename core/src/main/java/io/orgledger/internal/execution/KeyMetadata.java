@@ -10,10 +10,10 @@ import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /** Converts what a key's head records besides entries to the public types. */
-final class KeyMetadata {
+public final class KeyMetadata {
   private KeyMetadata() {}
 
-  static @Nullable Erasure findErasure(KeyState state) {
+  public static @Nullable Erasure findErasure(KeyState state) {
     ErasureMark started = state.getErasure();
     ErasureMark completed = state.getCompletedErasure();
     if (started.getVersion() == 0) {

@@ -54,7 +54,9 @@ final class VacantKeys {
   private static boolean isVacant(HeldKey held) {
     KeyState state = held.getListing().getState();
     try {
-      return state != null && VacantState.findRejections(state, new PagePins()) != null;
+      return state != null
+          && !state.isErasurePending()
+          && VacantState.findRejections(state, new PagePins()) != null;
     } catch (PageMissException e) {
       return false;
     }

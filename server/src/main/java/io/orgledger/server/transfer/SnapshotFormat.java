@@ -1,6 +1,7 @@
 package io.orgledger.server.transfer;
 
 import io.orgledger.api.Entry;
+import io.orgledger.api.Erasure;
 import io.orgledger.api.ImportTransaction;
 import io.orgledger.api.OutboxEntry;
 import io.orgledger.api.RequestId;
@@ -65,6 +66,12 @@ final class SnapshotFormat {
 
   static void putEntry(JsonWriter json, Entry entry) {
     json.putText("entry", entry.name()).putText("value", encodeBytes(entry.value()));
+  }
+
+  static void putErasure(JsonWriter json, Erasure erasure) {
+    json.putNumber("erasure", erasure.version());
+    putTime(json, "start_ms", erasure.startTime());
+    putTime(json, "completion_ms", erasure.completionTime());
   }
 
   static void putTimer(JsonWriter json, Timer timer) {
@@ -143,6 +150,12 @@ final class SnapshotFormat {
     } else if (item.has("outbox_entry")) {
       transaction.restoreOutboxEntry(parseOutboxEntry(item));
       totals.addCount(Count.OUTBOX_ENTRIES, 1);
+    } else if (item.has("erasure")) {
+      transaction.restoreErasure(
+          new Erasure(
+              item.getInteger("erasure"),
+              getTime(item, "start_ms"),
+              item.has("completion_ms") ? getTime(item, "completion_ms") : null));
     } else if (format == 1) {
       transaction.restoreFormat1Entry(new Entry(item.getText("entry"), decodeBytes(item, "value")));
     } else {

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.orgledger.api.Entry;
+import io.orgledger.api.Erasure;
 import io.orgledger.api.KeyVisitor;
 import io.orgledger.api.OutboxEntry;
 import io.orgledger.api.SavedRequest;
@@ -51,6 +52,12 @@ final class SnapshotSpool implements KeyVisitor, Closeable {
     header = new Header(header.org(), version, paused, requestFloorMillis);
     totals = new Totals();
     beginPart(1);
+  }
+
+  @Override
+  public void onErasure(Erasure erasure) {
+    SnapshotFormat.putErasure(beginItem(0), erasure);
+    line.endObject();
   }
 
   @Override
