@@ -72,7 +72,7 @@ public final class Jobs {
   public static final Query<PageRequest, Page> LIST =
       newQuery("job.list", 1, Codecs.PAGE_REQUEST, Codecs.PAGE, Jobs::listJobs);
 
-  /** Bounds the write of {@link #alignLateTimers}. */
+  /** Bounds the write of {@link #alignTimers}. */
   private static final int MAX_ALIGNED_TIMER_COUNT = 1_000;
 
   private Jobs() {}
@@ -124,6 +124,9 @@ public final class Jobs {
         && !(failed && previous.getEarlierRunsCount() > 0)) {
       return toAnswer(transaction, previous);
     }
+    if (timer != null) {
+      alignTimers(transaction, timer, previous);
+    }
     return storeJob(transaction, new JobEdit(previous, definition, now).apply(failed));
   }
 
@@ -139,8 +142,7 @@ public final class Jobs {
       throw new InvalidInputException("only a timer can run job.fire");
     }
     Job job = getJob(transaction, timer.id());
-    if (alignTimer(transaction, timer, job)) {
-      alignLateTimers(transaction);
+    if (alignTimers(transaction, timer, job)) {
       return Empty.INSTANCE;
     }
     Instant scheduledTime = Instant.ofEpochMilli(job.getNextRunAtMillis());
@@ -150,24 +152,25 @@ public final class Jobs {
   }
 
   /**
-   * Moves {@code timer} to the job's scheduled time if it is later, and returns whether it was.
-   * Format 1 made the timer of a late run due when it was set, on a clock that may have been ahead.
+   * If {@code timer} is due after its job's scheduled time, moves it and all late timers there, and
+   * returns true. Format 1 made the timer of a late run due when it was set, which is not the order
+   * of the runs, and on a clock that may have been ahead.
    */
-  private static boolean alignTimer(Transaction transaction, Timer timer, Job job) {
-    boolean misaligned = timer.dueTime().isAfter(getDueTime(job));
-    if (misaligned) {
-      setTimer(transaction, job);
+  private static boolean alignTimers(Transaction transaction, Timer timer, Job job) {
+    if (!timer.dueTime().isAfter(getDueTime(job))) {
+      return false;
     }
-    return misaligned;
-  }
-
-  private static void alignLateTimers(Transaction transaction) {
-    for (Timer timer : transaction.listTimers(NameRange.ALL, MAX_ALIGNED_TIMER_COUNT)) {
-      if (timer.commandName().equals(FIRE.getName())
-          && !timer.dueTime().isAfter(transaction.getTime())) {
-        alignTimer(transaction, timer, getJob(transaction, timer.id()));
+    setTimer(transaction, job);
+    for (Timer other : transaction.listTimers(NameRange.ALL, MAX_ALIGNED_TIMER_COUNT)) {
+      if (other.commandName().equals(FIRE.getName())
+          && !other.dueTime().isAfter(transaction.getTime())) {
+        Job otherJob = getJob(transaction, other.id());
+        if (other.dueTime().isAfter(getDueTime(otherJob))) {
+          setTimer(transaction, otherJob);
+        }
       }
     }
+    return true;
   }
 
   private static void setTimer(Transaction transaction, Job job) {
@@ -204,7 +207,7 @@ public final class Jobs {
               + " is "
               + WorkStatuses.formatStatus(job.getStatus()));
     }
-    if (!alignTimer(transaction, timer, job)) {
+    if (!alignTimers(transaction, timer, job)) {
       transaction.retryTimer(id);
     }
     return toAnswer(transaction, job);

@@ -18,6 +18,8 @@ import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.storage.LedgerOperations;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An hourly event job and a daily invoice job on one organization. */
 class JobOrderTest {
@@ -75,8 +77,9 @@ class JobOrderTest {
     assertThat(fixture.listInvoices()).extracting(Invoice::getTotal).containsExactly(400L);
   }
 
-  @Test
-  void ordersLateJobsOfFormatOne() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ordersLateJobsOfFormatOne(boolean edited) {
     fixture
         .cluster
         .getStoreWriter()
@@ -88,6 +91,9 @@ class JobOrderTest {
             })
         .join();
     fixture.advanceTo("01-22T07:00");
+    if (edited) {
+      fixture.putJob(invoiceJob.setTimezone("Etc/UTC"));
+    }
     fixture.resumeJobs();
 
     assertThat(fixture.listInvoices()).extracting(Invoice::getTotal).containsExactly(2400L, 2400L);
