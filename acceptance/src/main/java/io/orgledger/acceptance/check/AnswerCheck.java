@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
 record AnswerCheck(Findings findings) {
   private static final Map<Integer, List<String>> CODES_BY_STATUS =
       Map.of(
+          400, List.of("invalid"),
           404, List.of("not_found"),
           409, List.of("already_exists", "invalid_status", "condition_failed"),
           422, List.of("id_conflict"),
@@ -40,6 +41,7 @@ record AnswerCheck(Findings findings) {
     }
     switch (call.getKind()) {
       case FAULT, WEBHOOK -> {}
+      case DRY_RUN_TRANSACTION, DRY_RUN_ERASE, READ_USAGE_FROM -> checkRefusal(call);
       case FSCK -> checkFsck(call);
       case UNREQUESTED_EXIT ->
           findings.checkThat(AVAILABILITY, false, "no unrequested exit of a process", call);
@@ -62,6 +64,16 @@ record AnswerCheck(Findings findings) {
         TIMEOUT_MESSAGE.matcher(stderr).find() && !DAMAGED_ORG_MESSAGE.matcher(stderr).find(),
         "get and export to fail only with a timeout",
         call);
+  }
+
+  private void checkRefusal(Call call) {
+    if (call.getOutcome().isDefinitive()) {
+      findings.checkThat(
+          Guarantee.UNKNOWN_PARAMETERS,
+          call.status() == 400 && isDocumentedError(call) && call.getVersion() == 0,
+          "400 with no version for an unknown parameter",
+          call);
+    }
   }
 
   private void checkListingStatus(Call call) {
@@ -113,11 +125,17 @@ record AnswerCheck(Findings findings) {
           call.getKind() != Kind.EVENT
               || Json.getText(response, "id").equals(call.request().requestId());
     }
-    if (outcome.isDefinitive()) {
+    boolean isRefusedBeforeOwner = call.status() == 400 && call.getVersion() == 0;
+    isValid &= call.status() != 400 || InvoiceModel.hasFuturePeriod(call);
+    if (outcome.isDefinitive() && !isRefusedBeforeOwner) {
       isValid &=
           Json.getText(response, "org").equals(call.request().org())
               && response.path("round").isIntegralNumber()
               && response.path("version").isIntegralNumber();
+    }
+    if (call.getKind() == Kind.EVENT && outcome == Outcome.REJECTED) {
+      findings.checkThat(
+          Guarantee.USAGE, RequestIdCheck.isConflict(call), "a valid event to be accepted", call);
     }
     findings.checkThat(
         ANSWER_FORMAT, isValid, "a documented status and code, with org, round and version", call);

@@ -30,6 +30,7 @@ public final class Checker {
     List<Call> orgCalls =
         calls.stream()
             .filter(call -> !call.request().org().isEmpty() || call.getKind() == Kind.WEBHOOK)
+            .filter(call -> !call.getKind().hasUnknownParameter())
             .toList();
     if (orgCalls.isEmpty()) {
       return;
@@ -40,6 +41,7 @@ public final class Checker {
     OrgHistory history =
         new OrgHistory(orgCalls, new RequestIdCheck(findings, lastRound).findSavedWrites(orgCalls));
     new OrderCheck(findings, history).checkOrder();
+    new SubmissionCheck(findings, history).checkSubmissions();
     new ReplayCheck(findings, history).replayHistory();
     new WebhookCheck(findings, history).checkWebhooks();
     new JobCheck(findings, history).checkJobs();
@@ -63,6 +65,11 @@ public final class Checker {
     StringBuilder details = new StringBuilder();
     StringBuilder table = new StringBuilder();
     callCounts.forEach((kind, counts) -> table.append("%-21s %s%n".formatted(kind, counts)));
+    table.append('\n');
+    for (Situation situation : Situation.values()) {
+      table.append(
+          "%8d %s%n".formatted(findings.getSituationCount(situation), situation.getDescription()));
+    }
     table.append("%n%-21s %10s %10s%n".formatted("guarantee", "assertions", "violations"));
     for (Guarantee guarantee : Guarantee.values()) {
       List<Violation> violations =

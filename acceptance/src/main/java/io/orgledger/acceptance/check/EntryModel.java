@@ -41,6 +41,8 @@ final class EntryModel {
                   .add(entry == null ? BigDecimal.ZERO : new BigDecimal(entry.value().asText()));
           isAllowed &=
               !operation.has("max") || sum.compareTo(Json.getDecimal(operation, "max")) <= 0;
+          isAllowed &=
+              !operation.has("min") || sum.compareTo(Json.getDecimal(operation, "min")) >= 0;
           JsonNode value = TextNode.valueOf(Json.formatDecimal(sum));
           changed.put(name, new Entry(name, value, call.getVersion()));
           sums.add(value);

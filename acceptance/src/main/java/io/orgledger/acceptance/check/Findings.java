@@ -12,6 +12,7 @@ final class Findings {
   private static final int MAX_EVIDENCE_LENGTH = 1200;
 
   private final Map<Guarantee, Long> assertionCounts = new EnumMap<>(Guarantee.class);
+  private final Map<Situation, Long> situationCounts = new EnumMap<>(Situation.class);
   private final List<Violation> violations = new ArrayList<>();
 
   boolean checkThat(Guarantee guarantee, boolean holds, String expectation, Object... evidence) {
@@ -32,6 +33,14 @@ final class Findings {
     return Objects.equals(expected, actual)
         ? checkThat(guarantee, true, subject)
         : checkThat(guarantee, false, subject + " to be", expected, "but got " + actual, call);
+  }
+
+  void countSituation(Situation situation, boolean occurred) {
+    situationCounts.merge(situation, occurred ? 1L : 0L, Long::sum);
+  }
+
+  long getSituationCount(Situation situation) {
+    return situationCounts.getOrDefault(situation, 0L);
   }
 
   long getAssertionCount(Guarantee guarantee) {

@@ -9,6 +9,8 @@ public enum Guarantee {
   STORE_READS,
   AVAILABILITY,
   APPLIED_ONCE,
+  FINAL_REJECTIONS,
+  FIRST_SUBMISSIONS,
   LINEARIZABLE,
   NOT_APPLIED,
   ID_CONFLICTS,
@@ -21,6 +23,7 @@ public enum Guarantee {
   WEBHOOKS,
   STORE_INTEGRITY,
   ANSWER_FORMAT,
+  UNKNOWN_PARAMETERS,
   /** The run has exercised every feature, so that the other checks are not vacuous. */
   COVERAGE
 }

@@ -5,16 +5,14 @@ import static io.orgledger.acceptance.check.Guarantee.INVOICES;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.orgledger.acceptance.check.UsageModel.Sum;
 import io.orgledger.acceptance.history.Call;
 import io.orgledger.acceptance.history.Json;
 import io.orgledger.acceptance.history.Kind;
-import java.math.BigDecimal;
-import java.math.RoundingMode;
-import java.time.Instant;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.LongStream;
 
 /** The invoices of one organization. */
@@ -22,13 +20,21 @@ final class InvoiceModel {
   private static final List<String> MUTABLE_MEMBERS =
       List.of("org", "round", "version", "status", "collection");
 
+  /** The API's minute, plus the allowed difference between the clocks. */
+  private static final Duration FUTURE_MARGIN = Duration.ofSeconds(90);
+
   private static final class Invoice {
     final JsonNode content;
+    final Map<String, Sum> billedUsage;
     String status = "open";
     String webhookId = "";
 
-    Invoice(JsonNode content) {
+    /** The text of {@code usage.written_off}, which only a void invoice has. */
+    String writtenOff = "";
+
+    Invoice(JsonNode content, Map<String, Sum> billedUsage) {
       this.content = content;
+      this.billedUsage = billedUsage;
     }
   }
 
@@ -51,13 +57,24 @@ final class InvoiceModel {
     return Json.getText(invoice.path("collection"), "webhook_id");
   }
 
+  /** The workload's period ends are in the past, or further ahead than any delay of a request. */
+  static boolean hasFuturePeriod(Call call) {
+    return call.getKind() == Kind.CREATE_INVOICE
+        && Json.getTime(call.request().body().path("usage"), "before").toEpochMilli()
+            > call.endMicros() / 1000 + FUTURE_MARGIN.toMillis();
+  }
+
   void createInvoice(Call call) {
     String id = call.request().target();
-    checkErrorCode(invoices.containsKey(id) ? "already_exists" : "", call);
+    boolean isFuture = hasFuturePeriod(call);
+    findings.countSituation(Situation.FUTURE_PERIOD, isFuture);
+    checkErrorCode(isFuture ? "invalid" : invoices.containsKey(id) ? "already_exists" : "", call);
     if (!call.getOutcome().isSuccess()) {
       return;
     }
-    Invoice invoice = new Invoice(getContent(call.response()));
+    Invoice invoice =
+        new Invoice(
+            getContent(call.response()), new InvoiceLineCheck(findings, usage, call).billUsage());
     invoices.put(id, invoice);
     JsonNode request = call.request().body();
     JsonNode actual = call.response();
@@ -65,60 +82,10 @@ final class InvoiceModel {
     for (String name : List.of("id", "currency", "metadata")) {
       findings.checkEqual(INVOICES, name, request.path(name), actual.path(name), call);
     }
-    checkLines(call);
-    if (request.path("collect").asBoolean()) {
+    if (request.path("collect").asBoolean() && isCollectable(invoice)) {
       startCollection(invoice, call);
     }
     findings.checkEqual(INVOICES, "status", invoice.status, Json.getText(actual, "status"), call);
-  }
-
-  /** Usage that sums to zero may or may not be listed, so both sides leave it out. */
-  private void checkLines(Call call) {
-    JsonNode request = call.request().body();
-    JsonNode prices = request.path("usage").path("unit_prices");
-    Instant before = UsageModel.roundDownToQuarter(Json.getTime(request.path("usage"), "before"));
-    Map<String, String> expectedLines = new TreeMap<>();
-    long expectedTotal = 0;
-    for (JsonNode line : request.path("lines")) {
-      expectedLines.put(Json.getText(line, "description"), Json.getText(line, "amount"));
-      expectedTotal += line.path("amount").asLong();
-    }
-    for (String meter : usage.getMeterNames()) {
-      BigDecimal quantity = usage.getUnbilled(meter, before);
-      if (prices.has(meter)) {
-        usage.markBilled(meter, before);
-      }
-      if (quantity.signum() != 0 && prices.has(meter)) {
-        BigDecimal amount =
-            quantity.multiply(Json.getDecimal(prices, meter)).setScale(0, RoundingMode.HALF_EVEN);
-        expectedLines.put(meter, Json.formatDecimal(quantity) + " for " + amount);
-        expectedTotal += amount.longValueExact();
-      } else if (quantity.signum() != 0) {
-        expectedLines.put(meter, "unpriced");
-      }
-    }
-
-    Map<String, String> actualLines = new TreeMap<>();
-    for (JsonNode line : call.response().path("lines")) {
-      String amount = Json.getText(line, "amount");
-      if (!line.has("meter")) {
-        actualLines.merge(Json.getText(line, "description"), amount, String::concat);
-      } else if (Json.getDecimal(line, "quantity").signum() != 0) {
-        actualLines.merge(
-            Json.getText(line, "meter"),
-            Json.getText(line, "quantity") + " for " + amount,
-            String::concat);
-      }
-    }
-    for (JsonNode meter : call.response().path("unpriced_meters")) {
-      String name = meter.asText();
-      if (!usage.isJobMeter(name) && usage.getUnbilled(name, before).signum() != 0) {
-        actualLines.merge(name, "unpriced", String::concat);
-      }
-    }
-    findings.checkEqual(INVOICES, "lines", expectedLines, actualLines, call);
-    findings.checkEqual(
-        INVOICES, "total", expectedTotal, call.response().path("total").asLong(), call);
   }
 
   void changeStatus(Call call) {
@@ -130,14 +97,33 @@ final class InvoiceModel {
     if (call.getOutcome().isSuccess()) {
       endCollection(invoice, call);
     }
-    checkErrorCode(invoice.status.equals("open") ? "" : "invalid_status", call);
+    boolean isAllowed =
+        invoice.status.equals("open") && (call.getKind() != Kind.COLLECT || isCollectable(invoice));
+    checkErrorCode(isAllowed ? "" : "invalid_status", call);
     if (call.getOutcome().isSuccess()) {
-      if (call.getKind() == Kind.COLLECT) {
-        startCollection(invoice, call);
-      } else {
-        invoice.status = call.getKind() == Kind.PAY ? "paid" : "void";
+      switch (call.getKind()) {
+        case COLLECT -> startCollection(invoice, call);
+        case VOID -> voidInvoice(invoice, call.request().body().path("write_off").asBoolean());
+        default -> invoice.status = "paid";
       }
       checkInvoice(call.response(), call);
+    }
+  }
+
+  private boolean isCollectable(Invoice invoice) {
+    boolean isPositive = invoice.content.path("total").asLong() > 0;
+    findings.countSituation(Situation.UNCOLLECTABLE_TOTAL, !isPositive);
+    return isPositive;
+  }
+
+  private void voidInvoice(Invoice invoice, boolean isWrittenOff) {
+    invoice.status = "void";
+    invoice.writtenOff = Boolean.toString(isWrittenOff);
+    findings.countSituation(
+        isWrittenOff ? Situation.WRITTEN_OFF_USAGE : Situation.RETURNED_USAGE,
+        !invoice.billedUsage.isEmpty());
+    if (!isWrittenOff) {
+      invoice.billedUsage.forEach(usage::returnUsage);
     }
   }
 
@@ -189,6 +175,12 @@ final class InvoiceModel {
     }
     findings.checkEqual(INVOICES, "the invoice", invoice.content, getContent(actual), call);
     findings.checkEqual(
+        INVOICES,
+        "usage.written_off",
+        invoice.writtenOff,
+        actual.at("/usage/written_off").asText(),
+        call);
+    findings.checkEqual(
         invoice.webhookId.isEmpty() ? INVOICES : COLLECTIONS,
         "the status and webhook_id of " + actual.path("id"),
         List.of(invoice.status, invoice.webhookId),
@@ -223,6 +215,9 @@ final class InvoiceModel {
 
   private static JsonNode getContent(JsonNode invoice) {
     ObjectNode content = invoice.deepCopy();
+    if (content.path("usage") instanceof ObjectNode billing) {
+      billing.remove("written_off");
+    }
     return content.without(MUTABLE_MEMBERS);
   }
 }

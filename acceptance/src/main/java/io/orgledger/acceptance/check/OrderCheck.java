@@ -76,7 +76,7 @@ record OrderCheck(Findings findings, OrgHistory history) {
     List<Call> calls = new ArrayList<>();
     history.writes().stream()
         .map(SavedWrite::call)
-        .filter(call -> areRoundsRemembered || call.getOutcome() == Outcome.OK)
+        .filter(call -> areRoundsRemembered || !call.isRepeatedAnswer())
         .forEach(calls::add);
     history.listObservations().stream()
         .filter(call -> call.getKind() != Kind.EXPORT)
@@ -84,7 +84,7 @@ record OrderCheck(Findings findings, OrgHistory history) {
     // A write precedes the observations of its version.
     calls.sort(
         Comparator.comparingLong(Call::getVersion)
-            .thenComparingLong(call -> isAppliedWrite(call) ? -1 : call.getRound()));
+            .thenComparingLong(call -> call.isSavedAnswer() ? -1 : call.getRound()));
     for (int index = 1; index < calls.size(); index++) {
       findings.checkThat(
           ROUND_ORDER,
@@ -93,10 +93,6 @@ record OrderCheck(Findings findings, OrgHistory history) {
           calls.get(index - 1),
           calls.get(index));
     }
-  }
-
-  private static boolean isAppliedWrite(Call call) {
-    return call.getKind().isWrite() && call.getOutcome().isSuccess();
   }
 
   private void checkRealTime() {

@@ -19,8 +19,12 @@ record OrgHistory(List<Call> calls, List<SavedWrite> writes) {
     return calls.stream().filter(call -> call.getKind() == kind).toList();
   }
 
+  /** Returns the writes that were applied, without the saved rejections. */
   List<Call> listWrites(Kind kind) {
-    return writes.stream().map(SavedWrite::call).filter(call -> call.getKind() == kind).toList();
+    return writes.stream()
+        .map(SavedWrite::call)
+        .filter(call -> call.getKind() == kind && call.getOutcome().isSuccess())
+        .toList();
   }
 
   List<Call> listFinalReads(Kind kind) {
@@ -49,10 +53,7 @@ record OrgHistory(List<Call> calls, List<SavedWrite> writes) {
   }
 
   private static boolean isObservation(Call call) {
-    if (call.getOutcome() == Outcome.REJECTED) {
-      return !RequestIdCheck.isConflict(call);
-    }
-    return call.getOutcome() == Outcome.OK
+    return (call.getOutcome() == Outcome.OK || call.getOutcome() == Outcome.REJECTED)
         && !call.getKind().isWrite()
         && call.getKind() != Kind.WEBHOOK;
   }

@@ -3,7 +3,6 @@ package io.orgledger.acceptance.check;
 import io.orgledger.acceptance.history.Call;
 import io.orgledger.acceptance.history.Json;
 import io.orgledger.acceptance.history.Kind;
-import io.orgledger.acceptance.history.Outcome;
 import java.util.Comparator;
 import java.util.List;
 
@@ -13,7 +12,6 @@ import java.util.List;
  * without a search.
  */
 final class ReplayCheck {
-  private final Findings findings;
   private final OrgHistory history;
   private final UsageModel usage;
   private final InvoiceModel invoices;
@@ -21,7 +19,6 @@ final class ReplayCheck {
   private final boolean hasInvoiceJob;
 
   ReplayCheck(Findings findings, OrgHistory history) {
-    this.findings = findings;
     this.history = history;
     List<Call> jobs = history.listWrites(Kind.PUT_JOB);
     usage = new UsageModel(findings, jobs.stream().map(job -> job.request().target()).toList());
@@ -54,11 +51,7 @@ final class ReplayCheck {
   private void checkCall(Call call) {
     switch (call.getKind()) {
       case EVENT -> {
-        if (findings.checkThat(
-            Guarantee.USAGE,
-            call.getOutcome() != Outcome.REJECTED,
-            "a valid event to be accepted",
-            call)) {
+        if (call.getOutcome().isSuccess()) {
           usage.addEvent(call.request().body());
         }
       }

@@ -1,6 +1,7 @@
 package io.orgledger.acceptance.check;
 
 import static io.orgledger.acceptance.check.Guarantee.APPLIED_ONCE;
+import static io.orgledger.acceptance.check.Guarantee.FINAL_REJECTIONS;
 import static io.orgledger.acceptance.check.Guarantee.ID_CONFLICTS;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,9 +10,9 @@ import io.orgledger.acceptance.history.Call;
 import io.orgledger.acceptance.history.Json;
 import io.orgledger.acceptance.history.Kind;
 import io.orgledger.acceptance.history.Outcome;
-import io.orgledger.acceptance.history.Phase;
 import io.orgledger.acceptance.history.Request;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,78 +43,68 @@ record RequestIdCheck(Findings findings, long lastRound) {
   }
 
   private Optional<SavedWrite> checkAttempts(List<Call> attempts) {
-    Optional<Call> firstSuccess =
-        attempts.stream()
-            .filter(call -> call.getOutcome().isSuccess())
-            .min(Comparator.comparing(Call::getOutcome));
-    if (firstSuccess.isEmpty()) {
+    List<Call> savedAnswers = attempts.stream().filter(Call::isSavedAnswer).toList();
+    if (savedAnswers.isEmpty()) {
       for (Call call : attempts) {
         findings.checkThat(ID_CONFLICTS, !isConflict(call), "no conflict with an unsaved id", call);
       }
       return Optional.empty();
     }
-    Call saved = firstSuccess.get();
+    Call saved = Collections.min(savedAnswers, Comparator.comparing(Call::isRepeatedAnswer));
     List<Object> content = getContent(saved.request());
-    long acknowledgedMicros =
-        attempts.stream()
-            .filter(call -> call.getOutcome().isSuccess())
-            .mapToLong(Call::endMicros)
-            .min()
-            .orElseThrow();
+    List<Call> equalAttempts =
+        attempts.stream().filter(call -> getContent(call.request()).equals(content)).toList();
     for (Call call : attempts) {
       if (call != saved && call.getOutcome().isDefinitive()) {
-        checkRetry(saved, call, getContent(call.request()).equals(content), acknowledgedMicros);
+        checkRetry(saved, call, equalAttempts.contains(call));
       }
     }
-    if (saved.getOutcome() == Outcome.OK) {
-      return Optional.of(new SavedWrite(saved, saved.startMicros()));
-    }
-    // A replica that loses a forward's answer sends it again, so an attempt can be a duplicate of
-    // itself. An attempt that was answered "not applied" is never the one that applied the write.
+    findings.countSituation(Situation.SAVED_REJECTION, saved.isSavedRejection());
+    // An attempt that was answered "not applied" is never the one that saved the write.
     Call firstCandidate =
-        attempts.stream()
-            .filter(call -> call.getOutcome() == Outcome.UNKNOWN || call.getOutcome().isSuccess())
-            .filter(call -> getContent(call.request()).equals(content))
-            .findFirst()
-            .orElseThrow();
-    findings.checkThat(
-        APPLIED_ONCE,
-        firstCandidate.getOutcome() == Outcome.UNKNOWN || firstCandidate.phase() == Phase.LOAD,
-        "no first attempt to be a duplicate once membership is stable",
-        firstCandidate);
-    return Optional.of(new SavedWrite(saved, firstCandidate.startMicros()));
+        saved.isRepeatedAnswer()
+            ? equalAttempts.stream()
+                .filter(call -> call.getOutcome() == Outcome.UNKNOWN || call.isSavedAnswer())
+                .findFirst()
+                .orElseThrow()
+            : saved;
+    return Optional.of(new SavedWrite(saved, firstCandidate.startMicros(), equalAttempts));
   }
 
-  private void checkRetry(Call saved, Call retry, boolean hasSameContent, long acknowledgedMicros) {
-    if (!retry.getOutcome().isSuccess() && !isConflict(retry)) {
-      findings.checkThat(
-          APPLIED_ONCE,
-          retry.startMicros() < acknowledgedMicros,
-          "the retry of a saved write to be recognized",
-          saved,
-          retry);
-    } else if (!hasSameContent || isConflict(retry)) {
+  private void checkRetry(Call saved, Call retry, boolean hasSameContent) {
+    if (!hasSameContent || isConflict(retry)) {
       findings.checkThat(
           ID_CONFLICTS,
           !hasSameContent && isConflict(retry),
           "id_conflict exactly if the content differs",
           saved,
           retry);
-    } else {
-      findings.checkThat(
-          APPLIED_ONCE,
-          retry.getOutcome() == Outcome.DUPLICATE && getResult(retry).equals(getResult(saved)),
-          "a retry to be a duplicate with the first result and version",
-          saved,
-          retry);
-      findings.checkThat(
-          APPLIED_ONCE,
-          retry.getRound() == saved.getRound()
-              || lastRound - saved.getRound() >= REMEMBERED_ROUND_COUNT,
-          "a duplicate to have the first round",
-          saved,
-          retry);
+      return;
     }
+    boolean hasRejection = saved.isSavedRejection() || retry.isSavedRejection();
+    Guarantee guarantee = hasRejection ? FINAL_REJECTIONS : APPLIED_ONCE;
+    findings.countSituation(Situation.REPEATED_REJECTION, hasRejection);
+    if (!findings.checkThat(
+        guarantee,
+        saved.getOutcome().isSuccess() == retry.getOutcome().isSuccess(),
+        "no id to be both applied and rejected",
+        saved,
+        retry)) {
+      return;
+    }
+    findings.checkThat(
+        guarantee,
+        retry.isRepeatedAnswer() && getResult(retry).equals(getResult(saved)),
+        "a retry to be a duplicate with the first result and version",
+        saved,
+        retry);
+    findings.checkThat(
+        guarantee,
+        retry.getRound() == saved.getRound()
+            || lastRound - saved.getRound() >= REMEMBERED_ROUND_COUNT,
+        "a duplicate to have the first round",
+        saved,
+        retry);
   }
 
   /** Returns a value that is equal for all spellings of one request. */

@@ -6,19 +6,39 @@ import io.orgledger.acceptance.history.Call;
 import io.orgledger.acceptance.history.Json;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The meters of one organization, without those of jobs, which {@link JobCheck} covers. */
 final class UsageModel {
   private static final long QUARTER_HOUR_SECONDS = 900;
 
+  /** Unbilled events that are billed together: a quarter hour, or a line of a void invoice. */
+  record Sum(Instant start, Instant latest, BigDecimal quantity, boolean isReturned) {
+    Sum add(Sum other) {
+      return new Sum(
+          start.isBefore(other.start) ? start : other.start,
+          latest.isAfter(other.latest) ? latest : other.latest,
+          quantity.add(other.quantity),
+          isReturned || other.isReturned);
+    }
+  }
+
   private static final class Meter {
     BigDecimal total = BigDecimal.ZERO;
-    final NavigableMap<Instant, BigDecimal> unbilledByQuarter = new TreeMap<>();
+    final Map<Instant, Sum> sumsByQuarter = new HashMap<>();
+    final List<Sum> returnedSums = new ArrayList<>();
+
+    Stream<Sum> streamSums() {
+      return Stream.concat(sumsByQuarter.values().stream(), returnedSums.stream());
+    }
   }
 
   private final Findings findings;
@@ -39,8 +59,9 @@ final class UsageModel {
     Meter meter = meters.computeIfAbsent(Json.getText(event, "meter"), name -> new Meter());
     BigDecimal quantity = Json.getDecimal(event, "quantity");
     meter.total = meter.total.add(quantity);
-    meter.unbilledByQuarter.merge(
-        roundDownToQuarter(Json.getTime(event, "timestamp")), quantity, BigDecimal::add);
+    Instant time = Json.getTime(event, "timestamp");
+    Instant quarter = roundDownToQuarter(time);
+    meter.sumsByQuarter.merge(quarter, new Sum(quarter, time, quantity, false), Sum::add);
   }
 
   Set<String> getMeterNames() {
@@ -51,12 +72,23 @@ final class UsageModel {
     return jobMeters.contains(name);
   }
 
-  BigDecimal getUnbilled(String name, Instant before) {
-    return sumQuantities(getQuartersBefore(name, before));
+  /** Returns the total of the unbilled sums that start before {@code before}. */
+  Optional<Sum> findUnbilled(String name, Instant before) {
+    return getMeter(name).streamSums().filter(sum -> sum.start().isBefore(before)).reduce(Sum::add);
   }
 
-  void markBilled(String name, Instant before) {
-    getQuartersBefore(name, before).clear();
+  /** Removes the sums whose events are all before {@code before}, and returns their total. */
+  Optional<Sum> billUsage(String name, Instant before) {
+    Meter meter = getMeter(name);
+    Predicate<Sum> isBillable = sum -> sum.latest().isBefore(before);
+    Optional<Sum> billed = meter.streamSums().filter(isBillable).reduce(Sum::add);
+    meter.sumsByQuarter.values().removeIf(isBillable);
+    meter.returnedSums.removeIf(isBillable);
+    return billed;
+  }
+
+  void returnUsage(String name, Sum line) {
+    getMeter(name).returnedSums.add(new Sum(line.start(), line.latest(), line.quantity(), true));
   }
 
   void checkRead(Call read) {
@@ -66,7 +98,7 @@ final class UsageModel {
             expected
                 .putObject(name)
                 .put("total", Json.formatDecimal(meter.total))
-                .put("unbilled", Json.formatDecimal(sumQuantities(meter.unbilledByQuarter))));
+                .put("unbilled", Json.formatDecimal(sumUnbilled(meter))));
     JsonNode actual = read.response().path("meters").deepCopy();
     if (actual instanceof ObjectNode actualMeters) {
       actualMeters.remove(jobMeters);
@@ -74,11 +106,11 @@ final class UsageModel {
     findings.checkEqual(Guarantee.USAGE, "meters", expected, actual, read);
   }
 
-  private Map<Instant, BigDecimal> getQuartersBefore(String name, Instant before) {
-    return meters.getOrDefault(name, new Meter()).unbilledByQuarter.headMap(before);
+  private Meter getMeter(String name) {
+    return meters.getOrDefault(name, new Meter());
   }
 
-  private static BigDecimal sumQuantities(Map<Instant, BigDecimal> quantities) {
-    return quantities.values().stream().reduce(BigDecimal.ZERO, BigDecimal::add);
+  private static BigDecimal sumUnbilled(Meter meter) {
+    return meter.streamSums().map(Sum::quantity).reduce(BigDecimal.ZERO, BigDecimal::add);
   }
 }

@@ -1,6 +1,7 @@
 package io.orgledger.acceptance.history;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Set;
 
 /**
  * One attempt of a request, with its answer. Each event of a batch is a call of its own.
@@ -20,6 +21,8 @@ public record Call(
     JsonNode response) {
   public static final int NO_RESPONSE = 0;
   public static final int NOT_SENT = -1;
+  private static final Set<String> UNSAVED_CODES =
+      Set.of("id_conflict", "outside_window", "command_failed");
 
   public Kind getKind() {
     return request.kind();
@@ -37,10 +40,28 @@ public record Call(
     return Json.getText(response.has("error") ? response.path("error") : response, "code");
   }
 
+  /** Returns whether the answer is the owner's rejection of a write, which takes a version. */
+  public boolean isSavedRejection() {
+    return getKind().isWrite()
+        && getOutcome() == Outcome.REJECTED
+        && !UNSAVED_CODES.contains(getErrorCode())
+        && (status == 409 || getVersion() > 0);
+  }
+
+  /** Returns whether the answer reports the result or rejection that is saved under the id. */
+  public boolean isSavedAnswer() {
+    return isSavedRejection() || (getKind().isWrite() && getOutcome().isSuccess());
+  }
+
+  /** Returns whether the answer claims that an earlier attempt saved it. */
+  public boolean isRepeatedAnswer() {
+    return replayed || getOutcome() == Outcome.DUPLICATE;
+  }
+
   public Outcome getOutcome() {
     return switch (status) {
       case 200, 201 -> getSuccessOutcome();
-      case 404, 409, 422 -> Outcome.REJECTED;
+      case 400, 404, 409, 422 -> Outcome.REJECTED;
       case NOT_SENT, 429, 503 -> Outcome.UNAVAILABLE;
       case NO_RESPONSE, 504 -> Outcome.UNKNOWN;
       default -> Outcome.MALFORMED;

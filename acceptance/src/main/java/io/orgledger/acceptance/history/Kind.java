@@ -21,6 +21,10 @@ public enum Kind {
   LIST_ORGS("GET", "/v1/orgs?limit=16"),
   /** Above 1,000, a page needs several pages of the store's listing. */
   SCAN_ORGS("GET", "/v1/orgs?scan_limit=1100"),
+  /** The parameter is unknown, so this and the next two must be refused. */
+  DRY_RUN_TRANSACTION("POST", "/v1/orgs/{org}/transactions?dry_run=true"),
+  DRY_RUN_ERASE("DELETE", "/v1/orgs/{org}?dry_run=true"),
+  READ_USAGE_FROM("GET", "/v1/orgs/{org}/usage?from=2027-01-01T00:00:00Z"),
   READ_READINESS("GET", "/readyz"),
   /** {@code orgledger get}. The status is 200 for exit code 0. */
   STORE_USAGE,
@@ -61,6 +65,10 @@ public enum Kind {
 
   public boolean isWrite() {
     return !method.isEmpty() && !method.equals("GET");
+  }
+
+  public boolean hasUnknownParameter() {
+    return this == DRY_RUN_TRANSACTION || this == DRY_RUN_ERASE || this == READ_USAGE_FROM;
   }
 
   public boolean isStoreRead() {

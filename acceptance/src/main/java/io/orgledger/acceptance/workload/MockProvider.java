@@ -3,6 +3,7 @@ package io.orgledger.acceptance.workload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.orgledger.acceptance.history.Call;
@@ -76,7 +77,12 @@ public final class MockProvider implements AutoCloseable {
       // The delay widens the interval in which a fault hits a delivery.
       Tasks.sleepMillis(ThreadLocalRandom.current().nextInt(200));
       if (status != Call.NO_RESPONSE) {
-        byte[] response = Json.newObject("status", decision).toString().getBytes(UTF_8);
+        ObjectNode answer = Json.newObject("status", decision);
+        if (decision.equals("paid") && data.has("invoice")) {
+          answer.set("amount", data.at("/invoice/total"));
+          answer.set("currency", data.at("/invoice/currency"));
+        }
+        byte[] response = answer.toString().getBytes(UTF_8);
         exchange.sendResponseHeaders(status, response.length);
         exchange.getResponseBody().write(response);
       }

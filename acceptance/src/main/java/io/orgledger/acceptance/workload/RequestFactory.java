@@ -25,6 +25,9 @@ final class RequestFactory {
       Map.of("api_calls", "0.5", "storage/gb", "2.25", "größe", "0.015");
   private static final int ENTRY_COUNT = 6;
 
+  /** Exceeds the usage of an invoice, so that its total is negative. */
+  private static final int REFUND_AMOUNT = 1_000_000_000;
+
   /** Above the size at which a value gets a page of its own, and a commit skips the root. */
   private static final int LARGE_VALUE_LENGTH = 70_000;
 
@@ -80,8 +83,25 @@ final class RequestFactory {
     return write.withBody(body);
   }
 
+  /** Returns an invoice whose period ends now, on a quarter hour, or at any past millisecond. */
   Request newInvoice(String org, String id, boolean collect) {
-    Instant before = drawPastTime(Duration.ofHours(2)).plus(Duration.ofMinutes(30));
+    Instant past = drawPastTime(Duration.ofMinutes(90));
+    Instant before =
+        switch (random.nextInt(4)) {
+          case 0 -> Instant.now().truncatedTo(ChronoUnit.MILLIS);
+          case 1 -> past.minusMillis(past.toEpochMilli() % Duration.ofMinutes(15).toMillis());
+          default -> past;
+        };
+    return newInvoice(org, id, collect, before);
+  }
+
+  Request newFutureInvoice(String org) {
+    Instant before = Instant.now().truncatedTo(ChronoUnit.MILLIS).plus(Duration.ofHours(1));
+    return newInvoice(org, UUID.randomUUID().toString(), /* collect= */ false, before);
+  }
+
+  private Request newInvoice(String org, String id, boolean collect, Instant before) {
+    int amount = random.nextInt(10) == 0 ? -REFUND_AMOUNT : random.nextInt(10_000);
     return newWrite(
         Kind.CREATE_INVOICE,
         org,
@@ -92,7 +112,7 @@ final class RequestFactory {
             "currency",
             "USD",
             "lines",
-            List.of(newObject("description", "Plan", "amount", random.nextInt(10_000))),
+            List.of(newObject("description", "Plan", "amount", amount)),
             "usage",
             newObject("before", before.toString(), "unit_prices", UNIT_PRICES),
             "collect",

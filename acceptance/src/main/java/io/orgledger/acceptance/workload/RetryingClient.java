@@ -54,7 +54,7 @@ final class RetryingClient {
       for (Call call : client.sendRequests(replica, pending)) {
         if (call.getOutcome() == Outcome.UNKNOWN && call.getKind().isWrite()) {
           possiblyApplied.add(call.request());
-        } else if (call.getOutcome().isSuccess()) {
+        } else if (call.isSavedAnswer()) {
           possiblyApplied.remove(call.request());
         }
         if (call.getOutcome().isDefinitive()
@@ -66,7 +66,6 @@ final class RetryingClient {
         }
       }
       if (retries.isEmpty()) {
-        // Even after a rejection, an earlier attempt may still wait in a paused replica.
         unresolvedWrites.addAll(possiblyApplied);
         return lastCalls;
       }
@@ -82,7 +81,7 @@ final class RetryingClient {
         && ThreadLocalRandom.current().nextBoolean();
   }
 
-  /** Resends each write that has an attempt with an unknown outcome and no success. */
+  /** Resends each write that has an attempt with an unknown outcome and no saved answer. */
   void resolveWrites() {
     Tasks.runInParallel(List.copyOf(unresolvedWrites), this::sendRequest);
   }

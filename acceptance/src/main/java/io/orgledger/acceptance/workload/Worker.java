@@ -1,5 +1,6 @@
 package io.orgledger.acceptance.workload;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.acceptance.history.Call;
 import io.orgledger.acceptance.history.Json;
 import io.orgledger.acceptance.history.Kind;
@@ -71,7 +72,11 @@ final class Worker {
       replayWrite();
     } else if (percentile < 70) {
       sendWrites(List.of(factory.newTransaction(org)));
-    } else if (percentile < 85) {
+    } else if (percentile < 71) {
+      sendUnknownParameter(org);
+    } else if (percentile < 72) {
+      sendWrites(List.of(factory.newFutureInvoice(org)));
+    } else if (percentile < 86) {
       sendWrites(
           List.of(factory.newInvoice(org, pickInvoiceId(), canCollect && random.nextBoolean())));
     } else {
@@ -79,8 +84,19 @@ final class Worker {
           canCollect && random.nextBoolean()
               ? Kind.COLLECT
               : random.nextBoolean() ? Kind.PAY : Kind.VOID;
-      sendWrites(List.of(RequestFactory.newWrite(kind, org, pickInvoiceId(), Json.newObject())));
+      boolean isWriteOff = kind == Kind.VOID && random.nextInt(4) == 0;
+      JsonNode body = isWriteOff ? Json.newObject("write_off", true) : Json.newObject();
+      sendWrites(List.of(RequestFactory.newWrite(kind, org, pickInvoiceId(), body)));
     }
+  }
+
+  private void sendUnknownParameter(String org) {
+    client.sendRequest(
+        replica,
+        random.nextBoolean()
+            ? Request.ofRead(Kind.READ_USAGE_FROM, org)
+            : RequestFactory.newWrite(
+                Kind.DRY_RUN_TRANSACTION, org, "", factory.newTransaction(org).body()));
   }
 
   /** All workers derive the id from the time, like billing runs that overlap. */
@@ -111,7 +127,7 @@ final class Worker {
     rivalResult.join();
   }
 
-  /** Repeats a write that was saved up to many handoffs ago. */
+  /** Repeats a write that was saved or rejected up to many handoffs ago. */
   private void replayWrite() {
     if (replayCandidates.isEmpty()) {
       return;
@@ -128,7 +144,7 @@ final class Worker {
 
   private void sendWrites(List<Request> writes) {
     Call call = retryingClient.sendRequests(replica, writes).get(0);
-    if (!call.getOutcome().isSuccess()) {
+    if (!call.isSavedAnswer()) {
       return;
     }
     if (replayCandidates.size() < MAX_REPLAY_CANDIDATES) {

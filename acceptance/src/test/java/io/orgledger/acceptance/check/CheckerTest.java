@@ -5,6 +5,8 @@ import static io.orgledger.acceptance.check.Guarantee.APPLIED_ONCE;
 import static io.orgledger.acceptance.check.Guarantee.AVAILABILITY;
 import static io.orgledger.acceptance.check.Guarantee.COLLECTIONS;
 import static io.orgledger.acceptance.check.Guarantee.COVERAGE;
+import static io.orgledger.acceptance.check.Guarantee.FINAL_REJECTIONS;
+import static io.orgledger.acceptance.check.Guarantee.FIRST_SUBMISSIONS;
 import static io.orgledger.acceptance.check.Guarantee.IDLE_JOBS;
 import static io.orgledger.acceptance.check.Guarantee.ID_CONFLICTS;
 import static io.orgledger.acceptance.check.Guarantee.INVOICES;
@@ -18,6 +20,7 @@ import static io.orgledger.acceptance.check.Guarantee.ROUND_ORDER;
 import static io.orgledger.acceptance.check.Guarantee.STORE_INTEGRITY;
 import static io.orgledger.acceptance.check.Guarantee.STORE_READS;
 import static io.orgledger.acceptance.check.Guarantee.TRANSACTIONS;
+import static io.orgledger.acceptance.check.Guarantee.UNKNOWN_PARAMETERS;
 import static io.orgledger.acceptance.check.Guarantee.USAGE;
 import static io.orgledger.acceptance.check.Guarantee.WEBHOOKS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -57,7 +60,7 @@ final class CheckerTest {
     return List.of(
         inResponse(NO_LOST_WRITE, "last saved write", "final usage", "/version", "4"),
         inResponse(ONE_HISTORY, "each version", "pay", "/version", "3"),
-        inResponse(ONE_HISTORY, "each version", "transaction", "/version", "6"),
+        inResponse(ONE_HISTORY, "each version", "transaction", "/version", "9"),
         inResponse(ROUND_ORDER, "not to decrease", "pay", "/round", "1"),
         inResponse(ROUND_ORDER, "not to decrease", "usage", "/round", "3"),
         inResponse(ONE_OWNER_PER_ROUND, "one holder", "second owner", "/replica", "'r2'"),
@@ -72,7 +75,7 @@ final class CheckerTest {
         inResponse(AVAILABILITY, "one holder", "second probe", "/replica", "'r3'"),
         inResponse(ROUND_ORDER, "not to decrease", "resolving retry", "/round", "3"),
         new Defect(
-            APPLIED_ONCE,
+            FIRST_SUBMISSIONS,
             "no first attempt",
             history ->
                 history
@@ -81,9 +84,49 @@ final class CheckerTest {
         inResponse(APPLIED_ONCE, "first round", "retry", "/round", "2"),
         inResponse(APPLIED_ONCE, "be a duplicate", "retry", "/status", "'saved'"),
         inResponse(APPLIED_ONCE, "be a duplicate", "retry", "/version", "2"),
-        inResponse(APPLIED_ONCE, "be recognized", "retry", "/status", "'rejected'"),
+        inResponse(FINAL_REJECTIONS, "both applied and rejected", "retry", "/status", "'rejected'"),
+        new Defect(
+            FINAL_REJECTIONS,
+            "both applied and rejected",
+            history ->
+                history.editStep(
+                    "delayed debit",
+                    step -> {
+                      step.status = 200;
+                      step.replayed = false;
+                    })),
+        new Defect(
+            FINAL_REJECTIONS,
+            "be a duplicate",
+            history -> history.editStep("delayed debit", step -> step.replayed = false)),
+        inResponse(FINAL_REJECTIONS, "be a duplicate", "delayed debit", "/version", "2"),
+        inResponse(FINAL_REJECTIONS, "first round", "delayed debit", "/round", "2"),
+        inResponse(ONE_HISTORY, "each version", "void", "/version", "5"),
+        // The debit was applied after its answer was lost.
+        inResponse(NOT_APPLIED, "no version beyond", "debit usage", "/version", "3"),
+        new Defect(
+            FIRST_SUBMISSIONS,
+            "without a change of holder",
+            history -> history.editStep("exact invoice", step -> step.replayed = true)),
+        new Defect(
+            UNKNOWN_PARAMETERS,
+            "400",
+            history -> history.editStep("dry run", step -> step.status = 200)),
+        inResponse(UNKNOWN_PARAMETERS, "no version", "dry run", "/version", "3"),
+        inResponse(USAGE, "meters", "returned usage", "/meters/api/unbilled", "'0'"),
+        inResponse(USAGE, "meters", "written off usage", "/meters/api/unbilled", "'5'"),
+        inResponse(INVOICES, "lines", "reissued invoice", "/lines", "[]"),
+        inResponse(INVOICES, "lines", "exact invoice", "/lines", "[]"),
+        inResponse(INVOICES, "usage.deferred", "deferring invoice", "/usage/deferred", "[]"),
+        inResponse(INVOICES, "written_off", "write-off", "/usage/written_off", "false"),
+        inResponse(INVOICES, "unpriced_meters", "exact invoice", "/unpriced_meters", "['api']"),
+        inRequest(
+            INVOICES, "error code", "exact invoice", "/usage/before", "'2027-01-07T11:00:00Z'"),
+        new Defect(
+            INVOICES, "error code", history -> history.setMember("collection of 0", "/code", "''")),
+        inRequest(TRANSACTIONS, "error code", "rejected debit", "/operations/0/min", "-30"),
         inResponse(LINEARIZABLE, "include every version", "owner read", "/version", "4"),
-        inResponse(LINEARIZABLE, "include every version", "void", "/version", "3"),
+        inResponse(LINEARIZABLE, "a write to follow", "void", "/version", "3"),
         new Defect(
             LINEARIZABLE, "a write to follow", history -> history.moveBefore("owner read", "pay")),
         // The write was applied by the attempt that was answered "not applied".
@@ -93,7 +136,7 @@ final class CheckerTest {
             LINEARIZABLE,
             "include every version",
             history -> history.moveBefore("declined charge", "read before collection")),
-        inResponse(NOT_APPLIED, "no version beyond", "final usage", "/version", "6"),
+        inResponse(NOT_APPLIED, "no version beyond", "final usage", "/version", "9"),
         inRequest(ID_CONFLICTS, "content differs", "retry", "/quantity", "9"),
         inRequest(ID_CONFLICTS, "content differs", "conflict", "/quantity", "'2.0'"),
         new Defect(
@@ -184,7 +227,7 @@ final class CheckerTest {
   }
 
   @Test
-  void acceptsAttemptThatIsDuplicateOfItself() throws IOException {
+  void acceptsDuplicateOfItselfIfHolderMayHaveChanged() throws IOException {
     SampleHistory history = new SampleHistory().setMember("first event", "/status", "'duplicate'");
 
     assertThat(findViolations(history)).isEmpty();

@@ -32,12 +32,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** A correct, sequential history of three organizations, whose labelled calls can be changed. */
+/** A correct, sequential history of several organizations, whose labelled calls can be changed. */
 final class SampleHistory {
   private static final long START_MICROS =
       Instant.parse("2027-01-07T10:02:30Z").toEpochMilli() * 1000;
   private static final String USAGE = "'meters':{'api':{'total':'5','unbilled':'0'}}";
-  private static final String ENTRIES = "'entries':[{'name':'n','value':'4','entry_version':5}]";
+  private static final String ENTRIES = "'entries':[{'name':'n','value':'4','entry_version':7}]";
   private static final String ADD = "{'operations':[{'type':'add','name':'n','amount':4,'max':7}]}";
   private static final String INVOICE_REQUEST =
       "'id':'i','currency':'USD','metadata':{},"
@@ -46,7 +46,7 @@ final class SampleHistory {
   private static final String BILLED_INVOICE =
       INVOICE + "'total':2,'lines':[{'meter':'api','quantity':'5','amount':2}]";
   private static final String CHARGE =
-      "{'type':'invoice.collect','data':{'invoice':{" + INVOICE + "'total':0}}}";
+      "{'type':'invoice.collect','data':{'invoice':{" + INVOICE + "'total':7}}}";
 
   /** The editable form of a {@link Call}. */
   static final class Step {
@@ -54,6 +54,7 @@ final class SampleHistory {
     Request request;
     Phase phase;
     int status;
+    boolean replayed;
     JsonNode response;
   }
 
@@ -66,6 +67,8 @@ final class SampleHistory {
     addLedgerSteps();
     addCollectionSteps();
     addJobSteps();
+    RejectionSample.addSteps(this);
+    ReissueSample.addSteps(this);
   }
 
   private void addLedgerSteps() {
@@ -95,27 +98,27 @@ final class SampleHistory {
         request,
         BILLED_INVOICE + ",'status':'open'," + formatPosition(2, 3));
     addRejection(
-        "overlapping run", CREATE_INVOICE, request, "already_exists", formatPosition(2, 3));
-    addWrite("pay", PAY, "i", "{}", BILLED_INVOICE + ",'status':'paid'," + formatPosition(2, 4));
-    addRejection("void", VOID, "{}", "invalid_status", formatPosition(2, 4));
+        "overlapping run", CREATE_INVOICE, request, "already_exists", formatPosition(2, 4));
+    addWrite("pay", PAY, "i", "{}", BILLED_INVOICE + ",'status':'paid'," + formatPosition(2, 5));
+    addRejection("void", VOID, "{}", "invalid_status", formatPosition(2, 6));
     addWrite(
-        "transaction", TRANSACTION, "", ADD, "'results':[{'value':'4'}]," + formatPosition(3, 5));
+        "transaction", TRANSACTION, "", ADD, "'results':[{'value':'4'}]," + formatPosition(3, 7));
     addRejection(
-        "transaction above max", TRANSACTION, ADD, "condition_failed", formatPosition(3, 5));
-    addRead("store read", STORE_USAGE, USAGE + "," + formatPosition(3, 5));
-    addRead("export", EXPORT, "'version':5");
-    addRead("listed org", Kind.LISTED_ORG, formatPosition(3, 5));
-    addRead("owner read", READ_USAGE, USAGE + "," + formatPosition(3, 5));
+        "transaction above max", TRANSACTION, ADD, "condition_failed", formatPosition(3, 8));
+    addRead("store read", STORE_USAGE, USAGE + "," + formatPosition(3, 8));
+    addRead("export", EXPORT, "'version':8");
+    addRead("listed org", Kind.LISTED_ORG, formatPosition(3, 8));
+    addRead("owner read", READ_USAGE, USAGE + "," + formatPosition(3, 8));
     phase = Phase.PROBE;
-    addRead("first probe", READ_OWNER, "'replica':'r2'," + formatPosition(3, 5));
-    addRead("second probe", READ_OWNER, "'replica':'r2'," + formatPosition(3, 5));
+    addRead("first probe", READ_OWNER, "'replica':'r2'," + formatPosition(3, 8));
+    addRead("second probe", READ_OWNER, "'replica':'r2'," + formatPosition(3, 8));
     phase = Phase.FINAL;
-    addRead("entries", LIST_ENTRIES, ENTRIES + "," + formatPosition(3, 5));
+    addRead("entries", LIST_ENTRIES, ENTRIES + "," + formatPosition(3, 8));
     addRead(
         "invoices",
         LIST_INVOICES,
-        "'invoices':[{" + BILLED_INVOICE + ",'status':'paid'}]," + formatPosition(3, 5));
-    addRead("final usage", READ_USAGE, USAGE + "," + formatPosition(3, 5));
+        "'invoices':[{" + BILLED_INVOICE + ",'status':'paid'}]," + formatPosition(3, 8));
+    addRead("final usage", READ_USAGE, USAGE + "," + formatPosition(3, 8));
   }
 
   private void addCollectionSteps() {
@@ -126,7 +129,7 @@ final class SampleHistory {
         "first collection",
         CREATE_INVOICE,
         "i",
-        "{'collect':true," + INVOICE_REQUEST + "}",
+        "{'collect':true,'lines':[{'amount':7}]," + INVOICE_REQUEST + "}",
         formatCollection("collecting", "w1") + "," + formatPosition(1, 1));
     addWebhook("declined charge", "w1", CHARGE, "declined");
     addWrite(
@@ -217,6 +220,13 @@ final class SampleHistory {
     return this;
   }
 
+  SampleHistory setTarget(String label, String target) {
+    Step step = findStep(label);
+    Request old = step.request;
+    step.request = new Request(old.kind(), old.org(), target, old.requestId(), old.body());
+    return this;
+  }
+
   SampleHistory removeStep(String label) {
     steps.remove(findStep(label));
     return this;
@@ -241,7 +251,7 @@ final class SampleHistory {
               startMicros,
               startMicros + 5,
               step.status,
-              false,
+              step.replayed,
               step.response));
     }
     return calls;
@@ -258,29 +268,51 @@ final class SampleHistory {
 
   private static String formatCollection(String status, String webhookId) {
     return INVOICE
-        + "'total':0,'status':'%s','collection':{'webhook_id':'%s'}".formatted(status, webhookId);
+        + "'total':7,'lines':[{'amount':7}],'status':'%s','collection':{'webhook_id':'%s'}"
+            .formatted(status, webhookId);
   }
 
-  private static String formatPosition(int round, int version) {
+  static String formatPosition(int round, int version) {
     return "'round':" + round + ",'version':" + version;
   }
 
+  /** Sets the organization of the following steps, which start in the phase LOAD. */
+  void startOrg(String name) {
+    org = name;
+    phase = Phase.LOAD;
+  }
+
+  void setPhase(Phase newPhase) {
+    phase = newPhase;
+  }
+
+  /** Adds a replayed answer to the request of the step {@code firstLabel}. */
+  void addRetry(String label, String firstLabel) {
+    Step first = findStep(firstLabel);
+    addStep(label, first.request, first.status, "'version':0");
+    findStep(label).response = first.response.deepCopy();
+    findStep(label).replayed = true;
+  }
+
   private void addEvent(String label, String id, int quantity, String members) {
-    JsonNode event =
-        Json.newObject("meter", "api", "quantity", quantity, "timestamp", "2027-01-07T09:59:59Z");
+    addEvent(label, id, quantity, "2027-01-07T09:59:59Z", members);
+  }
+
+  void addEvent(String label, String id, int quantity, String timestamp, String members) {
+    JsonNode event = Json.newObject("meter", "api", "quantity", quantity, "timestamp", timestamp);
     addStep(label, new Request(EVENT, org, "", id, event), 200, "'id':'" + id + "'," + members);
   }
 
-  private void addRead(String label, Kind kind, String members) {
+  void addRead(String label, Kind kind, String members) {
     addStep(label, Request.ofRead(kind, org), 200, members);
   }
 
-  private void addWrite(String label, Kind kind, String target, String body, String members) {
+  void addWrite(String label, Kind kind, String target, String body, String members) {
     Request request = new Request(kind, org, target, label, parseJson(body));
     addStep(label, request, kind == CREATE_INVOICE ? 201 : 200, members);
   }
 
-  private void addRejection(String label, Kind kind, String body, String code, String position) {
+  void addRejection(String label, Kind kind, String body, String code, String position) {
     Request request = new Request(kind, org, "i", label, parseJson(body));
     addStep(label, request, 409, "'status':409,'code':'" + code + "'," + position);
   }
@@ -290,7 +322,7 @@ final class SampleHistory {
     addStep(label, request, 200, "'signature_valid':true,'status':'" + decision + "'");
   }
 
-  private void addStep(String label, Request request, int status, String members) {
+  void addStep(String label, Request request, int status, String members) {
     Step step = new Step();
     step.label = label;
     step.request = request;
@@ -300,7 +332,7 @@ final class SampleHistory {
     steps.add(step);
   }
 
-  private static JsonNode parseJson(String singleQuoted) {
+  static JsonNode parseJson(String singleQuoted) {
     return Json.parseText(singleQuoted.replace('\'', '"'));
   }
 }
