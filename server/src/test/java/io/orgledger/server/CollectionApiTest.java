@@ -11,6 +11,7 @@ import io.orgledger.server.MockProvider.Reply;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +32,16 @@ class CollectionApiTest {
     reply.complete(Reply.PAID);
     waitUntil(() -> getInvoice("flight").get("status").asText().equals("paid"));
     assertThat(provider.getCalls("flight")).hasSize(1);
+  }
+
+  /** Waits in real time, because the HTTP client's timeout does not follow the cluster's clock. */
+  @Test
+  void acceptsAnAnswerAfterTheTimeoutOfOtherWebhooks() {
+    CompletableFuture<Reply> reply = startUnansweredCollection("slow");
+    sendPost("slow", "/pause").expectStatus(200);
+    reply.completeOnTimeout(Reply.PAID, 21, TimeUnit.SECONDS);
+    waitUntil(() -> getInvoice("slow").get("status").asText().equals("paid"));
+    assertThat(provider.getCalls("slow")).hasSize(1);
   }
 
   @Test
