@@ -121,14 +121,12 @@ public final class ApplicationRunner implements OperationRunner {
     }
     if (lookup instanceof RequestLookup.Duplicate duplicate) {
       long version = duplicate.version();
-      if (version < state.getErasure().getVersion()) {
-        return createErasedAnswer(round, duplicate, state.getErasure().getVersion());
-      }
-      return createWriteAnswer(
+      Response.Builder response =
           newResponse(Status.STATUS_DUPLICATE, round, version)
-              .setSameSubmission(submissions.contains(request.getSubmissionId(), round, version)),
-          duplicate.result(),
-          duplicate.rejected());
+              .setSameSubmission(submissions.contains(request.getSubmissionId(), round, version));
+      return version < state.getErasure().getVersion()
+          ? createErasedAnswer(response, duplicate, state.getErasure().getVersion())
+          : createWriteAnswer(response, duplicate.result(), duplicate.rejected());
     }
     if (lookup instanceof RequestLookup.Conflict conflict) {
       throw new RejectedException(
@@ -274,17 +272,16 @@ public final class ApplicationRunner implements OperationRunner {
   }
 
   private static Outcome createErasedAnswer(
-      long round, RequestLookup.Duplicate duplicate, long erasedVersion) {
-    Response.Builder response =
-        newResponse(Status.STATUS_DUPLICATE, round, duplicate.version())
-            .setRejected(duplicate.rejected())
-            .setErrorCode(ErrorCodes.ERASED)
-            .setErrorMessage(
-                "the request was %s at version %d, and its answer was erased at version %d"
-                    .formatted(
-                        duplicate.rejected() ? "rejected" : "applied",
-                        duplicate.version(),
-                        erasedVersion));
+      Response.Builder response, RequestLookup.Duplicate duplicate, long erasedVersion) {
+    response
+        .setRejected(duplicate.rejected())
+        .setErrorCode(ErrorCodes.ERASED)
+        .setErrorMessage(
+            "the request was %s at version %d, and its answer was erased at version %d"
+                .formatted(
+                    duplicate.rejected() ? "rejected" : "applied",
+                    duplicate.version(),
+                    erasedVersion));
     return new Completed(response.build(), null);
   }
 

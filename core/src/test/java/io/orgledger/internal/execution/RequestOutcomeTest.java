@@ -10,6 +10,7 @@ import io.orgledger.api.Command;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.RejectedException;
 import io.orgledger.api.RequestId;
+import io.orgledger.api.Transaction;
 import io.orgledger.api.Write;
 import io.orgledger.api.WriteResult;
 import io.orgledger.api.WriteResult.Status;
@@ -142,6 +143,20 @@ class RequestOutcomeTest {
 
     assertThat(submit(ID, -30, 1)).isEqualTo(createRejection(false));
     assertThat(submit(ID, -30, 2)).isEqualTo(createRejection(true));
+  }
+
+  @Test
+  void keepsEachOutcomeAfterAnErasure() {
+    RequestId creditId = RequestId.of("credit");
+    submit(ID, -30, 1);
+    submit(creditId, 100, 2);
+    fixture.write(Transaction::clear);
+    fixture.submit(RequestId.of("later credit"), ADD, 100L);
+
+    assertThat(submit(ID, -30, 3).status()).isEqualTo(Status.REJECTED);
+    assertThat(submit(creditId, 100, 2).status()).isEqualTo(Status.SAVED);
+    assertThat(submit(creditId, 100, 2).errorCode()).isEqualTo(ErrorCodes.ERASED);
+    assertThat(submit(creditId, 100, 4).status()).isEqualTo(Status.DUPLICATE);
   }
 
   private WriteResult<Long> submit(RequestId id, long amount, long submissionId) {
