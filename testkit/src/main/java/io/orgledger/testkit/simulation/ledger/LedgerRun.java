@@ -59,6 +59,7 @@ public final class LedgerRun {
   private final LedgerWorkload workload;
   private final PeriodWorkload periods;
   private final JobEditWorkload jobEdits;
+  private final ErasureWorkload erasures;
   private final int keyCount;
 
   private LedgerRun(SimulatedCluster cluster, Sampler sampler, boolean hasLargeClockJumps) {
@@ -71,6 +72,7 @@ public final class LedgerRun {
     periods = new PeriodWorkload(world, sampler, NAMES, client, receiver);
     workload = new LedgerWorkload(world, sampler, NAMES, client);
     jobEdits = new JobEditWorkload(world, sampler, NAMES, client, workload.getKeyCount());
+    erasures = new ErasureWorkload(cluster, sampler, inspector);
     keyCount = workload.getKeyCount() + 1;
   }
 
@@ -81,6 +83,7 @@ public final class LedgerRun {
     cluster.setOtherApplication(Ledger.newApplication(run.receiver));
     run.workload.start();
     run.periods.start();
+    run.erasures.start();
     // A clock that is months behind would create both jobs with 100,000 missed runs.
     if (!hasLargeClockJumps) {
       run.jobEdits.start();
@@ -92,6 +95,7 @@ public final class LedgerRun {
   public void stop() {
     workload.stop();
     periods.stop();
+    erasures.stop();
     jobEdits.stop();
     client.stop();
     receiver.stopFailures();
@@ -103,6 +107,7 @@ public final class LedgerRun {
    */
   public Map<Property, Long> finish() {
     periods.settleBeforeLateAnswer();
+    erasures.checkErasure();
     workload.sendClosingInvoices();
     jobEdits.sendFinalResume();
     client.resolveWrites();

@@ -64,6 +64,11 @@ public final class ErasureCheck implements SimulatedStore.Observer {
     return null;
   }
 
+  /** Returns whether a delayed put stored the object after its writer's round or log had ended. */
+  public boolean hasLandedLate(String name) {
+    return audit.hasLandedLate(name) || latePages.contains(name);
+  }
+
   private void checkHead(Head head) {
     String key = head.getKey();
     long version = head.getSnapshot().getCompletedErasure().getVersion();
@@ -79,7 +84,7 @@ public final class ErasureCheck implements SimulatedStore.Observer {
     completedVersions.put(key, version);
     for (String name : listObjectsWithContent(key, version)) {
       check(
-          audit.hasLandedLate(name) || latePages.contains(name),
+          hasLandedLate(name),
           "erasure: key=%s is complete at version %d, but %s has earlier content",
           key,
           version,
