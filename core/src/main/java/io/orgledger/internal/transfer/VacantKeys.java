@@ -65,7 +65,8 @@ final class VacantKeys {
   private void putHeadWithoutHolder(HeldKey held) {
     owner.custody.addKey(held.getListing());
     KeyState state = held.getListing().getState();
-    if (state == null) {
+    // The key served until its release. One that got a write meanwhile needs a holder, by an offer.
+    if (state == null || !isVacant(held)) {
       return;
     }
     Offer offer =
