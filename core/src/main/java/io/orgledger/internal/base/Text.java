@@ -3,6 +3,8 @@ package io.orgledger.internal.base;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.TextFormat;
 
 /**
  * Validates and hashes users' text. The JDK encodes every unpaired surrogate as a question mark,
@@ -29,6 +31,13 @@ public final class Text {
   /** Returns the XXH3-64 hash of the UTF-8 bytes of a key or replica name. */
   public static long computeHash(String text) {
     return Hashing.xxh3_64().hashBytesToLong(text.getBytes(UTF_8));
+  }
+
+  /**
+   * Escapes quotes, control characters and all non-ASCII bytes, so that text cannot forge a line.
+   */
+  public static String escapeForLog(String text) {
+    return TextFormat.escapeBytes(ByteString.copyFromUtf8(text));
   }
 
   public static String describeLengthViolation(String parameter, int byteCount, int maxBytes) {

@@ -4,13 +4,13 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.TextFormat;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Operation;
 import io.orgledger.api.RejectedException;
 import io.orgledger.internal.base.Invariants.InvariantViolationException;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.base.Text;
 import io.orgledger.internal.state.PagePins;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -108,7 +108,8 @@ final class MonitoredOperation<V extends StateReader> {
     failureCount.increment();
     if (scheduler.getNanos() - nextFailureLogNanos >= 0) {
       nextFailureLogNanos = scheduler.getNanos() + LOG_INTERVAL_NANOS;
-      LOG.warn("{} threw on key \"{}\"; nothing was changed", operation, escapeKey(key), error);
+      LOG.warn(
+          "{} threw on key \"{}\"; nothing was changed", operation, Text.escapeForLog(key), error);
     }
   }
 
@@ -120,11 +121,7 @@ final class MonitoredOperation<V extends StateReader> {
           "slow command: {} blocked the protocol thread for {} ms on key \"{}\"",
           operation,
           NANOSECONDS.toMillis(elapsedNanos),
-          escapeKey(key));
+          Text.escapeForLog(key));
     }
-  }
-
-  private static String escapeKey(String key) {
-    return TextFormat.escapeBytes(ByteString.copyFromUtf8(key));
   }
 }

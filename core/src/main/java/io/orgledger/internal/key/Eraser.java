@@ -2,6 +2,7 @@ package io.orgledger.internal.key;
 
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Text;
 import io.orgledger.internal.proto.PurgeRequest;
 import io.orgledger.internal.state.KeyState;
 import java.util.ArrayList;
@@ -72,7 +73,9 @@ final class Eraser {
               version,
               () ->
                   LOGGER.info(
-                      "key {}: erasing everything before version {}", held.getKey(), version));
+                      "key \"{}\": erasing everything before version {}",
+                      Text.escapeForLog(held.getKey()),
+                      version));
     }
   }
 
@@ -88,7 +91,10 @@ final class Eraser {
     if (version > entry.completedVersion) {
       entry.completedVersion = version;
       completionCount.increment();
-      LOGGER.info("key {}: erasure complete before version {}", held.getKey(), version);
+      LOGGER.info(
+          "key \"{}\": erasure complete before version {}",
+          Text.escapeForLog(held.getKey()),
+          version);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.orgledger.internal.state;
 
+import io.orgledger.internal.base.Text;
 import io.orgledger.internal.proto.CollisionSearch;
 import io.orgledger.internal.proto.CollisionSearch.Collision;
 import io.orgledger.internal.proto.IdRun;
@@ -222,7 +223,10 @@ final class CollisionFinder {
   private void finishRange(long lastVersion, long lastKey, Runnable next) {
     if (failure != null) {
       // The checkpoint does not need the search, and the next one repeats this range.
-      LOGGER.warn("key {}: cannot search for reused request ids: {}", key, failure.reason());
+      LOGGER.warn(
+          "key \"{}\": cannot search for reused request ids: {}",
+          Text.escapeForLog(key),
+          failure.reason());
       onDone.accept(search.build());
       return;
     }

@@ -2,6 +2,7 @@ package io.orgledger.internal.state;
 
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 
+import io.orgledger.internal.base.Text;
 import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.state.KeyState.PageFailure;
 import java.util.ArrayList;
@@ -50,7 +51,8 @@ final class IdCompactor {
 
     private void fail(PageFailure failure) {
       // A newer holder may have dropped an input. A retry would fail on the same page either way.
-      LOGGER.warn("key {}: stopped merging request ids: {}", key, failure.reason());
+      LOGGER.warn(
+          "key \"{}\": stopped merging request ids: {}", Text.escapeForLog(key), failure.reason());
       stopped = true;
       merges.remove(this);
       finishMerge();

@@ -1,5 +1,6 @@
 package io.orgledger.internal.state;
 
+import io.orgledger.internal.base.Text;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;
@@ -110,6 +111,7 @@ record PageCollector(PageStore pages, String key) {
   }
 
   private void warnUnreadable(String reason) {
-    LOGGER.warn("key {}: cannot find its unreachable pages: {}", key, reason);
+    LOGGER.warn(
+        "key \"{}\": cannot find its unreachable pages: {}", Text.escapeForLog(key), reason);
   }
 }

@@ -5,6 +5,7 @@ import static io.orgledger.internal.base.Invariants.checkInvariant;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
+import io.orgledger.internal.base.Text;
 import io.orgledger.internal.base.WireBuffer;
 import io.orgledger.internal.proto.CollisionSearch;
 import io.orgledger.internal.proto.Delta;
@@ -519,7 +520,10 @@ final class PagedKeyState implements KeyState {
     long newCount = saved.getCount() - layout.collisions().getCount();
     if (newCount > 0) {
       context.collisionCount.add(newCount);
-      LOGGER.warn("key {}: {} writes reused the request id of an earlier one", key, newCount);
+      LOGGER.warn(
+          "key \"{}\": {} writes reused the request id of an earlier one",
+          Text.escapeForLog(key),
+          newCount);
     }
   }
 

@@ -1,0 +1,98 @@
+package io.orgledger.internal.state;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.proto.Head;
+import io.orgledger.internal.proto.IdRun;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Snapshot;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Erases snapshots that lack the fields which format 2 added. */
+class Format1ErasureTest {
+  private static final ByteString ENTRY = ByteString.copyFromUtf8("entry-marker");
+  private static final ByteString RESULT = ByteString.copyFromUtf8("result-marker");
+  private static final long ROUND = 2;
+
+  private final StateFixture fixture = new StateFixture(1, StateSettings.TINY);
+  private final List<Request> requests = new ArrayList<>();
+
+  private Snapshot.Builder createSnapshot() {
+    KeyState state = fixture.open(Snapshot.getDefaultInstance());
+    for (int index = 0; index < 100; index++) {
+      Request request = fixture.createRequest().build();
+      requests.add(request);
+      state.applyWrite(
+          List.of(new Mutation("name-" + index, ENTRY)),
+          List.of(StoredRequest.of(request, RESULT, /* rejected= */ false)),
+          fixture.wallMillis,
+          0);
+    }
+    Snapshot.Builder snapshot = fixture.saveCheckpoint(state, 1).toBuilder().clearCollisions();
+    state.discard();
+    fixture.runUntilIdle();
+    for (IdRun.Builder run : snapshot.getIdRunsBuilderList()) {
+      run.clearLastVersion().clearFirstResultVersion();
+    }
+    assertThat(isStored(ENTRY) && isStored(RESULT)).isTrue();
+    return snapshot;
+  }
+
+  private boolean isStored(ByteString marker) {
+    return fixture.objects.values().stream()
+        .anyMatch(object -> object.body().toString(ISO_8859_1).contains(marker.toStringUtf8()));
+  }
+
+  private void completeErasure(KeyState state) {
+    for (int count = 0; count < 100 && state.isErasurePending(); count++) {
+      KeyState.ErasureStep step = state.advanceErasure(ROUND);
+      if (step instanceof KeyState.PurgeLogs purge) {
+        purge.onPurged().run();
+      } else if (step instanceof KeyState.SaveCheckpoint) {
+        Head head =
+            Head.newBuilder()
+                .setRound(ROUND)
+                .setSnapshot(fixture.saveCheckpoint(state, ROUND))
+                .build();
+        fixture.objects.put(
+            ObjectNames.getHeadName(StateFixture.KEY),
+            new Found(ObjectFormat.HEAD.encode(head), "etag"));
+      }
+      fixture.runUntilIdle();
+    }
+    assertThat(state.isErasurePending()).isFalse();
+  }
+
+  @Test
+  void removesResultsFromRunsThatDoNotSayWhetherTheyHaveAny() {
+    KeyState state = fixture.openCold(createSnapshot().build());
+    state.applyWrite(List.of(Mutation.CLEAR), List.of(), fixture.wallMillis, 0);
+
+    completeErasure(state);
+
+    assertThat(isStored(ENTRY) || isStored(RESULT)).isFalse();
+    for (int index = 0; index < requests.size(); index++) {
+      assertThat(fixture.findRequest(state, requests.get(index)))
+          .isEqualTo(new RequestLookup.Duplicate(index + 1, ByteString.EMPTY, false));
+    }
+  }
+
+  @Test
+  void deletesTreeOfClearThatWasNotCheckpointedWithoutFurtherWrite() {
+    Snapshot.Builder snapshot = createSnapshot();
+    snapshot.getBufferBuilder().clearItems().setCleared(true);
+    KeyState state = fixture.openCold(snapshot.build());
+
+    completeErasure(state);
+
+    assertThat(isStored(ENTRY)).isFalse();
+    assertThat(state.getErasure().getVersion()).isZero();
+  }
+}
