@@ -22,7 +22,8 @@ until grep -q 'is ready' "$cluster_output"; do
 done
 read -ra store_flags < <(sed -n 's/^Store flags: //p' "$cluster_output")
 url=$(awk '$1 == "replica-0" { print $2 }' "$cluster_output")
-"$launcher" bench preload "${store_flags[@]}" --keys "$key_count" --key-size-scale "${2:-0.1}" >&2
+"$launcher" bench preload "${store_flags[@]}" --keys "$key_count" --key-size-scale "${2:-0.1}" \
+  --request-ids 0 >&2
 
 time_command() {
   local label=$1 milliseconds=() start_nanos

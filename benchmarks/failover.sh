@@ -4,18 +4,19 @@
 #   benchmarks/failover.sh CASE [further flags of orgledger bench]
 #
 #   REPLICAS, KEYS, RATE  the size of the run (16 replicas, 80,000 keys, 6,000 writes/s)
-#   KEY_SIZE_SCALE        the default of 1 preloads 16 GB; with --data-dir DIR, only once
-#   DURATION              overrides the measured period of the case
+#   KEY_SIZE_SCALE        the default of 1 preloads 32 GB, half of it request ids
+#   WARM_UP, DURATION     override the times of the case
 #   REPORT_FILE           keeps the JSON report
+#   LAUNCHER, PRELOAD_DIRECTORY  see bench.sh
 set -euo pipefail
 
 root=$(cd "$(dirname "$0")/.." && pwd)
 # Otherwise each of the JVMs would size its thread pools for the whole machine.
 fleet=(--replicas "${REPLICAS:-16}" --keys "${KEYS:-80000}" --rate "${RATE:-6000}" --shards 2
-  --key-size-scale "${KEY_SIZE_SCALE:-1}" --distribution uniform --warm-up 15s
+  --key-size-scale "${KEY_SIZE_SCALE:-1}" --distribution uniform --warm-up "${WARM_UP:-15s}"
   --replica-java-option=-XX:ActiveProcessorCount=2)
 fault=("${fleet[@]}" --fault-after 5s)
-deploy=("${fault[@]}" --duration "${DURATION:-45s}")
+deploy=("${fault[@]}" --duration "${DURATION:-130s}")
 
 case ${1:-} in
   steady) flags=("${fleet[@]}" --duration "${DURATION:-30s}") ;;
@@ -51,7 +52,7 @@ if [ -z "$report_file" ]; then
 fi
 : >"$report_file"
 exit_code=0
-"$root/orgledger" bench "${flags[@]}" --json-file "$report_file" "$@" >&2 || exit_code=$?
+"$root/benchmarks/bench.sh" "${flags[@]}" --json-file "$report_file" "$@" >&2 || exit_code=$?
 
 # The first_second figures are those of the failed replicas' keys.
 jq -r --arg case_name "$case_name" '
@@ -71,5 +72,8 @@ jq -r --arg case_name "$case_name" '
     peak_to_steady: .store_after_fault.peak_to_steady,
     head_puts_per_moved_key: .store_per_moved_key."heads.PUT",
     gets_per_moved_key: .store_per_moved_key.GET} | format_line("store")),
+  (select(.deploy) | {restarts: .replicas.replaced,
+    bracketed_writes: .latency_ms.bracketed_handoff.count} + .deploy | format_line("deploy")),
+  "warning: " + .warnings[],
   "problem: " + .problems[]' "$report_file"
 exit "$exit_code"

@@ -1,48 +1,72 @@
 #!/usr/bin/env bash
-# Runs one step of the reference-scale benchmark on one machine; docs/benchmarking.md has the order.
-# Run each step on all machines: those that have no part in it return at once.
+# Runs the benchmark on separate machines. Give all machines the same command, at about the same
+# time and by any means; they wait for each other. Machine 0 prints the report.
+#
+#   fleet.sh preload              stores the keys, once; every run starts from a copy of them
+#   fleet.sh run SEED SCENARIO    steady, rolling-restart, rolling-replace, or a file of faults
 #
 # HOST_FILE has one host name per line, and MACHINE_INDEX counts its lines from 0. Generators come
-# first, then emulators, then one-core replica machines, then optional four-core machines with four
-# replicas each.
+# first, then emulators, one-core replica machines, one-core spares, and last four-core machines
+# with four replicas each. docs/benchmarking.md has all variables.
 set -euo pipefail
+export LC_ALL=C.UTF-8
 
-: "${MACHINE_INDEX:?}" "${HOST_FILE:?}" "${RESULT_DIRECTORY:?}" "${WORK_DIRECTORY:?}"
+: "${MACHINE_INDEX:?}" "${HOST_FILE:?}" "${RESULT_DIRECTORY:?}" "${WORK_DIRECTORY:?}" "${SECRET:?}"
+script_directory=$(cd "$(dirname "$0")" && pwd)
 mapfile -t hosts <"$HOST_FILE"
-launcher=${LAUNCHER:-$(dirname "$0")/../orgledger}
-generator_count=${GENERATORS:-20}
-recorder_count=${RECORDERS:-2} # The last generators, which record histories for `check`.
-store_count=${STORES:-40}
+host=${hosts[MACHINE_INDEX]}
+launcher=${LAUNCHER:-$script_directory/../orgledger}
 replica_count=${REPLICAS:-400}
+generator_count=${GENERATORS:-$(((replica_count + 11) / 12))}
+recorder_count=${RECORDERS:-0} # The last generators, which record histories for `check`.
+store_count=${STORES:-$(((replica_count + 7) / 8))}
+spare_count=${SPARES:-5}
 shared_machine_count=${SHARED_MACHINES:-0}
-key_count=${KEYS:-$((replica_count * 5000))}
-rate=${RATE:-$((replica_count * 375))}
+timeout_seconds=${TIMEOUT:-900}
+restart_count=${RESTARTS:-36}
+# The default stays below the rate of a cold start; see check_restart_interval.
+restart_interval=${RESTART_INTERVAL:-$((replica_count > 64 && replica_count < 100 ? 10 : 6))}
+steady_seconds=${STEADY_SECONDS:-25}
+readonly WARM_UP_SECONDS=15 LAST_JOIN_SECONDS=30
+read -ra history_flags <<<"${HISTORY_FLAGS:-}"
+read -ra load_flags <<<"${LOAD_FLAGS:---interface client --distribution uniform}"
+read -ra replica_flags <<<"${REPLICA_FLAGS:-}"
 
-export AWS_ACCESS_KEY_ID=machine-$MACHINE_INDEX AWS_SECRET_ACCESS_KEY=${SECRET:?}
+export AWS_ACCESS_KEY_ID=machine-$MACHINE_INDEX AWS_SECRET_ACCESS_KEY=$SECRET
 export AWS_REGION=us-east-1 AWS_EC2_METADATA_DISABLED=true ORGLEDGER_API_TOKEN=$SECRET
 
 first_replica_machine=$((generator_count + store_count))
-first_shared_machine=$((first_replica_machine + replica_count))
+first_shared_machine=$((first_replica_machine + replica_count + spare_count))
+machine_count=$((first_shared_machine + shared_machine_count))
 replica_index=$((MACHINE_INDEX - first_replica_machine))
-if ((MACHINE_INDEX < generator_count - recorder_count)); then
+if ((MACHINE_INDEX < generator_count)); then
   role=generator
-elif ((MACHINE_INDEX < generator_count)); then
-  role=recorder
 elif ((replica_index < 0)); then
   role=store
-elif ((replica_index < replica_count)); then
-  role=replica
 else
-  role=shared
+  role=replica
 fi
+
+listen_address=0.0.0.0 first_core=0
+if [[ $host == 127.* ]]; then
+  # A rehearsal, in which the machines are addresses of one.
+  listen_address=$host first_core=$((MACHINE_INDEX % $(nproc)))
+  replica_flags+=(--single-host)
+fi
+
+source "$script_directory/fleet-processes.sh"
+source "$script_directory/fleet-coordination.sh"
+source "$script_directory/fleet-replicas.sh"
 
 # Prints the URLs of port $3 on $2 machines from index $1.
 print_urls() {
-  for host in "${hosts[@]:$1:$2}"; do echo "http://$host:$3"; done
+  local name
+  for name in "${hosts[@]:$1:$2}"; do echo "http://$name:$3"; done
 }
 
 print_replica_urls() {
-  print_urls "$first_replica_machine" "$replica_count" 8080
+  local slot
+  print_urls "$first_replica_machine" $((replica_count + used_spare_count)) 8080
   for slot in 0 1 2 3; do
     print_urls "$first_shared_machine" "$shared_machine_count" $((8080 + slot))
   done
@@ -50,114 +74,168 @@ print_replica_urls() {
 
 store_flags=(--store s3://ledger --endpoint
   "$(print_urls "$generator_count" "$store_count" 9000 | paste -sd,)")
-key_flags=(--keys "$key_count" --key-size-scale "${KEY_SIZE_SCALE:-1}"
-  --partition "$MACHINE_INDEX/$generator_count")
+key_flags=(--keys "${KEYS:-$((replica_count * 5000))}" --key-size-scale "${KEY_SIZE_SCALE:-1}")
 
-sleep_until() {
-  sleep "$(awk -v time="$1" -v now="$EPOCHREALTIME" 'BEGIN { print (time > now ? time - now : 0) }')"
+# Starts this machine's emulator on the data directory $1, with the further flags $2...
+start_store() {
+  # A read from the disk blocks its HTTP thread, and by default three cores have only one.
+  JAVA_OPTS=-Xmx3g start_process store "$launcher" store --listen "$listen_address:9000" \
+    --threads 4 --bucket ledger --data-dir "$@"
+  wait_for_line store '^Serving '
 }
 
-record_event() {
-  echo "$EPOCHREALTIME $1 replica-$replica_index" >>"$RESULT_DIRECTORY/events.txt"
+preload_keys() {
+  begin_command preload
+  # Every machine but the emulators takes a partition, since request ids cost much CPU time.
+  local index=$((MACHINE_INDEX < generator_count ? MACHINE_INDEX : MACHINE_INDEX - store_count))
+  rm -rf "$WORK_DIRECTORY"/{preloading,preloaded,store}
+  [ "$role" != store ] || start_store "$WORK_DIRECTORY/preloading"
+  wait_for_machines stores-started
+  if [ "$role" != store ]; then
+    JAVA_OPTS=-XX:TieredStopAtLevel=4 start_process preload "$launcher" bench preload \
+      "${store_flags[@]}" "${key_flags[@]}" "${history_flags[@]}" \
+      --partition "$index/$((machine_count - store_count))"
+    wait_for_exit preload
+  fi
+  wait_for_machines preloaded "$machine_count"
+  if [ "$role" = store ]; then
+    stop_process store
+    mv "$WORK_DIRECTORY/preloading" "$WORK_DIRECTORY/preloaded"
+  fi
+  wait_for_machines finished
 }
 
-# Starts the replica that uses core $1 of this machine, and waits until it is ready.
-start_replica() {
-  local slot=${1:-0}
-  record_event start
-  touch "$RESULT_DIRECTORY/replica-$slot.log"
-  JAVA_OPTS="-Xms512m -Xmx512m -Xlog:gc:file=$RESULT_DIRECTORY/gc-$slot.log:utctime ${JAVA_OPTS:-}" \
-    taskset -c "$slot" "$launcher" replica "${store_flags[@]}" --name "replica-$replica_index-$slot" \
-    --listen "0.0.0.0:$((7100 + slot))" --advertise "${hosts[MACHINE_INDEX]}:$((7100 + slot))" \
-    --http "0.0.0.0:$((8080 + slot))" >>"$RESULT_DIRECTORY/replica-$slot.log" 2>&1 &
-  local pid=$!
-  echo "$pid" >"$WORK_DIRECTORY/replica-$slot.pid"
-  # Polling /readyz would slow the start on a single core.
-  grep -q -m1 ' is ready: ' <(tail --pid "$pid" -n0 -f "$RESULT_DIRECTORY/replica-$slot.log" 2>/dev/null)
-  curl -sf --noproxy '*' -o /dev/null "http://127.0.0.1:$((8080 + slot))/readyz"
-  record_event ready
+is_recorder() {
+  ((MACHINE_INDEX >= generator_count - recorder_count))
 }
 
-signal_replicas() {
-  record_event "$1"
-  cat "$WORK_DIRECTORY"/replica-?.pid | xargs kill -s "$1" || record_event missing
+# Starts this machine's generator, and returns when it has written to each of its keys.
+start_load() {
+  local command=(bench --no-preload --latency s3-standard "${history_flags[@]}"
+    --duration "${duration_seconds}s" --warm-up "${WARM_UP_SECONDS}s"
+    --result-file "$run_directory/part.json")
+  ! is_recorder || command=(chaos --duration "${RECORDER_SECONDS:-$duration_seconds}s"
+    --data-dir "$WORK_DIRECTORY/history-$seed")
+  mkfifo "$run_directory/start"
+  start_process load "$launcher" "${command[@]}" "${store_flags[@]}" "${key_flags[@]}" \
+    --partition "$MACHINE_INDEX/$generator_count" --api-token "$SECRET" \
+    --replica-url "$(print_replica_urls | paste -sd,)" --rate "${RATE:-$((replica_count * 375))}" \
+    "${load_flags[@]}" --seed "$seed" --start-file "$run_directory/start"
+  wait_for_line load 'Reading the start time'
 }
 
-stop_replicas() {
-  signal_replicas "$1"
-  for file in "$WORK_DIRECTORY"/replica-?.pid; do
-    # The link disappears at the exit, even if the process is reaped much later.
-    while [ -e "/proc/$(<"$file")/exe" ]; do sleep 0.1; done
-    rm "$file"
+finish_load() {
+  date -u -d "@$start_time" +%FT%TZ | timeout 10 tee "$run_directory/start" >/dev/null
+  rm "$run_directory/start"
+  sleep_until "$start_time"
+  # A generator that saw wrong answers exits with 1, and the report must show them.
+  wait_for_exit load $((duration_seconds + timeout_seconds)) "$run_directory/part.json"
+}
+
+# Logs the ticks of this machine's cores at every second of the measured period.
+sample_cpu() {
+  local time line
+  for ((time = start_time; time <= start_time + duration_seconds; time++)); do
+    sleep_until "$time"
+    read -r line </proc/stat
+    write_log cpu "$role/$host" "$line"
   done
-  record_event exit
 }
 
-# Executes this machine's lines of the schedule $2, whose times count from Unix time $1.
-inject_faults() {
-  local seconds action first step
-  while read -r seconds action first step; do
-    [[ $seconds =~ ^[0-9] ]] && ((replica_index % ${step:-replica_count} == first)) || continue
-    sleep_until $(($1 + seconds))
-    case $action in
-      restart) stop_replicas TERM && start_replica ;;
-      kill) stop_replicas KILL ;;
-      start) start_replica ;;
-      pause) signal_replicas STOP ;;
-      resume) signal_replicas CONT ;;
-    esac </dev/null
-  done <"$2"
+verify_totals() {
+  local history=$WORK_DIRECTORY/history-$seed log=$run_directory/verify.log
+  if is_recorder; then
+    { "$launcher" chaos read-store "${store_flags[@]}" "$history" &&
+      "$launcher" check --partial "$history"; } >"$log" 2>&1 ||
+      write_log problem "the history of $host failed its check"
+    return
+  fi
+  timeout "$timeout_seconds" "$launcher" bench report "${store_flags[@]}" --partial \
+    "$run_directory/part.json" >"$log" 2>&1 || write_log problem "the verification on $host failed"
+  write_log verified "$(sed -En '/^verification/{s/[a-z_]+=//g;s/^verification +//p}' "$log" |
+    grep . || echo 0 0 0)"
 }
 
-# Runs the command $3... with the load flags for seed $1 and $2 seconds.
-send_load() {
-  mkfifo "$WORK_DIRECTORY/start-$1"
-  "$launcher" "${@:3}" "${store_flags[@]}" "${key_flags[@]}" --api-token "$SECRET" \
-    --replica-url "$(print_replica_urls | paste -sd,)" --rate "$rate" --distribution uniform \
-    --interface client --seed "$1" --start-file "$WORK_DIRECTORY/start-$1" --duration "$2s" \
-    >"$RESULT_DIRECTORY/load-$1.log" 2>&1
+# Merges the files of all machines. They are kept, so that `bench report` can select other periods.
+print_report() {
+  local directory=$WORK_DIRECTORY/machines flags=() log
+  download_results "$directory"
+  tar -czf "$run_directory/machines.tar.gz" -C "$directory" .
+  for log in "$directory"/*/machine.txt; do flags+=(--machine-log "$log"); done
+  "$launcher" bench report --partial --no-verify --json-file "$run_directory/report.json" \
+    "${flags[@]}" "$directory"/*/part.json | tee "$run_directory/report.txt"
 }
 
-mkdir -p "$RESULT_DIRECTORY" "$WORK_DIRECTORY"
-case ${1:-}:$role in
-  start-stores:store)
-    JAVA_OPTS=-Xmx3g exec "$launcher" store --listen 0.0.0.0:9000 --bucket ledger \
-      --data-dir "$WORK_DIRECTORY/store" >"$RESULT_DIRECTORY/store.log" 2>&1
-    ;;
-  preload:generator | preload:recorder)
-    "$launcher" bench preload "${store_flags[@]}" "${key_flags[@]}"
-    ;;
-  start-replicas:replica) [ -f "$WORK_DIRECTORY/replica-0.pid" ] || start_replica ;;
-  start-replicas:shared) for slot in 0 1 2 3; do start_replica "$slot" & done && wait ;;
-  load:generator)
-    send_load "$2" "$3" bench --no-preload --latency s3-standard \
-      --result-file "$WORK_DIRECTORY/part-$2.json"
-    gzip -c "$WORK_DIRECTORY/part-$2.json" >"$RESULT_DIRECTORY/part-$2.json.gz"
-    ;;
-  load:recorder) send_load "$2" "${4:-$3}" chaos --data-dir "$WORK_DIRECTORY/history-$2" ;;
-  await-load:generator | await-load:recorder)
-    until grep -qs 'Reading the start time' "$RESULT_DIRECTORY/load-$2.log"; do sleep 1; done
-    ;;
-  start-load:generator | start-load:recorder)
-    date -u -d "@$3" +%FT%TZ >"$WORK_DIRECTORY/start-$2"
-    ;;
-  faults:replica) inject_faults "$2" "$3" ;;
-  kill-replicas:replica | kill-replicas:shared)
-    [ ! -f "$WORK_DIRECTORY/replica-0.pid" ] || stop_replicas KILL
-    ;;
-  verify:generator)
-    "$launcher" bench report "${store_flags[@]}" --partial "$WORK_DIRECTORY/part-$2.json"
-    ;;
-  verify:recorder)
-    "$launcher" chaos read-store "${store_flags[@]}" "$WORK_DIRECTORY/history-$2"
-    "$launcher" check --partial "$WORK_DIRECTORY/history-$2"
-    ;;
-  start-stores:* | preload:* | start-replicas:* | kill-replicas:*) ;;
-  load:* | await-load:* | start-load:* | faults:* | verify:*) ;;
-  *)
-    echo "usage: $0 start-stores | preload | start-replicas | load SEED SECONDS [RECORDER_SECONDS]" \
-      "| await-load SEED | start-load SEED START | faults START SCHEDULE_FILE" \
-      "| kill-replicas | verify SEED" >&2
-    exit 2
-    ;;
-esac
+# A fleet of over 64 replicas takes more joins in a minute than an eighth of its size for a cold
+# start, and then routes differently from a deploy.
+check_restart_interval() {
+  ((replica_count <= 64 || (60 / restart_interval + 1) * 8 <= replica_count)) ||
+    fail "RESTART_INTERVAL=$restart_interval s would look like a cold start to $replica_count" \
+      "replicas; it must be at least $((60 / (replica_count / 8) + 1)) s"
+}
+
+run_scenario() {
+  seed=$1 scenario=$2 used_spare_count=0
+  duration_seconds=$((steady_seconds + (restart_count - 1) * restart_interval + LAST_JOIN_SECONDS))
+  case $scenario in
+    steady) duration_seconds=$steady_seconds ;;
+    rolling-restart) check_restart_interval ;;
+    rolling-replace)
+      check_restart_interval
+      ((spare_count > 0)) || fail "rolling-replace needs SPARES of at least 1"
+      used_spare_count=$spare_count
+      ;;
+    *)
+      [ -f "$scenario" ] || fail "SCENARIO must be steady, rolling-restart, rolling-replace or a" \
+        "file of faults, got '$scenario'"
+      duration_seconds=$(awk '/^[0-9]/ { last = $1 } END { print last + 35 }' "$scenario")
+      ;;
+  esac
+  [ ! -d "$RESULT_DIRECTORY/$seed" ] || fail "$RESULT_DIRECTORY/$seed exists; use a new SEED"
+  begin_command "$seed"
+  [ "$role" != replica ] || install_distribution
+  # The copies of a store share their peer secret, so no replica of an earlier run may be left.
+  wait_for_machines reset
+
+  if [ "$role" = store ]; then
+    [ -d "$WORK_DIRECTORY/preloaded" ] || fail "run 'fleet.sh preload' first"
+    rm -rf "$WORK_DIRECTORY/store"
+    # The emulator never changes a file of an earlier process.
+    cp -al "$WORK_DIRECTORY/preloaded" "$WORK_DIRECTORY/store"
+    start_store "$WORK_DIRECTORY/store" --audit
+  fi
+  wait_for_machines stores-started
+  [ "$role" != replica ] || start_initial_replicas
+  wait_for_machines replicas-started
+  [ "$role" != generator ] || start_load
+  wait_for_machines keys-held
+
+  start_time=$((release_time + 5 + WARM_UP_SECONDS))
+  print_progress "measuring $duration_seconds s from $(date -u -d "@$start_time" +%FT%TZ)"
+  start_process cpu sample_cpu
+  [ "$role" != generator ] || finish_load
+  [ "$role" != replica ] || run_schedule
+  sleep_until $((start_time + duration_seconds + 1))
+  wait_for_machines load-sent
+
+  [ "$role" != replica ] || stop_replicas KILL
+  [ "$role" != store ] || send_request -X PUT "http://$host:9000/_admin/latency/none" >/dev/null
+  wait_for_machines replicas-killed
+  [ "$role" != generator ] || verify_totals
+  [ "$role" != store ] ||
+    "$launcher" bench moves "$WORK_DIRECTORY/store" >>"$run_directory/machine.txt"
+  ((MACHINE_INDEX == 0)) || upload_results
+  wait_for_machines verified
+  ((MACHINE_INDEX != 0)) || print_report
+}
+
+((${#hosts[@]} == machine_count)) ||
+  fail "$HOST_FILE has ${#hosts[@]} hosts, but needs $generator_count GENERATORS, $store_count" \
+    "STORES, $replica_count REPLICAS, $spare_count SPARES and $shared_machine_count SHARED_MACHINES"
+if [ "$*" = preload ]; then
+  preload_keys
+elif [[ $# == 3 && $1 == run && $2 =~ ^[0-9]+$ ]]; then
+  run_scenario "$2" "$3"
+else
+  fail "usage: $0 preload | run SEED SCENARIO"
+fi

@@ -5,10 +5,12 @@
 #   benchmarks/throughput.sh CASE [further flags of orgledger bench]
 #
 #   SERVER_CPUS, CLIENT_CPUS  the cores of the cases with three replicas (0-7 and 8-15)
-#   KEY_SIZE_SCALE            1 preloads 16 to 20 GB; the default gives most keys 1 KB
+#   KEY_SIZE_SCALE            1 preloads 16 to 20 GB of entries; the default gives most keys 1 KB.
+#                             Their request ids are another 17 to 21 GB
 #   WARM_UP, DURATION         override the times of the case
 #   PEAK_RATE                 the capacity, of which overload offers twice as much: the result of the
 #                             case peak, or the goodput of an earlier overload if that was higher
+#   LAUNCHER, PRELOAD_DIRECTORY  see bench.sh
 set -euo pipefail
 
 readonly CASES="single, batch, client (each also with -uniform), steady, saturation,
@@ -61,7 +63,7 @@ case $name in
 esac
 shift
 
-"$root/orgledger" bench --stack-trace "${flags[@]}" --key-size-scale "${KEY_SIZE_SCALE:-0.001}" \
+"$root/benchmarks/bench.sh" --stack-trace "${flags[@]}" --key-size-scale "${KEY_SIZE_SCALE:-0.001}" \
   --warm-up "${WARM_UP:-$warm_up}" --duration "${DURATION:-$duration}" "$@" |
   awk -v name="$name" '
     /^(writes|counters|cpu|replicas|store|fault|latency_ms|problem:|result| +[a-z_]+) / { print }

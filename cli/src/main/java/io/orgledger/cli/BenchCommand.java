@@ -6,6 +6,8 @@ import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.testkit.bench.Deployment;
 import io.orgledger.testkit.bench.JobLoad;
 import io.orgledger.testkit.bench.KeyGroups;
+import io.orgledger.testkit.bench.KeyHistory;
+import io.orgledger.testkit.bench.KeyMove;
 import io.orgledger.testkit.bench.LoadRun;
 import io.orgledger.testkit.bench.Preloader;
 import io.orgledger.testkit.bench.RunResult;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -41,15 +44,23 @@ import picocli.CommandLine.Spec;
     description = "Measure throughput, latency and cost, and verify every total from the store.",
     sortOptions = false,
     abbreviateSynopsis = true,
-    subcommands = {BenchFeaturesCommand.class, BenchPreloadCommand.class, BenchReportCommand.class},
+    subcommands = {
+      BenchFeaturesCommand.class,
+      BenchMovesCommand.class,
+      BenchPreloadCommand.class,
+      BenchReportCommand.class
+    },
     footer = {
       "",
       "Example:",
       "  orgledger bench --replicas 3 --keys 3000 --rate 1000 --scenario rolling-restart"
     })
 final class BenchCommand implements Callable<Integer> {
+  private static final String PRELOAD_MARKER = "preloaded.txt";
+
   @Mixin WorkloadOptions workload;
   @Mixin KeyOptions keys;
+  @Mixin BenchHistoryOptions history;
   @Mixin GeneratorOptions generator;
   @Mixin ClusterOptions cluster;
 
@@ -80,6 +91,11 @@ final class BenchCommand implements Callable<Integer> {
   boolean skipsPreload;
 
   @Option(
+      names = "--preload-only",
+      description = "Preload --data-dir, so that runs can start from copies of it.")
+  boolean preloadsOnly;
+
+  @Option(
       names = "--result-file",
       paramLabel = "FILE",
       description = "Write the raw results here, and leave the verification to 'bench report'.")
@@ -95,12 +111,19 @@ final class BenchCommand implements Callable<Integer> {
     String modelName = requireNonNullElse(latencyModelName, "s3-standard");
     LatencyModel latencyModel = Flags.parseValue(spec, () -> LatencyModel.forName(modelName));
     boolean setsLatency = latencyModelName != null || !cluster.storeOptions.isGiven();
+    if (preloadsOnly) {
+      return preloadDataDirectory();
+    }
+    if (workload.scenario.isDeploy()) {
+      cluster.storeFlags.add("--audit");
+    }
     try (ProxyNetwork proxies = workload.scenario.isPartition() ? new ProxyNetwork() : null;
         Deployment deployment = cluster.startStore(modelName)) {
       if (setsLatency && !skipsPreload) {
         deployment.setLatencyModel(LatencyModel.NONE);
       }
       preloadKeys(deployment);
+      long[] initialTotals = readInitialTotals(deployment);
       if (setsLatency) {
         deployment.setLatencyModel(latencyModel);
       }
@@ -116,6 +139,13 @@ final class BenchCommand implements Callable<Integer> {
       attachReplicas(deployment, requireNonNullElse(proxies, Routing.DIRECT));
       RunResult run = runLoad(loadRun, deployment, jobs == null ? LoadRun.WarmUpTask.NONE : jobs);
       deployment.killReplicas();
+      run.expectedTotals().get(0).addInitialTotals(initialTotals);
+      if (workload.scenario.isDeploy() && deployment.getLocalStore() != null) {
+        for (int index = 0; index < cluster.shardCount; index++) {
+          Path storeDirectory = cluster.getDirectory().resolve("store-" + index);
+          run.timeline().moves().addAll(KeyMove.readAuditTrail(storeDirectory));
+        }
+      }
       if (resultFile != null) {
         run.writeFile(resultFile);
         return report.printReport(run, null, null);
@@ -133,10 +163,15 @@ final class BenchCommand implements Callable<Integer> {
   private void checkFlags() {
     generator.checkFlags();
     keys.getSizes();
+    history.getHistory();
     boolean isStoreGiven = cluster.storeOptions.isGiven();
     Flags.checkUsage(spec, replicaUrls.isEmpty() || isStoreGiven, "--replica-url needs --store");
     Flags.checkUsage(
         spec, jobWindow == null || resultFile == null, "--job-window excludes --result-file");
+    Flags.checkUsage(
+        spec,
+        !preloadsOnly || (cluster.requestedDirectory != null && !isStoreGiven && !skipsPreload),
+        "--preload-only needs --data-dir, and excludes --store and --no-preload");
     Flags.checkReplicaUrls(spec, replicaUrls);
     Scenario scenario = workload.scenario;
     int minimumCount = scenario.getMinimumReplicaCount();
@@ -158,23 +193,60 @@ final class BenchCommand implements Callable<Integer> {
         "--partition needs --replica-url, --result-file, --seed, and --start-at or --start-file");
   }
 
+  private int preloadDataDirectory() throws IOException, InterruptedException {
+    if (!isPreloaded()) {
+      try (Deployment deployment = cluster.startStore("none")) {
+        preloadKeys(deployment);
+      }
+    }
+    return ExitCode.OK;
+  }
+
   /** Preloads, unless the data directory records that it has these keys. */
   private void preloadKeys(Deployment deployment) throws IOException, InterruptedException {
     if (skipsPreload) {
       return;
     }
-    Path marker = cluster.getDirectory().resolve("preloaded.txt");
-    String description = keys.getKeySpace() + " " + keys.getSizes() + " " + cluster.shardCount;
     boolean isLocal = deployment.getLocalStore() != null;
-    if (isLocal && Files.exists(marker) && Files.readString(marker).equals(description)) {
+    if (isLocal && isPreloaded()) {
       printProgress("Using the preloaded keys of " + cluster.getDirectory());
       return;
     }
     Preloader.preloadKeys(
-        deployment.getStore().location(), keys.getKeySpace(), keys.getSizes(), this::printProgress);
+        deployment.getStore().location(),
+        keys.getKeySpace(),
+        keys.getSizes(),
+        history.getHistory(),
+        this::printProgress);
     if (isLocal) {
-      Files.writeString(marker, description);
+      Files.writeString(cluster.getDirectory().resolve(PRELOAD_MARKER), describePreload());
     }
+  }
+
+  private boolean isPreloaded() throws IOException {
+    Path marker = cluster.getDirectory().resolve(PRELOAD_MARKER);
+    return Files.exists(marker) && Files.readString(marker).equals(describePreload());
+  }
+
+  private String describePreload() {
+    return keys.getKeySpace()
+        + " "
+        + keys.getSizes()
+        + " "
+        + history.getHistory()
+        + " "
+        + cluster.shardCount;
+  }
+
+  /** Without {@code --meters} the run has a new meter, whose totals start at zero. */
+  private long[] readInitialTotals(Deployment deployment) throws InterruptedException {
+    return history.meterCount == 0
+        ? new long[keys.getKeySpace().getPartitionSize()]
+        : TotalsVerifier.readTotals(
+            deployment.getStore().location(),
+            keys.getKeySpace(),
+            KeyHistory.METER_PREFIX,
+            this::printProgress);
   }
 
   private void attachReplicas(Deployment deployment, Routing routing)
@@ -200,6 +272,9 @@ final class BenchCommand implements Callable<Integer> {
             keySpace,
             KeyGroups.createGroups(
                 deployment, loadRun.workload(), keySpace.keyCount(), keys.getSizes()));
+    if (history.meterCount > 0) {
+      settings = settings.withMeters(KeyHistory.METER_PREFIX, history.meterCount);
+    }
     Transport.Factory transports = generator.createTransports(deployment);
     try (var load = new LoadGenerator(settings, transports, AttemptListener.NONE)) {
       return loadRun.execute(deployment, load, warmUpTask, this::printProgress);

@@ -22,6 +22,7 @@ import picocli.CommandLine.Spec;
 final class BenchPreloadCommand implements Callable<Integer> {
   @Mixin StoreOptions store;
   @Mixin KeyOptions keys;
+  @Mixin BenchHistoryOptions history;
   @Spec CommandSpec spec;
 
   @Override
@@ -31,6 +32,7 @@ final class BenchPreloadCommand implements Callable<Integer> {
         store.getLocation(),
         keys.getKeySpace(),
         keys.getSizes(),
+        history.getHistory(),
         spec.commandLine().getErr()::println);
     spec.commandLine().getOut().println("Preloaded partition " + keys.partition);
     return ExitCode.OK;

@@ -1,7 +1,9 @@
 package io.orgledger.cli;
 
+import io.orgledger.testkit.bench.MachineLog;
 import io.orgledger.testkit.bench.RunResult;
 import io.orgledger.testkit.bench.TotalsVerifier;
+import io.orgledger.testkit.bench.TotalsVerifier.Verification;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -38,7 +40,8 @@ final class BenchReportCommand implements Callable<Integer> {
 
   @Option(
       names = "--no-verify",
-      description = "Only merge the figures, and report them as unverified.")
+      description =
+          "Do not read the store. The figures are unverified, unless the machine logs verify all keys.")
   boolean skipsVerification;
 
   @Option(
@@ -47,6 +50,12 @@ final class BenchReportCommand implements Callable<Integer> {
       paramLabel = "SECOND",
       description = "Report only the time between these two seconds of the measured period.")
   List<Long> periodSeconds = new ArrayList<>();
+
+  @Option(
+      names = "--machine-log",
+      paramLabel = "FILE",
+      description = "A machine's CPU samples, replica events and moves of keys. Repeatable.")
+  List<Path> machineLogs = new ArrayList<>();
 
   @Spec CommandSpec spec;
 
@@ -58,8 +67,9 @@ final class BenchReportCommand implements Callable<Integer> {
     if (!periodSeconds.isEmpty()) {
       run = run.selectPeriod(periodSeconds.get(0), periodSeconds.get(1) - periodSeconds.get(0));
     }
+    Verification loggedVerification = MachineLog.readFiles(machineLogs, run);
     if (skipsVerification) {
-      return report.printReport(run, null, null);
+      return report.printReport(run, loggedVerification, null);
     }
     return report.printReport(
         run,

@@ -110,7 +110,7 @@ final class WorkloadOptions {
       paramLabel = "TIME",
       description =
           "Of a pause (30s), a partition or overload (10s) or a store outage (1s); in a deploy, the"
-              + " least time per replica (0s).")
+              + " interval at which replacements begin (4s).")
   @Nullable Duration faultDuration;
 
   @Option(

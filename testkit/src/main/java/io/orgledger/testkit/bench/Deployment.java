@@ -1,5 +1,7 @@
 package io.orgledger.testkit.bench;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.orgledger.client.OrgledgerClient;
 import io.orgledger.emulator.admin.AdminClient;
 import io.orgledger.emulator.admin.LatencyModel;
@@ -79,9 +81,17 @@ public final class Deployment implements AutoCloseable {
     return localCluster;
   }
 
-  /** Returns the first replica's view: peer addresses by replica name. */
+  /** Returns the view of the first replica that answers: peer addresses by replica name. */
   public Map<String, String> fetchMembers() throws IOException {
-    return operationsClient.getJoinedMembers(replicaUrls.get(0));
+    IOException firstFailure = null;
+    for (URI url : replicaUrls) {
+      try {
+        return operationsClient.getJoinedMembers(url);
+      } catch (IOException e) {
+        firstFailure = requireNonNullElse(firstFailure, e);
+      }
+    }
+    throw requireNonNullElse(firstFailure, new IOException("the deployment has no replica"));
   }
 
   /** Returns a new Java client, which the caller closes. */

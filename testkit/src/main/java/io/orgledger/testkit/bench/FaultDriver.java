@@ -124,35 +124,9 @@ final class FaultDriver {
 
   private void deployUntil(long endNanos) throws IOException, InterruptedException {
     long startNanos = EpochClock.getNanos();
-    for (long stepNanos = startNanos; stepNanos < endNanos; ) {
-      EpochClock.sleepUntil(stepNanos);
-      ServerProcess oldest = getCluster().getReplicas().get(0);
-      if (plan.scenario() == Scenario.ROLLING_RESTART) {
-        drainReplica(oldest);
-        startReplica(oldest.getName());
-      } else {
-        startReplica(getCluster().createName());
-        drainReplica(oldest);
-      }
-      stepNanos = Math.max(EpochClock.getNanos(), stepNanos + plan.duration().toNanos());
-    }
+    var deploy = new RollingDeploy(deployment, getCluster(), monitor, progress);
+    timeline.events().addAll(deploy.replaceUntil(plan.scenario(), plan.duration(), endNanos));
     timeline.faults().add(new Fault("deploy", startNanos, EpochClock.getNanos()));
-  }
-
-  private void drainReplica(ServerProcess replica) throws IOException, InterruptedException {
-    monitor.scrapeReplica(replica.getUrl());
-    deployment.removeReplicaUrl(replica.getUrl());
-    long drainMillis = replica.terminate().toMillis();
-    timeline.drainMillis().add(drainMillis);
-    progress.accept(replica.getName() + " exited " + drainMillis + " ms after SIGTERM");
-  }
-
-  private void startReplica(String name) throws IOException, InterruptedException {
-    ServerProcess replica = getCluster().startReplica(name);
-    long startMillis = getCluster().waitUntilReady(replica).toMillis();
-    deployment.addReplicaUrl(replica.getUrl());
-    timeline.startMillis().add(startMillis);
-    progress.accept(name + " was ready " + startMillis + " ms after its start");
   }
 
   private LocalCluster getCluster() {

@@ -6,7 +6,7 @@ import java.time.Duration;
  * A scenario with its timing.
  *
  * @param delay from the start of the measured period to the first fault
- * @param duration see {@link Scenario}; in a deploy, the least time between two replacements
+ * @param duration see {@link Scenario}; in a deploy, the interval at which replacements begin
  * @param faultyCount the number of replicas that are killed or cut off
  */
 public record FaultPlan(Scenario scenario, Duration delay, Duration duration, int faultyCount) {

@@ -45,7 +45,8 @@ public record LoadRun(
       throws IOException, InterruptedException {
     if (writesEveryKey) {
       progress.accept("Writing to every key, so that each is held");
-      writeEveryKey(generator, progress);
+      int shardCount = deployment.getStore().location().getShards().size();
+      waitForWrites(generator.writeEveryColdKey(shardCount), generator, progress);
     }
     MeasuredPeriod period =
         MeasuredPeriod.startAt(
@@ -74,7 +75,7 @@ public record LoadRun(
     // Finds the keys that moved without traffic. On a given cluster the faults are not known.
     if (writesEveryKey && (!timeline.faults().isEmpty() || deployment.getLocalCluster() == null)) {
       progress.accept("Writing to every key again");
-      writeEveryKey(generator, progress);
+      waitForWrites(generator.writeEveryKey(), generator, progress);
     }
     return new RunResult(
         workload.seed(),
@@ -87,11 +88,12 @@ public record LoadRun(
         deployment.findCrashes());
   }
 
-  private static void writeEveryKey(LoadGenerator generator, Consumer<String> progress) {
+  private static void waitForWrites(
+      CompletableFuture<Void> writes, LoadGenerator generator, Consumer<String> progress) {
     ScheduledExecutorService printer =
         startProgressPrinter(generator, EpochClock.getSecond(), progress);
     try {
-      generator.writeEveryKey().join();
+      writes.join();
     } finally {
       printer.shutdownNow();
     }

@@ -1,5 +1,9 @@
 package io.orgledger.testkit.bench;
 
+import static io.orgledger.testkit.bench.ReportFields.getFieldName;
+import static io.orgledger.testkit.bench.ReportFields.getMillis;
+import static io.orgledger.testkit.bench.ReportFields.putPercentiles;
+import static io.orgledger.testkit.bench.ReportFields.putRatio;
 import static io.orgledger.testkit.load.EpochClock.NANOS_PER_SECOND;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -12,9 +16,7 @@ import io.orgledger.testkit.bench.TotalsVerifier.Verification;
 import io.orgledger.testkit.load.Counter;
 import io.orgledger.testkit.load.Series;
 import java.time.Instant;
-import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,8 @@ public final class Report {
     report.addFaults();
     report.addSeconds();
     report.addWarnings();
+    DeployReport.addFigures(run, report.root);
+    MachineCpu.addFigures(run.usage(), run.period(), report.root);
     report.addVerdict(verification, jobs == null ? 0 : jobs.missingCount());
     return report.root;
   }
@@ -86,6 +90,15 @@ public final class Report {
       if (histogram.getTotalCount() > 0 && series != Series.ACKNOWLEDGED) {
         putPercentiles(latencies.putObject(getFieldName(series)), histogram);
       }
+    }
+    long faultSecond = getFirstFaultSecond();
+    if (faultSecond > startSecond && faultSecond < endSecond) {
+      putPercentiles(
+          latencies.putObject("write_before_fault"),
+          getHistogram(Series.WRITE, startSecond, faultSecond));
+      putPercentiles(
+          latencies.putObject("write_after_fault"),
+          getHistogram(Series.WRITE, faultSecond, endSecond));
     }
   }
 
@@ -127,12 +140,6 @@ public final class Report {
       replicas.put("peak_heap_after_gc_mb", run.gc().peakHeapMegabytes());
       replicas.put("max_gc_pause_ms", run.gc().maxPauseMillis());
     }
-    Timeline timeline = run.timeline();
-    if (!timeline.drainMillis().isEmpty()) {
-      replicas.put("replaced", timeline.drainMillis().size());
-      replicas.put("max_start_ms", Collections.max(timeline.startMillis()));
-      replicas.put("max_drain_ms", Collections.max(timeline.drainMillis()));
-    }
     long sealCount = 0;
     Map<String, Long> counts = run.usage().getSums(Group.REPLICA, startSecond - 1, endSecond);
     for (var series : counts.entrySet()) {
@@ -167,14 +174,10 @@ public final class Report {
         run.usage().getSums(Group.STORE_DIRECTORY, startSecond, endSecond);
     byDirectory.values().removeIf(count -> count == 0);
     byDirectory.forEach(root.putObject("store_by_directory")::put);
-    double microdollars = 0;
-    for (String kind : REQUEST_KINDS) {
-      microdollars += StorePrices.getDollarsPerMillion(kind) * counts.getOrDefault(kind, 0L);
-    }
-    putRatio(store, "dollars_per_million_writes", microdollars, writeCount);
+    putCost(store, "dollars_per_million_writes", endSecond);
     long faultSecond = getFirstFaultSecond();
     long steadySeconds = faultSecond - startSecond;
-    if (faultSecond == endSecond || steadySeconds == 0) {
+    if (faultSecond == endSecond || steadySeconds <= 0) {
       return;
     }
     long peakCount = 0;
@@ -184,10 +187,25 @@ public final class Report {
     ObjectNode afterFault = root.putObject("store_after_fault");
     long steadyCount = countStoreRequests(startSecond, faultSecond);
     putRatio(afterFault, "steady_per_second", steadyCount, steadySeconds);
+    putCost(afterFault, "steady_dollars_per_million_writes", faultSecond);
     afterFault.put("peak_second", peakCount);
     putRatio(afterFault, "peak_to_steady", peakCount * steadySeconds, steadyCount);
     addRequestsPerMovedKey(Group.STORE, faultSecond);
     addRequestsPerMovedKey(Group.STORE_DIRECTORY, faultSecond);
+  }
+
+  /** Adds the cost from the start of the period to {@code toSecond}. */
+  private void putCost(ObjectNode node, String name, long toSecond) {
+    Map<String, Long> counts = run.usage().getSums(Group.STORE, startSecond, toSecond);
+    double microdollars = 0;
+    for (String kind : REQUEST_KINDS) {
+      microdollars += StorePrices.getDollarsPerMillion(kind) * counts.getOrDefault(kind, 0L);
+    }
+    putRatio(
+        node,
+        name,
+        microdollars,
+        getHistogram(Series.ACKNOWLEDGED, startSecond, toSecond).getTotalCount());
   }
 
   /** Adds the requests above the rate before the fault, divided by the number of moves. */
@@ -316,30 +334,5 @@ public final class Report {
   private Histogram getHistogram(Series series, long fromSecond, long toSecond) {
     return run.measurements()
         .getHistogram(series, fromSecond * NANOS_PER_SECOND, toSecond * NANOS_PER_SECOND);
-  }
-
-  private static void putPercentiles(ObjectNode node, Histogram histogram) {
-    node.put("count", histogram.getTotalCount())
-        .put("p50", getMillis(histogram, 50))
-        .put("p90", getMillis(histogram, 90))
-        .put("p99", getMillis(histogram, 99))
-        .put("p99_9", getMillis(histogram, 99.9))
-        .put("p99_99", getMillis(histogram, 99.99))
-        .put("max", getMillis(histogram, 100));
-  }
-
-  private static double getMillis(Histogram histogram, double percentile) {
-    return Math.round(histogram.getValueAtPercentile(percentile) / 100.0) / 10.0;
-  }
-
-  /** Adds the ratio with three decimals, or nothing if it is undefined. */
-  private static void putRatio(ObjectNode node, String name, Number dividend, long divisor) {
-    if (divisor > 0) {
-      node.put(name, Math.round(dividend.doubleValue() / divisor * 1_000) / 1_000.0);
-    }
-  }
-
-  private static String getFieldName(Enum<?> constant) {
-    return constant.name().toLowerCase(Locale.ROOT);
   }
 }

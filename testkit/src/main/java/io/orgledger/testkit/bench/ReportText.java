@@ -14,6 +14,7 @@ public final class ReportText {
           "counters",
           "cpu",
           "replicas",
+          "deploy",
           "membership_per_replica_second",
           "store",
           "store_by_directory",
@@ -27,6 +28,9 @@ public final class ReportText {
 
   public static void printReport(JsonNode report, PrintWriter out) {
     SECTIONS.forEach(section -> printFields(section, report.path(section), out));
+    report
+        .path("machine_roles")
+        .forEachEntry((role, cpu) -> printFields(role + "_machines", cpu, out));
     report.path("faults").forEach(fault -> printFields("fault", fault, out));
     printRow("latency_ms", COLUMNS, out);
     report.path("latency_ms").forEachEntry((name, row) -> printPercentiles(name, row, out));

@@ -9,6 +9,8 @@ import io.orgledger.testkit.load.EpochClock;
 import io.orgledger.testkit.load.MeasuredPeriod;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +32,7 @@ final class ResourceMonitor implements AutoCloseable {
   static final String GENERATOR_CPU = "generator";
 
   private static final Logger LOG = LoggerFactory.getLogger(ResourceMonitor.class);
+  private static final String LOCAL_MACHINE = "all/localhost";
   private static final int SCRAPE_THREAD_COUNT = 16;
 
   /** A scrape is late after this fraction of the measured period, plus one second. */
@@ -127,6 +130,19 @@ final class ResourceMonitor implements AutoCloseable {
     }
     for (ServerProcess process : deployment.getStoreProcesses()) {
       recordCpuTime(STORE_CPU, process, process.getCpuTime(), second);
+    }
+    if (deployment.getLocalCluster() != null) {
+      sampleMachine(second);
+    }
+  }
+
+  private void sampleMachine(long second) {
+    try {
+      MachineCpu.parseTicks(Files.readAllLines(Path.of("/proc/stat")).get(0))
+          .forEach(
+              (group, ticks) -> recordCounters(group, group, Map.of(LOCAL_MACHINE, ticks), second));
+    } catch (IOException e) {
+      LOG.debug("only Linux reports the machine's CPU time", e);
     }
   }
 

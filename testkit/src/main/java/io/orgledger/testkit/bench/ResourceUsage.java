@@ -17,7 +17,11 @@ public final class ResourceUsage {
     /** The emulators' requests by top-level directory, such as heads or logs, and by kind. */
     STORE_DIRECTORY,
     /** The replicas' Prometheus counters, which are read only a few times in a run. */
-    REPLICA
+    REPLICA,
+    /** Clock ticks of all cores, by machine. Busy ticks include the stolen ones. */
+    MACHINE_TOTAL,
+    MACHINE_BUSY,
+    MACHINE_STEAL
   }
 
   @JsonProperty

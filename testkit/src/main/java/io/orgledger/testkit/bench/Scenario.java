@@ -7,9 +7,9 @@ import java.util.Locale;
 public enum Scenario {
   STEADY(0),
   /** Drains and restarts one replica after another under its name, until the period ends. */
-  ROLLING_RESTART(0),
+  ROLLING_RESTART(4),
   /** Starts a replica under a new name and then drains the oldest, until the period ends. */
-  ROLLING_REPLACE(0),
+  ROLLING_REPLACE(4),
   KILL(0),
   KILL_THIRD(0),
   PAUSE(30),
@@ -36,6 +36,10 @@ public enum Scenario {
 
   public Duration getDefaultFaultDuration() {
     return Duration.ofSeconds(defaultFaultSeconds);
+  }
+
+  public boolean isDeploy() {
+    return this == ROLLING_RESTART || this == ROLLING_REPLACE;
   }
 
   /** Returns whether the replicas' connections must pass through proxies. */

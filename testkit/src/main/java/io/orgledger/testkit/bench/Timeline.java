@@ -3,10 +3,24 @@ package io.orgledger.testkit.bench;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The faults of a run, and the times that replicas took to start and to drain during it. */
-public record Timeline(List<Fault> faults, List<Long> startMillis, List<Long> drainMillis) {
-  /** A fault, with epoch times. A kill ends when it starts. */
+/** What happened to the replicas and their keys during a run. All times are epoch times. */
+public record Timeline(List<Fault> faults, List<ReplicaEvent> events, List<KeyMove> moves) {
+  /** A fault. A kill ends when it starts. */
   public record Fault(String name, long startNanos, long endNanos) {}
+
+  /** A step in the life of the replica process called {@code name}. */
+  public record ReplicaEvent(long nanos, Kind kind, String name) {
+    /** {@code TERM}, {@code KILL}, {@code STOP} and {@code CONT} are the signals. */
+    public enum Kind {
+      START,
+      READY,
+      TERM,
+      KILL,
+      STOP,
+      CONT,
+      EXIT
+    }
+  }
 
   static Timeline createEmpty() {
     return new Timeline(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());

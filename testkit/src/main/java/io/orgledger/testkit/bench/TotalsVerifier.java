@@ -43,6 +43,24 @@ public final class TotalsVerifier {
     }
   }
 
+  /** Returns each key's sum over the meters that start with {@code meterPrefix}, by its offset. */
+  public static long[] readTotals(
+      StoreLocation store, KeySpace keys, String meterPrefix, Consumer<String> progress)
+      throws InterruptedException {
+    progress.accept("Reading the initial totals from the store");
+    long[] totals = new long[keys.getPartitionSize()];
+    try (StoreReader reader = StoreReader.open(store, KeyTasks.createAccessSettings(CONCURRENCY))) {
+      KeyTasks.runForEachKey(
+          keys,
+          CONCURRENCY,
+          progress,
+          offset ->
+              readTotal(reader, KeySpace.getKey(keys.getKeyIndex(offset)), meterPrefix)
+                  .thenAccept(total -> totals[offset] = total.longValueExact()));
+    }
+    return totals;
+  }
+
   /** Reads each total through {@code totalReader}, which receives the key and the meter. */
   static Verification verifyTotals(
       BiFunction<String, String, CompletableFuture<BigDecimal>> totalReader,
@@ -67,10 +85,15 @@ public final class TotalsVerifier {
   }
 
   private static CompletableFuture<BigDecimal> readTotal(
-      StoreReader reader, String key, String meter) {
+      StoreReader reader, String key, String meterPrefix) {
     return reader
         .query(key, Usage.READ, Empty.INSTANCE)
-        .thenApply(result -> result.requireValue().getTotal(meter));
+        .thenApply(
+            result ->
+                result.requireValue().meters().entrySet().stream()
+                    .filter(entry -> entry.getKey().startsWith(meterPrefix))
+                    .map(entry -> entry.getValue().total())
+                    .reduce(BigDecimal.ZERO, BigDecimal::add));
   }
 
   private synchronized void checkTotal(

@@ -8,7 +8,6 @@ import io.orgledger.api.QueryResult;
 import io.orgledger.api.Write;
 import io.orgledger.api.WriteResult;
 import io.orgledger.client.OrgledgerClient;
-import io.orgledger.internal.placement.View;
 import io.orgledger.ledger.usage.Usage;
 import io.orgledger.ledger.usage.UsageEvent;
 import io.orgledger.ledger.usage.UsageReport;
@@ -23,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends through a Java client. An attempt includes the client's retries. */
 public final class ClientTransport implements Transport {
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
+  private static final int MAX_SMALL_FLEET_SIZE = 64;
   private static final int MAX_BUFFERED_WRITE_COUNT = 64;
 
   private final OrgledgerClient client;
@@ -48,7 +48,8 @@ public final class ClientTransport implements Transport {
    * connections cost more than that gains, so all workers share one.
    */
   public static Transport.Factory createFactory(Collection<String> seeds, @Nullable String token) {
-    OrgledgerClient shared = View.isLargeFleet(seeds.size()) ? createClient(seeds, token) : null;
+    OrgledgerClient shared =
+        seeds.size() > MAX_SMALL_FLEET_SIZE ? createClient(seeds, token) : null;
     return (eventLoop, meter, onAnswer) ->
         new ClientTransport(
             shared != null ? shared : createClient(seeds, token), eventLoop, meter, onAnswer);
@@ -86,7 +87,7 @@ public final class ClientTransport implements Transport {
     List<Write<Empty>> writes = new ArrayList<>(operations.size());
     for (Operation operation : operations) {
       Event event = requireNonNull(operation.event);
-      UsageEvent usage = UsageEvent.of(meter, event.quantity, event.timestamp);
+      UsageEvent usage = UsageEvent.of(event.meter, event.quantity, event.timestamp);
       writes.add(Usage.newWrite(KeySpace.getKey(event.keyIndex), event.id, usage));
     }
     client.submitAll(

@@ -6,6 +6,7 @@ import java.time.Instant;
 public final class Event {
   public final String id;
   public final int keyIndex;
+  public final String meter;
   public final int quantity;
   public final Instant timestamp;
 
@@ -18,9 +19,10 @@ public final class Event {
   /** The version of the first {@code saved} answer, or 0. */
   long savedVersion;
 
-  Event(String id, int keyIndex, int quantity, Instant timestamp) {
+  Event(String id, int keyIndex, String meter, int quantity, Instant timestamp) {
     this.id = id;
     this.keyIndex = keyIndex;
+    this.meter = meter;
     this.quantity = quantity;
     this.timestamp = timestamp;
   }

@@ -1,5 +1,6 @@
 package io.orgledger.testkit.load;
 
+import io.orgledger.testkit.load.HandoffWrites.HandoffWrite;
 import java.nio.LongBuffer;
 import java.util.ArrayDeque;
 
@@ -53,12 +54,19 @@ final class HandoffClassifier {
   }
 
   private void classifyWrite(int keyIndex, long scheduledNanos, long answerNanos) {
-    long latencyNanos = answerNanos - scheduledNanos;
-    if (keyTable.getChangeNanos(keyIndex) >= scheduledNanos - WINDOW_NANOS) {
-      measurements.recordLatency(Series.HANDOFF, scheduledNanos, latencyNanos);
+    long changeNanos = keyTable.getChangeNanos(keyIndex);
+    if (changeNanos < scheduledNanos - WINDOW_NANOS) {
+      return;
     }
-    if (keyTable.getBracketedChangeNanos(keyIndex) >= scheduledNanos - WINDOW_NANOS) {
+    long latencyNanos = answerNanos - scheduledNanos;
+    measurements.recordLatency(Series.HANDOFF, scheduledNanos, latencyNanos);
+    boolean isBracketed =
+        keyTable.getBracketedChangeNanos(keyIndex) >= scheduledNanos - WINDOW_NANOS;
+    if (isBracketed) {
       measurements.recordLatency(Series.BRACKETED_HANDOFF, scheduledNanos, latencyNanos);
     }
+    measurements
+        .getHandoffWrites()
+        .add(new HandoffWrite(keyIndex, scheduledNanos, answerNanos, changeNanos, isBracketed));
   }
 }

@@ -106,7 +106,7 @@ final class HttpCodec {
       }
       body.append("{\"id\":\"").append(event.id);
       body.append("\",\"org\":\"").append(KeySpace.KEY_PREFIX).append(event.keyIndex);
-      body.append("\",\"meter\":\"").append(meter);
+      body.append("\",\"meter\":\"").append(event.meter);
       body.append("\",\"quantity\":").append(event.quantity);
       body.append(",\"timestamp\":\"").append(timestampText).append("\"},");
     }

@@ -16,7 +16,8 @@ import java.util.function.Supplier;
 public final class LoadGenerator implements AutoCloseable {
   private static final int MAX_SWEEP_WINDOW = 1_024;
 
-  /** The window collects at the slowest store shard, whose requests time out if it is larger. */
+  private static final int COLD_SWEEP_WINDOW_PER_SHARD = 128;
+  private static final long SLOW_COLD_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
   private static final int TOTAL_SWEEP_WINDOW = 5_120;
 
   private final LoadSettings settings;
@@ -45,29 +46,25 @@ public final class LoadGenerator implements AutoCloseable {
     return settings;
   }
 
-  /** Writes once to every key, with a share of the window that all partitions have together. */
+  /** Writes once to every key, with the largest window. */
   public CompletableFuture<Void> writeEveryKey() {
-    int share = TOTAL_SWEEP_WINDOW / getSettings().keys().partitionCount();
-    return writeEveryKey(Math.max(1, Math.min(MAX_SWEEP_WINDOW, share)));
+    return writeEveryKey(getWindowShare(TOTAL_SWEEP_WINDOW));
+  }
+
+  /**
+   * Writes once to every key of a store with {@code shardCount} shards, where each write takes its
+   * key over. It pauses while a write is slow: otherwise the window collects at the slowest shard,
+   * commits time out there, and replicas are sealed.
+   */
+  public CompletableFuture<Void> writeEveryColdKey(int shardCount) {
+    int totalWindow = Math.max(MAX_SWEEP_WINDOW, COLD_SWEEP_WINDOW_PER_SHARD * shardCount);
+    return runSweep(
+        getWindowShare(Math.min(TOTAL_SWEEP_WINDOW, totalWindow)), SLOW_COLD_WRITE_NANOS);
   }
 
   /** Writes one event to each key of the partition, which makes every key held. */
   public CompletableFuture<Void> writeEveryKey(int outstandingWriteCount) {
-    int workerLimit = Math.max(1, outstandingWriteCount / workers.size());
-    KeySpace keys = settings.keys();
-    AtomicInteger nextOffset = new AtomicInteger();
-    OperationSource source =
-        (worker, nowNanos) -> {
-          while (worker.getOutstandingCount() < workerLimit) {
-            int offset = nextOffset.getAndIncrement();
-            if (offset >= keys.getPartitionSize()) {
-              return false;
-            }
-            worker.submitWrite(worker.createEvent(keys.getKeyIndex(offset), nowNanos), nowNanos);
-          }
-          return true;
-        };
-    return runPhase(() -> source, /* retriesRefusals= */ true);
+    return runSweep(outstandingWriteCount, /* maxAgeNanos= */ Long.MAX_VALUE);
   }
 
   /** Sends {@code workload} through {@code period}, and completes after the last answer. */
@@ -106,6 +103,19 @@ public final class LoadGenerator implements AutoCloseable {
   public void close() {
     workers.forEach(LoadWorker::closeTransport);
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  /** Returns this partition's share of a window that all partitions have together. */
+  private int getWindowShare(int totalWindow) {
+    return Math.max(1, Math.min(MAX_SWEEP_WINDOW, totalWindow / settings.keys().partitionCount()));
+  }
+
+  private CompletableFuture<Void> runSweep(int window, long maxAgeNanos) {
+    int workerWindow = Math.max(1, window / workers.size());
+    AtomicInteger nextOffset = new AtomicInteger();
+    return runPhase(
+        () -> new SweepSource(settings.keys(), nextOffset, workerWindow, maxAgeNanos),
+        /* retriesRefusals= */ true);
   }
 
   private CompletableFuture<Void> runPhase(

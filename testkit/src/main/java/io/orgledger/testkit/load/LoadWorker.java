@@ -85,7 +85,10 @@ final class LoadWorker {
       timestamp = Instant.ofEpochSecond(epochSecond);
     }
     String id = new UUID(random.nextLong(), random.nextLong()).toString();
-    return new Event(id, keyIndex, 1 + random.nextInt(MAX_QUANTITY), timestamp);
+    int meterCount = settings.meterCount();
+    String meter =
+        meterCount == 0 ? settings.meter() : settings.meter() + random.nextInt(meterCount);
+    return new Event(id, keyIndex, meter, 1 + random.nextInt(MAX_QUANTITY), timestamp);
   }
 
   /** Adds a write to the batch. The batch is scheduled at the arrival of its last write. */

@@ -1,6 +1,7 @@
 package io.orgledger.testkit.load;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -13,10 +14,11 @@ import org.HdrHistogram.PackedHistogram;
 
 /** Counters, and latency histograms in microseconds per time interval. Not thread safe. */
 public final class Measurements {
-  private static final int SIGNIFICANT_DIGITS = 2;
+  public static final int SIGNIFICANT_DIGITS = 2;
 
   @JsonProperty private final long[] counts = new long[Counter.values().length];
   private final Map<Series, TreeMap<Long, Histogram>> histograms = new EnumMap<>(Series.class);
+  private final HandoffWrites handoffWrites = new HandoffWrites(new long[0]);
 
   public void addCount(Counter counter, long amount) {
     counts[counter.ordinal()] += amount;
@@ -29,6 +31,10 @@ public final class Measurements {
   public void recordLatency(Series series, long epochNanos, long latencyNanos) {
     getInterval(series, epochNanos / series.getIntervalNanos())
         .recordValue(Math.max(0, latencyNanos) / 1_000);
+  }
+
+  public HandoffWrites getHandoffWrites() {
+    return handoffWrites;
   }
 
   /** Returns the sum of the intervals that overlap {@code [startNanos, endNanos)}. */
@@ -48,9 +54,15 @@ public final class Measurements {
     for (Counter counter : Counter.values()) {
       addCount(counter, other.getCount(counter));
     }
+    addHandoffWrites(other.handoffWrites);
     other.histograms.forEach(
         (series, intervals) ->
             intervals.forEach((index, histogram) -> getInterval(series, index).add(histogram)));
+  }
+
+  @JsonSetter("handoffWrites")
+  void addHandoffWrites(HandoffWrites writes) {
+    writes.stream().forEach(handoffWrites::add);
   }
 
   /** Returns every histogram, compressed, by series and by the index of its interval. */

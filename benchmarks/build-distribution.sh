@@ -1,0 +1,39 @@
+#!/usr/bin/env bash
+# Builds a distribution with the product of any commit, and the benchmark of this checkout. Two such
+# distributions differ only in what is measured, although neither can talk to the other.
+#
+#   benchmarks/build-distribution.sh COMMIT|SOURCE_DIRECTORY OUTPUT_DIRECTORY
+set -euo pipefail
+
+if [[ $# != 2 || -e $2 ]]; then
+  echo "usage: $0 COMMIT|SOURCE_DIRECTORY OUTPUT_DIRECTORY, where the output does not exist" >&2
+  exit 2
+fi
+root=$(cd "$(dirname "$0")/.." && pwd)
+output=$(realpath -m "$2")
+temporary=$(mktemp -d)
+trap 'rm -rf "$temporary"' EXIT
+
+if [ -d "$1" ]; then
+  tar -c -C "$1" --exclude=target --exclude=.git .
+else
+  git -C "$root" archive "$1"
+fi | tar -x -C "$temporary"
+(cd "$temporary" && mvn -B -q -Dquick -Dmaven.test.skip=true -pl cli -am package) </dev/null >&2
+distribution=$temporary/cli/target/orgledger
+
+# The classes that start a cluster stay those of the product, as does KeyGroups, which uses its
+# placement.
+testkit=$root/testkit/src/main/java/io/orgledger/testkit
+cli=$root/cli/src/main/java/io/orgledger/cli
+mapfile -t sources < <(find "$testkit"/{bench,load} -name '*.java' ! -name KeyGroups.java)
+classes=$temporary/benchmark-classes
+javac -nowarn -proc:none -encoding UTF-8 -cp "$distribution/lib/*" -d "$classes" "${sources[@]}" \
+  "$cli"/Bench*.java "$cli"/{Generator,Key,Report,Traffic,Workload}Options.java
+jar -uf "$distribution"/lib/orgledger-testkit-*.jar -C "$classes" io/orgledger/testkit
+jar -uf "$distribution/lib/orgledger.jar" -C "$classes" io/orgledger/cli
+
+mkdir -p "$(dirname "$output")"
+cp -R "$distribution" "$output"
+"$output/orgledger" create-class-archive
+echo "$output/orgledger"

@@ -1,0 +1,143 @@
+# Sourced by fleet.sh: the replicas of one machine, and its part of a deploy or of a fault schedule.
+
+readonly START_TIMEOUT_SECONDS=60
+replica_names=() # Of the running replicas, by slot.
+
+# Gives the replicas a class data archive, which is valid only for the jars at one path.
+install_distribution() {
+  local source target
+  source=$(dirname "$launcher")
+  # The launcher of a checkout creates its own.
+  [ -d "$source/lib" ] || return 0
+  target=$WORK_DIRECTORY/distribution-$(cat "$source"/lib/orgledger*.jar | cksum | tr ' ' -)
+  launcher=$target/orgledger
+  if [ ! -f "$target/lib/orgledger.jsa" ]; then
+    rm -rf "$target"
+    cp -R "$source" "$target"
+    rm -f "$target/lib/orgledger.jsa"
+    "$launcher" create-class-archive
+  fi
+}
+
+# Starts a replica called $1 on core $2 of this machine. Its access key id is its name, by which the
+# store's audit trail shows the moves of keys.
+launch_replica() {
+  local name=$1 slot=$2
+  replica_names[slot]=$name
+  [ ! -f "$run_directory/$name.log" ] ||
+    mv "$run_directory/$name.log" "$run_directory/$name-$EPOCHSECONDS.log"
+  write_log start "$name"
+  AWS_ACCESS_KEY_ID=$name JAVA_OPTS="-Xms512m -Xmx512m \
+    -Xlog:gc:file=$run_directory/gc-%p.log:utctime ${JAVA_OPTS:-}" \
+    start_process "$name" taskset -c $((first_core + slot)) "$launcher" replica \
+    "${store_flags[@]}" --name "$name" --listen "$listen_address:$((7100 + slot))" \
+    --advertise "$host:$((7100 + slot))" --http "$listen_address:$((8080 + slot))" \
+    "${replica_flags[@]}"
+}
+
+# Follows the log of the replica $1, since polling /readyz would slow its start on a single core.
+wait_until_ready() {
+  local pid log=$run_directory/$1.log
+  read -r pid _ <"$WORK_DIRECTORY/$1.pid"
+  touch "$log"
+  grep -q -m1 ' is ready: ' <(timeout "$START_TIMEOUT_SECONDS" tail --pid "$pid" -n+1 -f "$log" \
+    2>/dev/null) || fail "$1 did not become ready: $(tail -n 5 "$log")"
+  write_log ready "$1"
+}
+
+start_replica() {
+  launch_replica "$1" 0
+  wait_until_ready "$1"
+}
+
+start_initial_replicas() {
+  local slot name slots=(0)
+  if ((MACHINE_INDEX >= first_shared_machine)); then
+    slots=(0 1 2 3)
+  elif ((replica_index >= replica_count)); then
+    slots=()
+  fi
+  for slot in "${slots[@]}"; do launch_replica "replica-$replica_index-$slot" "$slot"; done
+  for name in "${replica_names[@]}"; do wait_until_ready "$name"; done
+}
+
+signal_replicas() {
+  local name
+  for name in "${replica_names[@]}"; do
+    is_running "$name" || write_log problem "$name on $host exited by itself"
+    write_log "${1,,}" "$name"
+    signal_process "$name" "$1"
+  done
+}
+
+stop_replicas() {
+  local name
+  signal_replicas "$1"
+  for name in "${replica_names[@]}"; do
+    stop_process "$name" 0
+    write_log exit "$name"
+  done
+  replica_names=()
+}
+
+# Stops a replica and starts it again in place, on one machine after another.
+restart_replicas() {
+  local step
+  ((replica_index < replica_count)) || return 0
+  for ((step = replica_index; step < restart_count; step += replica_count)); do
+    sleep_until $((start_time + steady_seconds + step * restart_interval))
+    stop_replicas TERM
+    start_replica "replica-$replica_index-0"
+  done
+}
+
+# Starts a replica with a new name on a free machine, and once it is ready stops the oldest, whose
+# machine is then free. The machines, with the spares, form a ring.
+replace_replicas() {
+  local step time ring_size=$((replica_count + spare_count))
+  for ((step = 0; step < restart_count; step++)); do
+    time=$((start_time + steady_seconds + step * restart_interval))
+    if (((replica_count + step) % ring_size == replica_index)); then
+      ((EPOCHSECONDS <= time)) || write_log warning "replacement $step began late; add SPARES"
+      sleep_until "$time"
+      start_replica "replacement-$step"
+      put_object "replacement-$step" ''
+    elif ((step % ring_size == replica_index)); then
+      sleep_until $((time + 1))
+      until get_object "replacement-$step" || ((EPOCHSECONDS > time + START_TIMEOUT_SECONDS)); do
+        sleep 0.5
+      done
+      stop_replicas TERM
+    fi
+  done
+}
+
+# Executes this machine's lines of the file of faults.
+inject_faults() {
+  local seconds action first step
+  ((${#replica_names[@]} > 0)) || return 0
+  while read -r seconds action first step; do
+    [[ $seconds =~ ^[0-9] ]] && ((replica_index % ${step:-machine_count} == first)) || continue
+    sleep_until $((start_time + seconds))
+    case $action in
+      restart)
+        stop_replicas TERM
+        start_initial_replicas
+        ;;
+      kill) stop_replicas KILL ;;
+      start) start_initial_replicas ;;
+      pause) signal_replicas STOP ;;
+      resume) signal_replicas CONT ;;
+      *) fail "$scenario has the unknown action '$action'" ;;
+    esac </dev/null
+  done <"$scenario"
+}
+
+run_schedule() {
+  case $scenario in
+    steady) ;;
+    rolling-restart) restart_replicas ;;
+    rolling-replace) replace_replicas ;;
+    *) inject_faults ;;
+  esac
+}

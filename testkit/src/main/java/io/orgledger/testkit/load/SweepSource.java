@@ -1,0 +1,50 @@
+package io.orgledger.testkit.load;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** One worker's part of a write to every key of a partition, in a closed loop. */
+final class SweepSource implements OperationSource {
+  private record SentEvent(Event event, long nanos) {}
+
+  private final KeySpace keys;
+  private final AtomicInteger nextOffset;
+  private final int window;
+  private final long maxAgeNanos;
+  private final Queue<SentEvent> sentEvents = new ArrayDeque<>();
+
+  /**
+   * Creates a source that shares {@code nextOffset} with those of the other workers.
+   *
+   * @param maxAgeNanos nothing is sent while an outstanding write is older than this
+   */
+  SweepSource(KeySpace keys, AtomicInteger nextOffset, int window, long maxAgeNanos) {
+    this.keys = keys;
+    this.nextOffset = nextOffset;
+    this.window = window;
+    this.maxAgeNanos = maxAgeNanos;
+  }
+
+  @Override
+  public boolean submitOperations(LoadWorker worker, long nowNanos) {
+    // With nothing outstanding, an unacknowledged event has failed or waits for its batch to fill.
+    while (!sentEvents.isEmpty()
+        && (sentEvents.element().event().isAcknowledged || worker.getOutstandingCount() == 0)) {
+      sentEvents.remove();
+    }
+    if (!sentEvents.isEmpty() && nowNanos - sentEvents.element().nanos() > maxAgeNanos) {
+      return true;
+    }
+    while (worker.getOutstandingCount() < window) {
+      int offset = nextOffset.getAndIncrement();
+      if (offset >= keys.getPartitionSize()) {
+        return false;
+      }
+      Event event = worker.createEvent(keys.getKeyIndex(offset), nowNanos);
+      sentEvents.add(new SentEvent(event, nowNanos));
+      worker.submitWrite(event, nowNanos);
+    }
+    return true;
+  }
+}
