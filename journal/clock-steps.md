@@ -17,6 +17,9 @@ These were compared by argument.
 | Inspect each key with a future timer on its takeover | A page load for each key with a monthly job, in every deploy |
 | Store each delay's start, and the latest start with the key's due time | Chosen. A start in the future makes the key due, on any holder, with no page load |
 
+Work that is due comes before the restarts. In the other order, seed 5388 restarted the delays of over 400 webhooks before it
+delivered one.
+
 It costs one more empty entry for each pending delay. A write that changes no timer or outbox entry copies one number.
 
 A due time that the application computed from `getTime()` cannot be told from a date, and moving a date would fire it early.

@@ -39,9 +39,12 @@ creating then lose nothing, and an operator who corrects `* * 1 * *` does not ge
 
 ## Order
 
-A timer is now due at its scheduled time, so the library's due queue gives the order. That removes the limit of ten runs a
-second, which could not stay: a key's later jobs must wait for the catch-up. The cost is that a clock that is ahead runs
-more of them early. In about 3 s of a clock one day ahead, a job of every minute ran 335 times, against 36 before.
+A timer is now due at its scheduled time, so the library's due queue gives the order.
+
+The first version dropped the limit of ten runs a second, since a key's later jobs must now wait for a catch-up. That was a
+wrong guess. In about 3 s of a clock one day ahead, a job of every minute ran 335 times, against 36 before, and seed 5388
+(at `f8d80fd`) left 439 early webhooks undelivered. An early run cannot be undone, and a slow catch-up only costs time. The limit
+is back, in the holder's memory and on its monotonic clock, where it cannot change the order.
 
 An event job is due 1 ms late. Otherwise its event at 00:05 would share a quarter hour with the usage that an invoice of
 00:05 bills, and defer that usage.

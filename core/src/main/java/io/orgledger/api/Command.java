@@ -33,6 +33,7 @@ public final class Command<I, R> extends Operation<I, R> {
   private final @Nullable ToLongFunction<I> requestHasher;
   private final boolean adminOnly;
   private final List<String> aliases;
+  private final boolean catchUpLimited;
 
   private Command(
       String name,
@@ -42,12 +43,14 @@ public final class Command<I, R> extends Operation<I, R> {
       BiFunction<Transaction, I, R> function,
       @Nullable ToLongFunction<I> requestHasher,
       boolean adminOnly,
-      List<String> aliases) {
+      List<String> aliases,
+      boolean catchUpLimited) {
     super(name, version, inputCodec, resultCodec);
     this.function = function;
     this.requestHasher = requestHasher;
     this.adminOnly = adminOnly;
     this.aliases = aliases;
+    this.catchUpLimited = catchUpLimited;
   }
 
   /**
@@ -61,7 +64,8 @@ public final class Command<I, R> extends Operation<I, R> {
       Codec<I> inputCodec,
       Codec<R> resultCodec,
       BiFunction<Transaction, I, R> function) {
-    return new Command<>(name, version, inputCodec, resultCodec, function, null, false, List.of());
+    return new Command<>(
+        name, version, inputCodec, resultCodec, function, null, false, List.of(), false);
   }
 
   /**
@@ -71,7 +75,7 @@ public final class Command<I, R> extends Operation<I, R> {
    * also on the holder's protocol thread. It must return the same value in every process.
    */
   public Command<I, R> withRequestHash(ToLongFunction<I> hasher) {
-    return copyWith(hasher, adminOnly, aliases);
+    return copyWith(hasher, adminOnly, aliases, catchUpLimited);
   }
 
   /**
@@ -79,7 +83,15 @@ public final class Command<I, R> extends Operation<I, R> {
    * {@link Replica} can submit it, and timers can run it.
    */
   public Command<I, R> asAdminOnly() {
-    return copyWith(requestHasher, true, aliases);
+    return copyWith(requestHasher, true, aliases, catchUpLimited);
+  }
+
+  /**
+   * Returns a copy whose timers each fire at most ten times a second, while the key's later timers
+   * wait. Use it for a recurring timer, so that a clock that is briefly ahead fires few runs early.
+   */
+  public Command<I, R> withCatchUpLimit() {
+    return copyWith(requestHasher, adminOnly, aliases, true);
   }
 
   /**
@@ -101,11 +113,17 @@ public final class Command<I, R> extends Operation<I, R> {
       throw new IllegalArgumentException(this + " already has the name " + formerName);
     }
     return copyWith(
-        requestHasher, adminOnly, Stream.concat(aliases.stream(), Stream.of(formerName)).toList());
+        requestHasher,
+        adminOnly,
+        Stream.concat(aliases.stream(), Stream.of(formerName)).toList(),
+        catchUpLimited);
   }
 
   private Command<I, R> copyWith(
-      @Nullable ToLongFunction<I> hasher, boolean newAdminOnly, List<String> newAliases) {
+      @Nullable ToLongFunction<I> hasher,
+      boolean newAdminOnly,
+      List<String> newAliases,
+      boolean newCatchUpLimited) {
     return new Command<>(
         getName(),
         getVersion(),
@@ -114,12 +132,18 @@ public final class Command<I, R> extends Operation<I, R> {
         function,
         hasher,
         newAdminOnly,
-        newAliases);
+        newAliases,
+        newCatchUpLimited);
   }
 
   /** Returns whether remote clients need the admin token. */
   public boolean isAdminOnly() {
     return adminOnly;
+  }
+
+  /** Returns whether this is a result of {@link #withCatchUpLimit}. */
+  public boolean hasCatchUpLimit() {
+    return catchUpLimited;
   }
 
   /** Runs the function. One command may call this to include another in its transaction. */

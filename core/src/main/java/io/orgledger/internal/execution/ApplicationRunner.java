@@ -62,7 +62,9 @@ public final class ApplicationRunner implements OperationRunner {
     isRestored = settings.isRestored();
     commands = new OperationTable<>(scheduler, metrics, settings.slowCommandNanos());
     queries = new OperationTable<>(scheduler, metrics, settings.slowCommandNanos());
-    timers = new TimerRunner(commands, metrics);
+    timers =
+        new TimerRunner(
+            commands, new CatchUpLimiter(scheduler, application.getCommands()), metrics);
     outboxes = new OutboxTransitions(application.getOutboxes(), metrics);
     dispatcher =
         new OutboxDispatcher(
@@ -241,9 +243,7 @@ public final class ApplicationRunner implements OperationRunner {
   private Outcome fireEarliest(String key, long round, KeyState state, PagePins pins) {
     long nowMillis = scheduler.getWallMillis();
     var transaction = new StateTransaction(key, state, pins, nowMillis, isRestored);
-    if (Delays.restartLatestDelay(transaction)) {
-      return createAnswer(Status.STATUS_SAVED, round, state.getVersion(), ByteString.EMPTY);
-    }
+
     boolean paused = transaction.isPaused();
     Position timer = paused ? null : DueTable.TIMERS.findEarliest(transaction.overlay);
     // Timers have their own queue, so that they fire while deliveries wait for capacity.
@@ -257,11 +257,13 @@ public final class ApplicationRunner implements OperationRunner {
         && (timer == null || entry.millis() < timer.millis())) {
       OutboxTransitions.Attempt attempt = outboxes.startAttempt(transaction, entry, round);
       afterSave = attempt == null ? null : dispatcher.reserve(attempt);
-    } else if (timer == null || timer.millis() > nowMillis) {
+    } else if (timer != null && timers.canFire(transaction, timer)) {
+      if (!timers.fire(transaction, timer, pins)) {
+        return PAGE_MISS;
+      }
+    } else if (!Delays.restartLatestDelay(transaction)) {
       return createError(
           Status.STATUS_UNAVAILABLE, round, state, ErrorCodes.UNAVAILABLE, "no timer can fire now");
-    } else if (!timers.fire(transaction, timer, pins)) {
-      return PAGE_MISS;
     }
     return new Completed(
         newResponse(Status.STATUS_SAVED, round, state.getVersion()).build(), afterSave);

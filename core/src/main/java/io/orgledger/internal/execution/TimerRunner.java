@@ -20,12 +20,14 @@ final class TimerRunner {
   private static final long[] LATENESS_BOUNDS_MILLIS = {100, 1_000, 5_000, 60_000};
 
   private final OperationTable<StateTransaction> commands;
+  private final CatchUpLimiter limiter;
   private final Metrics.Counter firedCount;
   private final Metrics.Counter failureCount;
   private final Metrics.Counter latenessSumMillis;
   private final Metrics.Counter[] lateCounts = new Metrics.Counter[LATENESS_BOUNDS_MILLIS.length];
 
-  TimerRunner(OperationTable<StateTransaction> commands, Metrics metrics) {
+  TimerRunner(OperationTable<StateTransaction> commands, CatchUpLimiter limiter, Metrics metrics) {
+    this.limiter = limiter;
     this.commands = commands;
     firedCount = metrics.getCounter("timers_fired_total");
     failureCount = metrics.getCounter("timer_failures_total");
@@ -35,6 +37,11 @@ final class TimerRunner {
           metrics.getCounter(
               "timers_late_total{over_millis=\"" + LATENESS_BOUNDS_MILLIS[index] + "\"}");
     }
+  }
+
+  boolean canFire(StateTransaction transaction, TimeIndex.Position due) {
+    return due.millis() <= transaction.nowMillis
+        && limiter.allowsFiring(transaction.getKey(), due.id());
   }
 
   /** Applies one write for the timer {@code due}, or returns false after a page miss. */
@@ -54,6 +61,7 @@ final class TimerRunner {
         if (Writes.applyCommand(command, transaction, timer.getInput(), null, pins) == null) {
           return false;
         }
+        limiter.recordFiring(transaction.getKey(), id, timer.getCommand());
         recordLateness(transaction.nowMillis - DueRecords.toQueueMillis(timer.getDueMillis()));
         return true;
       } catch (RejectedException e) {

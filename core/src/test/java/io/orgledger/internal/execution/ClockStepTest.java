@@ -32,11 +32,29 @@ class ClockStepTest {
             return transaction.add("runs", 1);
           });
 
+  private static final Command<Empty, Empty> EVERY_MINUTE =
+      Command.of(
+              "every_minute",
+              1,
+              Codec.EMPTY,
+              Codec.EMPTY,
+              (transaction, none) -> {
+                transaction.add("runs", 1);
+                transaction.setTimer(
+                    "job",
+                    transaction.getFiredTimer().dueTime().plusSeconds(60),
+                    ClockStepTest.EVERY_MINUTE,
+                    none);
+                return none;
+              })
+          .withCatchUpLimit();
+
   private int attemptCount;
   private final RunnerFixture fixture =
       new RunnerFixture(
           Application.newBuilder()
               .addCommand(COUNT)
+              .addCommand(EVERY_MINUTE)
               .addOutbox(
                   NOTICES,
                   delivery -> {
@@ -145,6 +163,22 @@ class ClockStepTest {
     advanceAndFire(DAY);
     assertThat(readRunCount()).isEqualTo(2);
     assertThat(fixture.state.getDelayStartMillis()).isZero();
+  }
+
+  @Test
+  void firesTenRunsOfALimitedTimerEarlyInEachSecondThatTheClockIsAhead() {
+    fixture.write(
+        transaction ->
+            transaction.setTimer("job", transaction.getTime(), EVERY_MINUTE, Empty.INSTANCE));
+    fixture.stepClock(DAY);
+    for (int count = 0; count < 100; count++) {
+      advanceAndFire(Duration.ofMillis(10));
+    }
+    assertThat(readRunCount()).isEqualTo(10);
+
+    stepAndFire(DAY.negated());
+    advanceAndFire(Duration.ofMinutes(10));
+    assertThat(readRunCount()).isEqualTo(11);
   }
 
   private void stepAndFire(Duration step) {

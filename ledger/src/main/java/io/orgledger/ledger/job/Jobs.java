@@ -63,7 +63,8 @@ public final class Jobs {
   /** The command of every job's timer. A request cannot run it. */
   public static final Command<Empty, Empty> FIRE =
       newCommand(
-          "job.fire", 1, Codec.EMPTY, Codec.EMPTY, (transaction, none) -> fireJob(transaction));
+              "job.fire", 1, Codec.EMPTY, Codec.EMPTY, (transaction, none) -> fireJob(transaction))
+          .withCatchUpLimit();
 
   public static final Query<String, Job> GET =
       newQuery(
