@@ -22,5 +22,4 @@ at its `last_version`, so replaying it over any older or overlapping state gives
 keeps the hidden root, since only a successful head put may drop pages. `KeyStateModelTest` mixes clears with
 checkpoints in flight and takeovers, and requires that exactly the reachable pages remain.
 
-A clear of a key with pages starts a checkpoint at once. If the holder dies before that, the pages stay until
-the checkpoint after the key's next write.
+[erasure.md](erasure.md) covers how the hidden content leaves the bucket.

@@ -1,0 +1,45 @@
+# Erasure
+
+## Problem
+
+On c3e1efa, with four real replicas, I stored a marker in an invoice and 12 jobs, erased the organization, and searched
+the raw bytes of every object. After 8 s, 7 to 9 objects had it (id pages and log runs), and 16 if the holder was
+killed. A replay of the POST returned the invoice.
+
+Content is in five places: the head, the tree, the results in id runs, orphan pages, and the log of every replica
+that has held the key. A live replica keeps a departed key's records until a merge happens to reach them.
+
+## Options
+
+| Question | Option | Verdict |
+| --- | --- | --- |
+| Results | Encrypt per key, and drop the key | A cipher on the write path, and no help for stored data |
+| | Hide by version at once, and rewrite the runs that have results | Chosen. A run records its lowest version with a result, so runs of events are not read |
+| Logs | Every log rewrites all obsolete records each minute | A fleet in a deploy would do so all the time, and nobody could tell when an erasure is complete |
+| | Remember each key's earlier logs in its head | Unbounded, and unknown for stored keys |
+| | List the members; open logs confirm, sealed ones must disappear | Chosen. One PUT and one LIST per replica, shared by concurrent erasures |
+| Completion | A write | Takes a version that no client asked for |
+| | A checkpoint with no new version | Chosen |
+| API | `erase` beside an unchanged `clear` | The unsafe form would have stayed the default |
+
+Only the start and the completion are stored. Each step can be repeated, so a successor starts again from the first, and
+there is no state machine to recover.
+
+The holder's last step deletes unreachable pages of any round, which nobody else may do. It is safe because it runs as
+the first half of a checkpoint, so none is in flight, and because the head is read after the listing.
+
+## What went wrong
+
+- The answer `erased` left before the erasure was saved, since a duplicate waited only for its own version. The
+  simulator's new check failed on it in the fixed seeds.
+- Following the latest of several erasures would never finish for a key that is cleared every second. The holder
+  finishes one version at a time.
+- A paused holder can store a page or run after the completion, and no put can be conditional on another object. A fenced
+  replica now collects after itself. What remains is a put that lands late from a process that then dies; the simulator
+  exempts exactly the puts that land after their round or log has ended, and `fsck --collect` deletes those.
+
+## Results
+
+The same test with S3's latencies: no object had the marker. Completion took 0.62, 0.75 and 0.77 s, and 1.0 and 1.3 s
+when the holder was killed right after the answer. The allowance for large keys in the docs is calculated, not measured:
+10 million ids are 153 pages, each read and written in turn at about 0.3 s.
