@@ -9,9 +9,11 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaField;
 import com.tngtech.archunit.core.domain.JavaModifier;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.lang.ArchRule;
 import com.tngtech.archunit.library.dependencies.SliceAssignment;
 import com.tngtech.archunit.library.dependencies.SliceIdentifier;
+import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.store.ObjectFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -19,11 +21,10 @@ import org.junit.jupiter.api.Test;
 /** Checks that each class of the protocol can be understood, and built, without its callers. */
 class ClassStructureTest {
   /** The classes that move keys share {@code Owner}, and are exempt until they no longer do. */
-  private static final List<String> EXEMPT_PACKAGES = List.of("transfer", "execution", "state");
+  private static final List<String> EXEMPT_PACKAGES = List.of("transfer");
 
   private static final int MAX_EXPOSED_COLLABORATOR_COUNT = 2;
 
-  private static final JavaClasses EXEMPT_CLASSES = selectClasses(EXEMPT_PACKAGES);
   private static final JavaClasses CHECKED_CLASSES =
       selectClasses(
           ArchitectureTest.PROTOCOL_PACKAGES.stream()
@@ -58,9 +59,22 @@ class ClassStructureTest {
   }
 
   @Test
-  void bothRulesRejectTheExemptPackages() {
-    assertThat(NO_CLASS_CYCLES.evaluate(EXEMPT_CLASSES).hasViolation()).isTrue();
-    assertThat(findCollaboratorContainers(EXEMPT_CLASSES)).contains("Owner", "ReplicaContext");
+  void cycleRuleRejectsMutualDependency() {
+    JavaClasses classes =
+        new ClassFileImporter().importClasses(CyclicParent.class, CyclicChild.class);
+
+    assertThat(NO_CLASS_CYCLES.evaluate(classes).getFailureReport().toString())
+        .contains("Cycle detected", "CyclicParent", "CyclicChild");
+  }
+
+  @Test
+  void containerRuleRejectsThreeExposedCollaborators() {
+    JavaClasses classes =
+        new ClassFileImporter()
+            .importClasses(FieldContainer.class, GetterContainer.class, CollaboratorUser.class);
+
+    assertThat(findCollaboratorContainers(classes))
+        .containsExactlyInAnyOrder("FieldContainer", "GetterContainer");
   }
 
   @Test
@@ -130,5 +144,24 @@ class ClassStructureTest {
         .getEnclosingClass()
         .map(ClassStructureTest::getTopLevelName)
         .orElse(javaClass.getName());
+  }
+
+  static final class FieldContainer {
+    final Metrics first = new Metrics();
+    final Metrics second = new Metrics();
+    final Metrics third = new Metrics();
+  }
+
+  record GetterContainer(Metrics first, Metrics second, Metrics third) {}
+
+  /** Has three collaborators, and exposes as many as the rule allows. */
+  static final class CollaboratorUser {
+    final Metrics first = new Metrics();
+    final Metrics second = new Metrics();
+    private final Metrics third = new Metrics();
+
+    void countCall() {
+      third.getCounter("calls_total").increment();
+    }
   }
 }

@@ -11,11 +11,10 @@ import io.orgledger.internal.head.EndedRound;
 import io.orgledger.internal.head.HeadStore;
 import io.orgledger.internal.head.StoredKeyLoader.Loaded;
 import io.orgledger.internal.head.VacantState;
-import io.orgledger.internal.log.LogImage;
 import io.orgledger.internal.log.RootRegister;
 import io.orgledger.internal.log.RootRegister.StoredRoot;
+import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.state.KeyState;
-import io.orgledger.internal.state.StateStore;
 import io.orgledger.internal.state.StoredRequest;
 import io.orgledger.internal.store.ObjectNames;
 import java.util.List;
@@ -101,27 +100,26 @@ final class KeyImport {
           } else if (loaded.endedRound() != null) {
             writePages(loaded.endedRound(), stored.state.getVersion(), rejections.get());
           } else {
-            waitForRoundEnd(Objects.requireNonNull(loaded.log()));
+            waitForRoundEnd(Objects.requireNonNull(loaded.root()));
           }
         });
   }
 
   /** A seal interrupts all keys of a replica, so only a log that makes no progress gets one. */
-  private void waitForRoundEnd(LogImage log) {
+  private void waitForRoundEnd(StoredRoot root) {
     long nowNanos = operation.scheduler.getNanos();
     if (awaitedRootEtag == null) {
-      awaitedRootEtag = log.getEtag();
+      awaitedRootEtag = root.etag();
       waitDeadlineNanos = nowNanos + HOLDER_TIMEOUT_NANOS;
     }
     if (nowNanos - waitDeadlineNanos < 0) {
       operation.scheduler.schedule(POLL_INTERVAL_NANOS, this::loadKey);
-    } else if (sealAttempted || !log.getEtag().equals(awaitedRootEtag)) {
+    } else if (sealAttempted || !root.etag().equals(awaitedRootEtag)) {
       operation.failAsTimeout("it has no saved write, but keeps receiving requests; stop them");
     } else {
       sealAttempted = true;
       awaitedRootEtag = null;
-      new RootRegister(operation.session.client)
-          .sealRoot(new StoredRoot(log.getRoot(), log.getEtag()), "import", 0, swap -> loadKey());
+      new RootRegister(operation.session.client).sealRoot(root, "import", 0, swap -> loadKey());
     }
   }
 
@@ -131,7 +129,8 @@ final class KeyImport {
         key,
         ended.getRound() + 1,
         content.imageFactory().createImage(previousVersion + 1, rejections),
-        result -> putPauseMarker(() -> putHead(ended, result)));
+        snapshot -> putPauseMarker(() -> putHead(ended, snapshot)),
+        failure -> operation.failAsCorrupt(failure.reason()));
   }
 
   /** Precedes the head, so that no interruption leaves a paused key that nobody reports. */
@@ -143,11 +142,7 @@ final class KeyImport {
     }
   }
 
-  private void putHead(EndedRound ended, StateStore.BuildResult result) {
-    if (result instanceof KeyState.PageFailure failure) {
-      operation.failAsCorrupt(failure.reason());
-      return;
-    }
+  private void putHead(EndedRound ended, Snapshot snapshot) {
     operation.reportProgress();
     // Rounds grow far more slowly than milliseconds, so no source of this content has reached it.
     long minRound = operation.scheduler.getWallMillis();
@@ -155,7 +150,7 @@ final class KeyImport {
         .importKey(
             ended,
             minRound,
-            ((StateStore.Built) result).snapshot(),
+            snapshot,
             head -> {
               if (head != null) {
                 operation.complete(ImportStatus.CREATED);

@@ -1,6 +1,5 @@
 package io.orgledger.internal.execution;
 
-import io.orgledger.internal.execution.TimeIndex.Position;
 import io.orgledger.internal.proto.StoredOutboxEntry;
 import io.orgledger.internal.proto.StoredTimer;
 
@@ -24,30 +23,8 @@ public final class Delays {
     return startMillis != 0 && startMillis - nowMillis > CLOCK_TOLERANCE_MILLIS;
   }
 
-  /** Applies one write that restarts a delay, or returns false if none starts in the future. */
-  static boolean restartLatestDelay(StateTransaction transaction) {
-    long nowMillis = transaction.nowMillis;
-    if (!isInFuture(transaction.state.getDelayStartMillis(), nowMillis)) {
-      return false;
-    }
-    EntryOverlay overlay = transaction.overlay;
-    Position timer = DueTable.TIMERS.findLatestDelayStart(overlay);
-    Position entry = DueTable.OUTBOX.findLatestDelayStart(overlay);
-    if (timer != null && isInFuture(timer.millis(), nowMillis)) {
-      transaction.setStoredTimer(
-          timer.id(), restartDelay(DueTable.TIMERS.getDelayed(overlay, timer), nowMillis));
-    } else if (entry != null && isInFuture(entry.millis(), nowMillis)) {
-      for (var stored : OutboxRecords.getEntries(DueTable.OUTBOX.getDelayed(overlay, entry))) {
-        transaction.putStoredOutboxEntry(entry.id(), adjustToClock(stored, nowMillis).build());
-      }
-    } else {
-      return false;
-    }
-    Writes.applyBookkeeping(transaction);
-    return true;
-  }
-
-  private static StoredTimer restartDelay(StoredTimer timer, long nowMillis) {
+  /** Returns {@code timer} with a delay that starts again at {@code nowMillis}. */
+  static StoredTimer restartDelay(StoredTimer timer, long nowMillis) {
     long stepMillis = timer.getDelayStartMillis() - nowMillis;
     long dueMillis = timer.getDueMillis() - (timer.getRelative() ? stepMillis : 0);
     // A backoff never ends before a fixed due time, which only the earlier clock had reached.
@@ -80,6 +57,15 @@ public final class Delays {
       adjusted.clearClockStepMillis();
     }
     return adjusted;
+  }
+
+  /** Returns {@code entry} due at {@code nowMillis}, with a new maximum age if it was parked. */
+  static StoredOutboxEntry retryEntry(StoredOutboxEntry entry, long nowMillis) {
+    StoredOutboxEntry.Builder retried = adjustToClock(entry, nowMillis);
+    if (entry.getNextAttemptMillis() == 0) {
+      retried.clearFirstAttemptMillis().clearClockStepMillis();
+    }
+    return startDelay(retried, nowMillis, 0).build();
   }
 
   /** Queues {@code entry} for {@code delayMillis} after {@code nowMillis}. */

@@ -10,7 +10,7 @@ import io.orgledger.api.RejectedException;
 import io.orgledger.internal.execution.TimeIndex.Position;
 import io.orgledger.internal.proto.StoredOutboxEntry;
 import io.orgledger.internal.proto.StoredTimer;
-import io.orgledger.internal.state.KeyState.Direction;
+import io.orgledger.internal.state.Direction;
 import io.orgledger.internal.state.StateEntry;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.orgledger.internal.execution;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.state.Direction;
 import io.orgledger.internal.state.EntryNames;
 import io.orgledger.internal.state.KeyState;
-import io.orgledger.internal.state.KeyState.Direction;
 import io.orgledger.internal.state.Mutation;
 import io.orgledger.internal.state.PagePins;
 import io.orgledger.internal.state.StateEntry;

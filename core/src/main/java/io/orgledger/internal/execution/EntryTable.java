@@ -7,8 +7,8 @@ import io.orgledger.api.Entry;
 import io.orgledger.api.NameRange;
 import io.orgledger.api.Namespace;
 import io.orgledger.internal.execution.Format1Entries.Owner;
+import io.orgledger.internal.state.Direction;
 import io.orgledger.internal.state.EntryNames;
-import io.orgledger.internal.state.KeyState.Direction;
 import io.orgledger.internal.state.StateEntry;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,13 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The entries of each namespace during one run; null is the application's namespace. An entry that
- * format 1 stored under a {@linkplain Format1Entries contested name} is read there, and moves to
+ * format 1 stored under a {@linkplain ContestedNames contested name} is read there, and moves to
  * its namespace's prefix when it is written.
  */
 final class EntryTable {
   private static final int MAX_WINDOW_SIZE = 1024;
 
-  private final EntryOverlay overlay;
+  final EntryOverlay overlay;
 
   // The last read that found nothing to move, so that the write after it needs no lookup.
   private @Nullable Namespace lastNamespace;
@@ -81,7 +81,7 @@ final class EntryTable {
     String storedName = StoredNames.encodeEntryName(namespace, name);
     ByteString unprefixed = mayBeUnprefixed(namespace, name, storedName) ? overlay.get(name) : null;
     if (unprefixed != null && isVisible(namespace, name, unprefixed)) {
-      if (namespace != null && name.equals(Format1Entries.METER_COUNT)) {
+      if (namespace != null && name.equals(ContestedNames.METER_COUNT)) {
         storedName = name;
       } else {
         removeUnprefixed(namespace, name, unprefixed);
@@ -174,7 +174,7 @@ final class EntryTable {
   }
 
   private static boolean overlapsContestedNames(NameRange range) {
-    for (NameRange contested : Format1Entries.CONTESTED_RANGES) {
+    for (NameRange contested : ContestedNames.RANGES) {
       if (EntryNames.ORDER.compare(range.from(), contested.to()) < 0
           && (range.to() == null || EntryNames.ORDER.compare(contested.from(), range.to()) < 0)) {
         return true;
@@ -191,7 +191,7 @@ final class EntryTable {
       @Nullable Namespace namespace, String name, String storedName) {
     return storedName.length() != name.length()
         && (namespace == null || namespace.equals(LEDGER))
-        && Format1Entries.isContested(name);
+        && ContestedNames.isContested(name);
   }
 
   /** Returns the owner of a row of the application's {@link #readWindow}. */

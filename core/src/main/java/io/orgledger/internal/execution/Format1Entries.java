@@ -1,42 +1,27 @@
 package io.orgledger.internal.execution;
 
+import static io.orgledger.internal.execution.ContestedNames.INVOICES;
+import static io.orgledger.internal.execution.ContestedNames.INVOICE_NAME;
+import static io.orgledger.internal.execution.ContestedNames.LAST_INVOICE_NUMBER;
+import static io.orgledger.internal.execution.ContestedNames.METER_COUNT;
 import static io.orgledger.internal.execution.StoredNames.LEDGER_PREFIX;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.api.NameRange;
-import io.orgledger.internal.state.KeyState.Direction;
+import io.orgledger.internal.state.Direction;
 import io.orgledger.internal.state.StateEntry;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 
 /**
- * Decides whose an entry without a prefix is. Format 1 stored the ledger's entries and the
- * application's that way, so a name that the ledger used is <em>contested</em>, and its value tells
- * the owner. Nobody creates such an entry any more, so a new value is never mistaken for one.
+ * Decides from its value whose an entry is that format 1 stored under a {@linkplain ContestedNames
+ * contested name}. Nobody creates such an entry any more, so a new value is never mistaken for one.
  */
 final class Format1Entries {
-  /** Stays without a prefix when it is written, since it is the evidence for the meters. */
-  static final String METER_COUNT = "M";
-
-  private static final String LAST_INVOICE_NUMBER = "N";
   private static final int MAX_METER_COUNT = 10_000;
   private static final int SCAN_BATCH_SIZE = 256;
-  private static final Pattern INVOICE_NAME = Pattern.compile("i[0-7][0-9a-f]{15}");
   private static final NameRange METERS = NameRange.ofPrefix("m");
-  private static final NameRange INVOICES = new NameRange("i0", "i8");
-
-  /** Together they hold all contested names. */
-  static final List<NameRange> CONTESTED_RANGES =
-      List.of(
-          new NameRange(METER_COUNT, METER_COUNT + "\0"),
-          new NameRange(LAST_INVOICE_NUMBER, LAST_INVOICE_NUMBER + "\0"),
-          NameRange.ofPrefix("e"),
-          INVOICES,
-          NameRange.ofPrefix("j"),
-          new NameRange("m", "o"),
-          new NameRange("q0", "qg"));
 
   enum Owner {
     APPLICATION,
@@ -47,31 +32,9 @@ final class Format1Entries {
 
   private Format1Entries() {}
 
-  static boolean isContested(String name) {
-    return switch (name.charAt(0)) {
-      case 'M', 'N' -> name.length() == 1;
-      case 'e', 'j', 'm', 'n' -> name.length() > 1;
-      case 'i' -> INVOICE_NAME.matcher(name).matches();
-      default -> isUsageHistory(name);
-    };
-  }
-
-  /**
-   * Matches {@code q}, the meter's length in two hexadecimal digits, the meter, and a quarter hour
-   * in eight. The ledger writes these entries without a read, so they stay without a prefix.
-   */
-  static boolean isUsageHistory(String name) {
-    int timeIndex = name.length() - 8;
-    return name.charAt(0) == 'q'
-        && timeIndex > 3
-        && name.startsWith(HexFormat.of().toHexDigits((byte) (timeIndex - 3)), 1)
-        && "789".indexOf(name.charAt(timeIndex)) >= 0
-        && name.substring(timeIndex).chars().allMatch(HexFormat::isHexDigit);
-  }
-
   /** Returns the owner of the entry that is stored under {@code name} itself. May miss a page. */
   static Owner findOwner(EntryOverlay overlay, String name, ByteString value) {
-    if (!isContested(name)) {
+    if (!ContestedNames.isContested(name)) {
       return Owner.APPLICATION;
     }
     if (name.equals(LAST_INVOICE_NUMBER)) {

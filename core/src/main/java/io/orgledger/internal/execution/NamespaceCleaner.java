@@ -2,12 +2,15 @@ package io.orgledger.internal.execution;
 
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.NameRange;
+import io.orgledger.api.Namespace;
 import io.orgledger.api.RejectedException;
+import io.orgledger.api.Transaction;
 import io.orgledger.internal.execution.Format1Entries.Owner;
-import io.orgledger.internal.state.KeyState.Direction;
+import io.orgledger.internal.state.Direction;
 import io.orgledger.internal.state.StateEntry;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Clears one namespace of a key that has several, which takes a deletion for each entry. */
 final class NamespaceCleaner {
@@ -17,10 +20,10 @@ final class NamespaceCleaner {
   private NamespaceCleaner() {}
 
   /** Returns whether the key has anything that is not the application's. */
-  static boolean hasNamespaces(StateReader view) {
+  static boolean hasNamespaces(EntryTable entries) {
     for (String prefix : List.of(StoredNames.LEDGER_PREFIX, StoredNames.NAMESPACE_PREFIX)) {
       String end = StoredNames.getPrefixEnd(prefix);
-      if (!view.overlay.scan(prefix, end, Direction.ASCENDING, 1).isEmpty()) {
+      if (!entries.overlay.scan(prefix, end, Direction.ASCENDING, 1).isEmpty()) {
         return true;
       }
     }
@@ -28,26 +31,26 @@ final class NamespaceCleaner {
     Predicate<StateEntry> isLedgerEntry =
         entry -> {
           checkCount(++scannedCount[0]);
-          return Format1Entries.findOwner(view.overlay, entry.name(), entry.value())
+          return Format1Entries.findOwner(entries.overlay, entry.name(), entry.value())
               != Owner.APPLICATION;
         };
-    return ScheduledItems.TIMERS.hasQualifiedIds(view)
-        || ScheduledItems.OUTBOX.hasQualifiedIds(view)
-        || Format1Entries.CONTESTED_RANGES.stream()
-            .anyMatch(range -> Format1Entries.hasMatch(view.overlay, range, isLedgerEntry));
+    return ScheduledItems.TIMERS.hasQualifiedIds(entries)
+        || ScheduledItems.OUTBOX.hasQualifiedIds(entries)
+        || ContestedNames.RANGES.stream()
+            .anyMatch(range -> Format1Entries.hasMatch(entries.overlay, range, isLedgerEntry));
   }
 
-  /** Removes what the transaction's current namespace has. */
-  static void removeAll(StateTransaction transaction) {
+  /** Removes what {@code namespace} has, which is the transaction's current one. */
+  static void removeAll(
+      Transaction transaction, EntryTable entries, @Nullable Namespace namespace) {
     int limit = MAX_ENTRY_COUNT + 1;
     var timers = transaction.listTimers(NameRange.ALL, limit);
     var outboxEntries = transaction.listOutboxEntries(NameRange.ALL, limit);
-    var rows =
-        transaction.entries.scan(transaction.namespace, NameRange.ALL, Direction.ASCENDING, limit);
+    var rows = entries.scan(namespace, NameRange.ALL, Direction.ASCENDING, limit);
     checkCount(timers.size() + outboxEntries.size() + rows.size());
     timers.forEach(timer -> transaction.cancelTimer(timer.id()));
     outboxEntries.forEach(entry -> transaction.cancelOutboxEntry(entry.id()));
-    transaction.entries.deleteRows(transaction.namespace, rows);
+    entries.deleteRows(namespace, rows);
   }
 
   private static void checkCount(int entryCount) {

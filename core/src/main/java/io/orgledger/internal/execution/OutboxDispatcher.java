@@ -13,7 +13,6 @@ import io.orgledger.api.RequestId;
 import io.orgledger.api.Write;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.execution.ApplicationRunner.Submitter;
 import io.orgledger.internal.execution.OutboxTransitions.Attempt;
 import io.orgledger.internal.proto.AttemptReport;
 import io.orgledger.internal.proto.Request;

@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The records of {@link DueTable#OUTBOX}. The entries of different outboxes that have the same id
+ * The stored records of outbox entries. The entries of different outboxes that have the same id
  * share one record, so that a lookup or a listing by id needs no outbox name.
  */
 final class OutboxRecords {
@@ -25,20 +25,18 @@ final class OutboxRecords {
     return entries;
   }
 
-  static List<StoredOutboxEntry> findEntries(EntryOverlay overlay, String id) {
-    return getEntries(DueTable.OUTBOX.find(overlay, id));
-  }
-
-  static @Nullable StoredOutboxEntry findEntry(EntryOverlay overlay, String outbox, String id) {
-    List<StoredOutboxEntry> entries = findEntries(overlay, id);
+  static @Nullable StoredOutboxEntry findEntry(@Nullable StoredOutboxEntry record, String outbox) {
+    List<StoredOutboxEntry> entries = getEntries(record);
     int index = findIndex(entries, outbox);
     return index < 0 ? null : entries.get(index);
   }
 
-  /** Adds or replaces the entry {@code id} of {@code outbox}, or removes it for a null entry. */
-  static void setEntry(
-      EntryOverlay overlay, String outbox, String id, @Nullable StoredOutboxEntry entry) {
-    List<StoredOutboxEntry> entries = new ArrayList<>(findEntries(overlay, id));
+  /**
+   * Returns {@code record} with {@code entry} for {@code outbox}, or with none for a null entry.
+   */
+  static @Nullable StoredOutboxEntry replaceEntry(
+      @Nullable StoredOutboxEntry record, String outbox, @Nullable StoredOutboxEntry entry) {
+    List<StoredOutboxEntry> entries = new ArrayList<>(getEntries(record));
     int index = findIndex(entries, outbox);
     if (index >= 0) {
       entries.remove(index);
@@ -46,10 +44,6 @@ final class OutboxRecords {
     if (entry != null) {
       entries.add(index >= 0 ? index : entries.size(), entry);
     }
-    DueTable.OUTBOX.set(overlay, id, toRecord(entries));
-  }
-
-  static @Nullable StoredOutboxEntry toRecord(List<StoredOutboxEntry> entries) {
     return entries.isEmpty()
         ? null
         : entries.get(0).toBuilder().addAllSiblings(entries.subList(1, entries.size())).build();

@@ -66,15 +66,6 @@ final class OutboxTransitions {
     parkedCount = metrics.getCounter("outbox_parked_total");
   }
 
-  /** Returns {@code entry} due at {@code nowMillis}, with a new maximum age if it was parked. */
-  static StoredOutboxEntry retryEntry(StoredOutboxEntry entry, long nowMillis) {
-    StoredOutboxEntry.Builder retried = Delays.adjustToClock(entry, nowMillis);
-    if (entry.getNextAttemptMillis() == 0) {
-      retried.clearFirstAttemptMillis().clearClockStepMillis();
-    }
-    return Delays.startDelay(retried, nowMillis, 0).build();
-  }
-
   /** Applies one write for the entry {@code due}. Returns null if that starts no attempt. */
   @Nullable Attempt startAttempt(StateTransaction transaction, TimeIndex.Position due, long round) {
     String id = due.id();
@@ -113,7 +104,8 @@ final class OutboxTransitions {
   private Empty applyReport(Transaction publicTransaction, AttemptReport report) {
     var transaction = (StateTransaction) publicTransaction;
     StoredOutboxEntry entry =
-        OutboxRecords.findEntry(transaction.overlay, report.getOutbox(), report.getId());
+        OutboxRecords.findEntry(
+            DueTable.OUTBOX.find(transaction.overlay, report.getId()), report.getOutbox());
     if (entry == null || entry.getEnqueueVersion() != report.getEnqueueVersion()) {
       applyLateAnswer(transaction, report);
       return Empty.INSTANCE;
@@ -184,7 +176,7 @@ final class OutboxTransitions {
   private static void applyEntry(
       StateTransaction transaction, String id, StoredOutboxEntry.Builder entry) {
     transaction.putStoredOutboxEntry(id, entry.build());
-    Writes.applyBookkeeping(transaction);
+    transaction.applyBookkeeping();
   }
 
   private static String describeUnsupported(StoredOutboxEntry entry) {

@@ -32,14 +32,14 @@ final class ScheduledItems<T extends MessageLite> {
           DueTable.OUTBOX,
           "outbox entry id",
           OutboxRecords::getEntries,
-          (view, item) -> Format1Values.isWebhook(item.id, item.value));
+          (entries, item) -> Format1Values.isWebhook(item.id, item.value));
 
   private static final NameRange QUALIFIED_IDS = NameRange.ofPrefix(Namespace.QUALIFIER_PREFIX);
 
   private final DueTable<T> table;
   private final String idDescription;
   private final Function<T, List<T>> recordSplitter;
-  private final BiPredicate<StateReader, Item<T>> isFormat1LedgerItem;
+  private final BiPredicate<EntryTable, Item<T>> isFormat1LedgerItem;
 
   /** A timer or outbox entry with the id that its namespace uses. */
   record Item<T>(String id, String storedId, T value) {}
@@ -48,7 +48,7 @@ final class ScheduledItems<T extends MessageLite> {
       DueTable<T> table,
       String idDescription,
       Function<T, List<T>> recordSplitter,
-      BiPredicate<StateReader, Item<T>> isFormat1LedgerItem) {
+      BiPredicate<EntryTable, Item<T>> isFormat1LedgerItem) {
     this.table = table;
     this.idDescription = idDescription;
     this.recordSplitter = recordSplitter;
@@ -68,21 +68,21 @@ final class ScheduledItems<T extends MessageLite> {
         : namespace.qualifyName(id);
   }
 
-  List<Item<T>> findItems(StateReader view, @Nullable Namespace namespace, String id) {
+  List<Item<T>> findItems(EntryTable entries, @Nullable Namespace namespace, String id) {
     List<Item<T>> items = new ArrayList<>(1);
     String storedId = toStoredId(namespace, id);
     if (namespace != null) {
-      addItems(storedId, table.find(view.overlay, storedId), item -> true, items);
+      addItems(storedId, table.find(entries.overlay, storedId), item -> true, items);
     }
     if (namespace == null || namespace.equals(LEDGER)) {
-      addItems(id, table.find(view.overlay, id), createFilter(view, namespace), items);
+      addItems(id, table.find(entries.overlay, id), createFilter(entries, namespace), items);
     }
     return items;
   }
 
   /** Returns the first {@code limit} items of {@code range}, and any others with the last id. */
   List<Item<T>> listItems(
-      StateReader view, @Nullable Namespace namespace, NameRange range, int limit) {
+      EntryTable entries, @Nullable Namespace namespace, NameRange range, int limit) {
     List<Item<T>> items = new ArrayList<>();
     if (namespace != null) {
       String end =
@@ -90,14 +90,14 @@ final class ScheduledItems<T extends MessageLite> {
               ? StoredNames.getPrefixEnd(namespace.qualifyName(""))
               : namespace.qualifyName(range.to());
       var qualified = new NameRange(namespace.qualifyName(range.from()), end);
-      items.addAll(listStored(view, qualified, limit, item -> true));
+      items.addAll(listStored(entries, qualified, limit, item -> true));
     }
     if (namespace == null || namespace.equals(LEDGER)) {
-      Predicate<Item<T>> filter = createFilter(view, namespace);
-      items.addAll(listStored(view, range.before(QUALIFIED_IDS.from()), limit, filter));
+      Predicate<Item<T>> filter = createFilter(entries, namespace);
+      items.addAll(listStored(entries, range.before(QUALIFIED_IDS.from()), limit, filter));
       String lastQualifiedId =
           Namespace.QUALIFIER_PREFIX + Character.toString(Character.MAX_CODE_POINT);
-      items.addAll(listStored(view, range.after(lastQualifiedId), limit, filter));
+      items.addAll(listStored(entries, range.after(lastQualifiedId), limit, filter));
     }
     items.sort(Comparator.comparing(Item::id, EntryNames.ORDER));
     int count = Math.min(limit, items.size());
@@ -111,11 +111,12 @@ final class ScheduledItems<T extends MessageLite> {
 
   /** Lists by stored id, in all namespaces, until {@code limit} items have passed the filter. */
   List<Item<T>> listStored(
-      StateReader view, NameRange range, int limit, Predicate<Item<T>> filter) {
+      EntryTable entries, NameRange range, int limit, Predicate<Item<T>> filter) {
     List<Item<T>> items = new ArrayList<>();
     NameRange remainder = range;
     while (items.size() < limit) {
-      List<Map.Entry<String, T>> records = table.list(view.overlay, remainder, limit, Map::entry);
+      List<Map.Entry<String, T>> records =
+          table.list(entries.overlay, remainder, limit, Map::entry);
       records.forEach(record -> addItems(record.getKey(), record.getValue(), filter, items));
       if (records.size() < limit) {
         break;
@@ -125,12 +126,12 @@ final class ScheduledItems<T extends MessageLite> {
     return items;
   }
 
-  boolean hasQualifiedIds(StateReader view) {
-    return !listStored(view, QUALIFIED_IDS, 1, item -> true).isEmpty();
+  boolean hasQualifiedIds(EntryTable entries) {
+    return !listStored(entries, QUALIFIED_IDS, 1, item -> true).isEmpty();
   }
 
-  private Predicate<Item<T>> createFilter(StateReader view, @Nullable Namespace namespace) {
-    return item -> isFormat1LedgerItem.test(view, item) == (namespace != null);
+  private Predicate<Item<T>> createFilter(EntryTable entries, @Nullable Namespace namespace) {
+    return item -> isFormat1LedgerItem.test(entries, item) == (namespace != null);
   }
 
   private void addItems(
@@ -143,8 +144,8 @@ final class ScheduledItems<T extends MessageLite> {
     }
   }
 
-  private static boolean isJobTimer(StateReader view, Item<StoredTimer> timer) {
+  private static boolean isJobTimer(EntryTable entries, Item<StoredTimer> timer) {
     return timer.value.getCommand().equals("job.fire")
-        && view.entries.get(LEDGER, "j" + timer.id) != null;
+        && entries.get(LEDGER, "j" + timer.id) != null;
   }
 }

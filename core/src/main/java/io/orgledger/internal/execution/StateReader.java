@@ -18,8 +18,8 @@ import io.orgledger.api.Timer;
 import io.orgledger.internal.execution.ScheduledItems.Item;
 import io.orgledger.internal.proto.StoredOutboxEntry;
 import io.orgledger.internal.proto.StoredTimer;
+import io.orgledger.internal.state.Direction;
 import io.orgledger.internal.state.KeyState;
-import io.orgledger.internal.state.KeyState.Direction;
 import io.orgledger.internal.state.PagePins;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** The view of a key's state during one run of a query, and the read half of a transaction. */
 public class StateReader implements StateView {
   final EntryOverlay overlay;
-  final KeyState state;
+  private final KeyState state;
   final long nowMillis;
   final EntryTable entries;
   private final String key;
@@ -103,7 +103,7 @@ public class StateReader implements StateView {
 
   @Override
   public List<Timer> listTimers(NameRange range, int limit) {
-    return TIMERS.listItems(this, namespace, checkRange(range), checkLimit(limit)).stream()
+    return TIMERS.listItems(entries, namespace, checkRange(range), checkLimit(limit)).stream()
         .map(item -> DueRecords.decodeTimer(item.id(), item.value()))
         .toList();
   }
@@ -135,26 +135,26 @@ public class StateReader implements StateView {
 
   @Override
   public List<OutboxEntry> listOutboxEntries(NameRange range, int limit) {
-    return OUTBOX.listItems(this, namespace, checkRange(range), checkLimit(limit)).stream()
+    return OUTBOX.listItems(entries, namespace, checkRange(range), checkLimit(limit)).stream()
         .map(item -> DueRecords.decodeOutboxEntry(item.id(), item.value()))
         .toList();
   }
 
   /** Lists the outbox entries of all namespaces, with their stored ids. */
   public List<OutboxEntry> listAllOutboxEntries(NameRange range, int limit) {
-    return OUTBOX.listStored(this, range, limit, item -> true).stream()
+    return OUTBOX.listStored(entries, range, limit, item -> true).stream()
         .map(item -> DueRecords.decodeOutboxEntry(item.storedId(), item.value()))
         .toList();
   }
 
   final @Nullable Item<StoredTimer> findTimerItem(@Nullable Namespace owner, String id) {
-    List<Item<StoredTimer>> items = TIMERS.findItems(this, owner, id);
+    List<Item<StoredTimer>> items = TIMERS.findItems(entries, owner, id);
     return items.isEmpty() ? null : items.get(0);
   }
 
   /** Returns this namespace's entries with {@code id}, in any outbox if that is null. */
   final List<Item<StoredOutboxEntry>> findOutboxItems(@Nullable Outbox<?, ?> outbox, String id) {
-    List<Item<StoredOutboxEntry>> items = OUTBOX.findItems(this, namespace, id);
+    List<Item<StoredOutboxEntry>> items = OUTBOX.findItems(entries, namespace, id);
     items.removeIf(item -> outbox != null && !item.value().getOutbox().equals(outbox.name()));
     return items;
   }

@@ -17,7 +17,9 @@ import io.orgledger.internal.execution.TimeIndex.Position;
 import io.orgledger.internal.proto.StoredOutboxEntry;
 import io.orgledger.internal.proto.StoredTimer;
 import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.state.Mutation;
 import io.orgledger.internal.state.PagePins;
+import io.orgledger.internal.state.StoredRequest;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a command. Its changes stay in the overlay until the caller applies them. */
 class StateTransaction extends StateReader implements Transaction {
+  private final KeyState state;
   private final BooleanSupplier isRestored;
   private @Nullable Timer firedTimer;
   private boolean dueTimeChanged;
@@ -33,6 +36,7 @@ class StateTransaction extends StateReader implements Transaction {
   StateTransaction(
       String key, KeyState state, PagePins pins, long nowMillis, BooleanSupplier isRestored) {
     super(key, state, pins, nowMillis);
+    this.state = state;
     this.isRestored = isRestored;
   }
 
@@ -60,10 +64,10 @@ class StateTransaction extends StateReader implements Transaction {
 
   @Override
   public void clear() {
-    if (namespace == null && !NamespaceCleaner.hasNamespaces(this)) {
+    if (namespace == null && !NamespaceCleaner.hasNamespaces(entries)) {
       clearKey();
     } else {
-      NamespaceCleaner.removeAll(this);
+      NamespaceCleaner.removeAll(this, entries, namespace);
     }
   }
 
@@ -184,7 +188,7 @@ class StateTransaction extends StateReader implements Transaction {
 
   private boolean retryOutboxItems(List<Item<StoredOutboxEntry>> items) {
     for (Item<StoredOutboxEntry> item : items) {
-      putStoredOutboxEntry(item.storedId(), OutboxTransitions.retryEntry(item.value(), nowMillis));
+      putStoredOutboxEntry(item.storedId(), Delays.retryEntry(item.value(), nowMillis));
     }
     return !items.isEmpty();
   }
@@ -231,13 +235,47 @@ class StateTransaction extends StateReader implements Transaction {
   }
 
   final void putStoredOutboxEntry(String id, StoredOutboxEntry entry) {
-    OutboxRecords.setEntry(overlay, entry.getOutbox(), id, entry);
-    dueTimeChanged = true;
+    setStoredOutboxEntry(entry.getOutbox(), id, entry);
   }
 
   final void removeStoredOutboxEntry(String outbox, String id) {
-    OutboxRecords.setEntry(overlay, outbox, id, null);
+    setStoredOutboxEntry(outbox, id, null);
+  }
+
+  private void setStoredOutboxEntry(String outbox, String id, @Nullable StoredOutboxEntry entry) {
+    StoredOutboxEntry record = DueTable.OUTBOX.find(overlay, id);
+    DueTable.OUTBOX.set(overlay, id, OutboxRecords.replaceEntry(record, outbox, entry));
     dueTimeChanged = true;
+  }
+
+  /** Returns a transaction on the same state and time, without the changes of this one. */
+  final StateTransaction restartTransaction(PagePins pins) {
+    return new StateTransaction(getKey(), state, pins, nowMillis, isRestored);
+  }
+
+  /**
+   * Applies a command's changes, and saves {@code requests}. Everything that can miss a page or
+   * reject comes before the calls that change the state.
+   */
+  final void applyWithinLimits(ByteString result, List<StoredRequest> requests, PagePins pins) {
+    long nextDueMillis = computeNextDueMillis();
+    long delayStartMillis = computeDelayStartMillis();
+    List<Mutation> mutations = overlay.getMutations();
+    checkWriteSize();
+    String violation = state.findLimitViolation(mutations, result, pins);
+    if (violation != null) {
+      throw new RejectedException(ErrorCodes.LIMIT_EXCEEDED, violation);
+    }
+    state.applyWrite(mutations, requests, nowMillis, nextDueMillis);
+    state.setDelayStartMillis(delayStartMillis);
+  }
+
+  /** Applies a change of a timer or outbox entry, which must succeed even on a full key. */
+  final void applyBookkeeping() {
+    long nextDueMillis = computeNextDueMillis();
+    long delayStartMillis = computeDelayStartMillis();
+    state.applyWrite(overlay.getMutations(), List.of(), nowMillis, nextDueMillis);
+    state.setDelayStartMillis(delayStartMillis);
   }
 
   /** Returns the key's earliest due time after this transaction, or 0. May miss a page. */

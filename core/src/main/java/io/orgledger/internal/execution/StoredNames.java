@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The regions of a key's sorted map. Each prefix is U+0000 and a letter up to {@code u}. An
- * application's name has no prefix, unless it starts with U+0000 or is {@linkplain Format1Entries
+ * application's name has no prefix, unless it starts with U+0000 or is {@linkplain ContestedNames
  * contested}. {@link #ESCAPE} is the last prefix, so it preserves the order of such names.
  */
 final class StoredNames {
@@ -45,11 +45,11 @@ final class StoredNames {
   static String encodeEntryName(@Nullable Namespace namespace, String name) {
     checkName("entry name", name);
     if (namespace == null) {
-      return Format1Entries.isContested(name)
+      return ContestedNames.isContested(name)
           ? CONTESTED_PREFIX.concat(name)
           : escapeName(checkUnqualified("entry name", name));
     }
-    return Format1Entries.isUsageHistory(name) && namespace.equals(LEDGER)
+    return ContestedNames.isUsageHistory(name) && namespace.equals(LEDGER)
         ? name
         : getEntryPrefix(namespace).concat(name);
   }

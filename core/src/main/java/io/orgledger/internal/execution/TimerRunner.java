@@ -73,14 +73,7 @@ final class TimerRunner {
             timer.getFailureCount() + 1,
             INITIAL_BACKOFF_MILLIS,
             command == null ? MAX_UNSUPPORTED_BACKOFF_MILLIS : MAX_FAILURE_BACKOFF_MILLIS);
-    // A new transaction, so that the changes of the failed command are dropped.
-    var postponement =
-        new StateTransaction(
-            transaction.getKey(),
-            transaction.state,
-            pins,
-            transaction.nowMillis,
-            transaction::isRestored);
+    StateTransaction postponement = transaction.restartTransaction(pins);
     postponement.setStoredTimer(
         id,
         timer.toBuilder()
@@ -89,7 +82,7 @@ final class TimerRunner {
             .setDelayStartMillis(DueRecords.toQueueMillis(transaction.nowMillis))
             .setNextAttemptMillis(transaction.nowMillis + backoffMillis)
             .build());
-    Writes.applyBookkeeping(postponement);
+    postponement.applyBookkeeping();
     failureCount.increment();
     return true;
   }

@@ -1,8 +1,8 @@
 package io.orgledger.internal.head;
 
-import io.orgledger.internal.log.LogImage;
 import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.log.LogReaderCache;
+import io.orgledger.internal.log.RootRegister.StoredRoot;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.StateStore;
@@ -33,14 +33,14 @@ public final class StoredKeyLoader {
   /**
    * The key's state, and the round and log id of the head that it was read from.
    *
-   * @param log the log as it was read; null if the head names none
+   * @param root the root of the log as it was read; null if the head names none
    * @param endedRound null unless the head or that log shows that the round has ended
    */
   public record Loaded(
       KeyState state,
       long round,
       long logId,
-      @Nullable LogImage log,
+      @Nullable StoredRoot root,
       @Nullable EndedRound endedRound)
       implements Result {}
 
@@ -116,7 +116,9 @@ public final class StoredKeyLoader {
           stored.replayDeltas(stateStore, deltas),
           stored.head().getRound(),
           stored.head().getLogId(),
-          records == null ? null : records.image(),
+          records == null
+              ? null
+              : new StoredRoot(records.image().getRoot(), records.image().getEtag()),
           records == null ? EndedRound.findInHead(stored) : EndedRound.findInLog(stored, records));
     } catch (CorruptObjectException e) {
       return new Corrupt(String.valueOf(e.getMessage()));

@@ -1,5 +1,6 @@
 package io.orgledger.internal.head;
 
+import io.orgledger.internal.state.Direction;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.PagePins;
 import io.orgledger.internal.state.StoredRequest;
@@ -17,7 +18,7 @@ public final class VacantState {
 
   /** Returns the saved rejections if {@code state} is vacant, or else null. May miss a page. */
   public static @Nullable List<StoredRequest> findRejections(KeyState state, PagePins pins) {
-    if (!state.scan("", null, KeyState.Direction.ASCENDING, 1, pins).isEmpty()) {
+    if (!state.scan("", null, Direction.ASCENDING, 1, pins).isEmpty()) {
       return null;
     }
     List<StoredRequest> rejections = new ArrayList<>();

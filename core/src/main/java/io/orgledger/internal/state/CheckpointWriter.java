@@ -1,5 +1,6 @@
 package io.orgledger.internal.state;
 
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.proto.CollisionSearch;
 import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.state.KeyState.PageFailure;
@@ -19,7 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class CheckpointWriter {
   private final String key;
   private final long round;
-  private final StateContext context;
+  private final Scheduler scheduler;
+  private final PageStore pages;
+  private final StateSettings settings;
   private final IdCompactor compactor;
   private final Capture capture;
   private final List<IdRun> runs;
@@ -61,14 +64,18 @@ final class CheckpointWriter {
   CheckpointWriter(
       String key,
       long round,
-      StateContext context,
+      Scheduler scheduler,
+      PageStore pages,
+      StateSettings settings,
       IdCompactor compactor,
       Capture capture,
       Consumer<Result> onWritten,
       Consumer<PageFailure> onFailure) {
     this.key = key;
     this.round = round;
-    this.context = context;
+    this.scheduler = scheduler;
+    this.pages = pages;
+    this.settings = settings;
     this.compactor = compactor;
     this.capture = capture;
     this.onWritten = onWritten;
@@ -80,7 +87,7 @@ final class CheckpointWriter {
   }
 
   void start() {
-    int limitBytes = context.settings.headBufferBytes();
+    int limitBytes = settings.headBufferBytes();
     long itemBytes = Item.sumPackedBytes(capture.items());
     boolean overflows = itemBytes + capture.idBytes() > limitBytes;
     flushCount = 2;
@@ -88,8 +95,8 @@ final class CheckpointWriter {
         (overflows && itemBytes > limitBytes / 2) || deletesMostOfTree()
             ? selectFlushedItems(limitBytes / 4)
             : List.of();
-    context.scheduler.execute(() -> flushItems(flushedItems, new PagePins()));
-    context.scheduler.execute(
+    scheduler.execute(() -> flushItems(flushedItems, new PagePins()));
+    scheduler.execute(
         (overflows && capture.idBytes() > limitBytes / 2) || hasErasedResults() || hasStaleIds()
             ? this::flushIds
             : this::finishFlush);
@@ -139,7 +146,7 @@ final class CheckpointWriter {
       finishFlush();
       return;
     }
-    TreeRewrite rewrite = new TreeRewrite(key, round, context, pins);
+    TreeRewrite rewrite = new TreeRewrite(key, round, pages, settings.pageBytes(), pins);
     int count;
     try {
       count = rewrite.selectBatch(root, items);
@@ -148,7 +155,7 @@ final class CheckpointWriter {
       failFlush(new PageFailure(String.valueOf(e.getMessage()), /* absent= */ false));
       return;
     } catch (PageMissException e) {
-      context.pages.loadMisses(
+      pages.loadMisses(
           pins,
           PageStore.Priority.BACKGROUND,
           loadFailure -> {
@@ -164,10 +171,10 @@ final class CheckpointWriter {
     List<Item> remainingItems = items.subList(count, items.size());
     Countdown writes =
         new Countdown(
-            context.scheduler,
+            scheduler,
             rewrite.newPages.size(),
             unused -> flushItems(remainingItems, new PagePins()));
-    rewrite.newPages.forEach(page -> context.pages.write(page, writes::succeed));
+    rewrite.newPages.forEach(page -> pages.write(page, writes::succeed));
   }
 
   /** Writes the next page of ids as a run. */
@@ -178,10 +185,10 @@ final class CheckpointWriter {
       return;
     }
     int remainingCount = capture.idCount() - start;
-    int runCount = (remainingCount - 1) / context.settings.idPageCount() + 1;
+    int runCount = (remainingCount - 1) / settings.idPageCount() + 1;
     flushedIdCount += remainingCount / runCount;
     IdRecords unsorted = capture.ids().copyRange(start, flushedIdCount);
-    context.scheduler.computeAsync(unsorted::sort, this::writeIdRun);
+    scheduler.computeAsync(unsorted::sort, this::writeIdRun);
   }
 
   private void writeIdRun(IdRecords sorted) {
@@ -190,7 +197,9 @@ final class CheckpointWriter {
             key,
             round,
             capture.erasedVersion(),
-            context,
+            scheduler,
+            pages,
+            settings,
             run -> {
               runs.add(run);
               flushIds();
@@ -212,7 +221,7 @@ final class CheckpointWriter {
     }
     IdRun last = runs.get(runs.size() - 1);
     return last.getSizeBytes() + added.getSizeBytes()
-            <= (long) context.settings.idPageCount() * IdRecords.RECORD_BYTES / 4
+            <= (long) settings.idPageCount() * IdRecords.RECORD_BYTES / 4
         && IdWindows.canShareRun(last.getFirstAgeSeconds(), capture.ageSeconds())
         && !compactor.isInput(last);
   }
@@ -236,9 +245,16 @@ final class CheckpointWriter {
     }
     compactor.publishOutputs(runs).forEach(this::dropRun);
     // Twice the pages that this checkpoint adds, so that the search keeps up with a busy key.
-    int rangeCount = 2 * (1 + flushedIdCount / context.settings.idPageCount());
+    int rangeCount = 2 * (1 + flushedIdCount / settings.idPageCount());
     new CollisionFinder(
-            key, context, runs, capture.ageSeconds(), capture.layout().collisions(), this::finish)
+            key,
+            scheduler,
+            pages,
+            settings,
+            runs,
+            capture.ageSeconds(),
+            capture.layout().collisions(),
+            this::finish)
         .searchRanges(rangeCount);
   }
 
@@ -253,7 +269,7 @@ final class CheckpointWriter {
   }
 
   private void dropExpiredRuns() {
-    long nowMillis = context.scheduler.getWallMillis();
+    long nowMillis = scheduler.getWallMillis();
     for (Iterator<IdRun> iterator = runs.iterator(); iterator.hasNext(); ) {
       IdRun run = iterator.next();
       if (IdWindows.isExpired(run, capture.ageSeconds(), nowMillis) && !compactor.isInput(run)) {

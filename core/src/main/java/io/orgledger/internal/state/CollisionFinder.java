@@ -1,5 +1,6 @@
 package io.orgledger.internal.state;
 
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.proto.CollisionSearch;
 import io.orgledger.internal.proto.CollisionSearch.Collision;
@@ -33,7 +34,9 @@ final class CollisionFinder {
   private static final int CHEAP_SIZE_RATIO = 8;
 
   private final String key;
-  private final StateContext context;
+  private final Scheduler scheduler;
+  private final PageStore pages;
+  private final StateSettings settings;
   private final List<IdRun> runs;
   private final long ageSeconds;
   private final Consumer<CollisionSearch> onDone;
@@ -52,13 +55,17 @@ final class CollisionFinder {
 
   CollisionFinder(
       String key,
-      StateContext context,
+      Scheduler scheduler,
+      PageStore pages,
+      StateSettings settings,
       List<IdRun> runs,
       long ageSeconds,
       CollisionSearch search,
       Consumer<CollisionSearch> onDone) {
     this.key = key;
-    this.context = context;
+    this.scheduler = scheduler;
+    this.pages = pages;
+    this.settings = settings;
     this.runs = runs;
     this.ageSeconds = ageSeconds;
     this.search = search.toBuilder();
@@ -95,7 +102,7 @@ final class CollisionFinder {
   /** A search reads all older filters, so a small run waits until it has stopped growing. */
   private boolean isDue(IdRun run, List<IdRun> olderRuns) {
     long olderBytes = olderRuns.stream().mapToLong(IdRun::getSizeBytes).sum();
-    long pageBytes = (long) context.settings.idPageCount() * IdRecords.RECORD_BYTES;
+    long pageBytes = (long) settings.idPageCount() * IdRecords.RECORD_BYTES;
     return olderBytes <= CHEAP_SIZE_RATIO * run.getSizeBytes() + pageBytes
         || !IdWindows.canShareRun(run.getFirstAgeSeconds(), ageSeconds);
   }
@@ -158,7 +165,7 @@ final class CollisionFinder {
 
   private void probeFilter(PageAddress address, IdPageFilter filter, IdRecords ids) {
     readCount++;
-    context.scheduler.computeAsync(
+    scheduler.computeAsync(
         () -> findCandidates(filter, ids),
         candidatesByBlock -> {
           candidatesByBlock.forEach(
@@ -249,7 +256,7 @@ final class CollisionFinder {
     // Blocks come before further filters, which bounds the candidates in memory.
     queuedReads.push(
         () ->
-            context.pages.read(
+            pages.read(
                 address,
                 page -> {
                   onLoaded.accept(page);

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.WireBuffer;
-import io.orgledger.internal.state.KeyState.Direction;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;

@@ -2,6 +2,7 @@ package io.orgledger.internal.state;
 
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.state.KeyState.PageFailure;
@@ -28,7 +29,10 @@ final class IdCompactor {
   private static final int MAX_OUTPUT_PAGE_COUNT = 512;
 
   private final String key;
-  private final StateContext context;
+  private final Scheduler scheduler;
+  private final PageStore pages;
+  private final StateSettings settings;
+  private final MergePermits permits;
   private final List<Merge> merges = new ArrayList<>(0);
   private @Nullable Runnable onIdle;
   private boolean stopped;
@@ -41,7 +45,9 @@ final class IdCompactor {
 
     Merge(long round, long erasedVersion, List<IdRun> inputs) {
       this.inputs = inputs;
-      this.writer = new IdRunWriter(key, round, erasedVersion, context, this::complete, this::fail);
+      this.writer =
+          new IdRunWriter(
+              key, round, erasedVersion, scheduler, pages, settings, this::complete, this::fail);
     }
 
     private void complete(IdRun run) {
@@ -59,9 +65,17 @@ final class IdCompactor {
     }
   }
 
-  IdCompactor(String key, StateContext context) {
+  IdCompactor(
+      String key,
+      Scheduler scheduler,
+      PageStore pages,
+      StateSettings settings,
+      MergePermits permits) {
     this.key = key;
-    this.context = context;
+    this.scheduler = scheduler;
+    this.pages = pages;
+    this.settings = settings;
+    this.permits = permits;
   }
 
   /**
@@ -80,7 +94,7 @@ final class IdCompactor {
   }
 
   private void tryStartMerge(long round, long erasedVersion, List<IdRun> inputs) {
-    if (!stopped && !inputs.isEmpty() && context.tryAcquireMergePermit()) {
+    if (!stopped && !inputs.isEmpty() && permits.tryAcquire()) {
       Merge merge = new Merge(round, erasedVersion, inputs);
       merges.add(merge);
       inputs.forEach(merge.writer::addRun);
@@ -158,14 +172,14 @@ final class IdCompactor {
   void runWhenIdle(Runnable task) {
     if (merges.stream().allMatch(merge -> merge.output != null)) {
       onIdle = null;
-      context.scheduler.execute(task);
+      scheduler.execute(task);
     } else {
       onIdle = task;
     }
   }
 
   private void finishMerge() {
-    context.releaseMergePermit();
+    permits.release();
     if (onIdle != null) {
       runWhenIdle(onIdle);
     }
@@ -176,10 +190,10 @@ final class IdCompactor {
     stopped = true;
     for (Merge merge : merges) {
       if (merge.output != null) {
-        context.pages.delete(PageAddress.listFilters(key, merge.output));
+        pages.delete(PageAddress.listFilters(key, merge.output));
       } else {
         merge.writer.cancel();
-        context.releaseMergePermit();
+        permits.release();
       }
     }
     merges.clear();

@@ -1,6 +1,7 @@
 package io.orgledger.internal.state;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.proto.IdFilter;
 import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.proto.PageFrame;
@@ -21,7 +22,9 @@ final class IdRunWriter {
 
   private final String key;
   private final long erasedVersion;
-  private final StateContext context;
+  private final Scheduler scheduler;
+  private final PageStore pages;
+  private final StateSettings settings;
   private final Consumer<IdRun> onWritten;
   private final Consumer<PageFailure> onFailure;
   private final IdRun.Builder run;
@@ -58,12 +61,16 @@ final class IdRunWriter {
       String key,
       long round,
       long erasedVersion,
-      StateContext context,
+      Scheduler scheduler,
+      PageStore pages,
+      StateSettings settings,
       Consumer<IdRun> onWritten,
       Consumer<PageFailure> onFailure) {
     this.key = key;
     this.erasedVersion = erasedVersion;
-    this.context = context;
+    this.scheduler = scheduler;
+    this.pages = pages;
+    this.settings = settings;
     this.onWritten = onWritten;
     this.onFailure = onFailure;
     this.run = IdRun.newBuilder().setRound(round);
@@ -117,7 +124,7 @@ final class IdRunWriter {
 
   void start() {
     startPage();
-    context.scheduler.execute(this::advance);
+    scheduler.execute(this::advance);
   }
 
   /** Returns the pages that are stored, or being stored. */
@@ -131,19 +138,19 @@ final class IdRunWriter {
   }
 
   private void startPage() {
-    long maxBytes = (long) context.settings.idPageCount() * IdRecords.RECORD_BYTES;
+    long maxBytes = (long) settings.idPageCount() * IdRecords.RECORD_BYTES;
     long pageCount = Math.max(1, (remainingBytes + maxBytes - 1) / maxBytes);
     targetBytes = Math.max(0, remainingBytes + pageCount - 1) / pageCount;
     output = new IdRecords((int) (targetBytes / IdRecords.RECORD_BYTES) + 1);
   }
 
   private void advance() {
-    long pageId = context.pages.createPageId();
-    context.scheduler.computeAsync(
+    long pageId = pages.createPageId();
+    scheduler.computeAsync(
         () -> mergeInputs(pageId),
         nextStep -> {
           if (cancelled) {
-            context.pages.delete(writtenPages);
+            pages.delete(writtenPages);
           } else {
             nextStep.run();
           }
@@ -199,15 +206,15 @@ final class IdRunWriter {
   }
 
   private void readPage(Input input) {
-    context.pages.read(
+    pages.read(
         input.unreadPages.next().toIdPage(),
         page -> {
           input.records = (IdRecords) page;
           input.seek(0);
-          context.scheduler.execute(this::advance);
+          scheduler.execute(this::advance);
         },
         failure -> {
-          context.pages.delete(writtenPages);
+          pages.delete(writtenPages);
           if (!cancelled) {
             onFailure.accept(failure);
           }
@@ -242,12 +249,12 @@ final class IdRunWriter {
     remainingBytes -= output.getSizeBytes();
     writtenPages.add(page.object().address());
     startPage();
-    context.pages.write(page.object(), this::advance);
+    pages.write(page.object(), this::advance);
   }
 
   /** Returns the block frames of the output, and adds their sizes to {@code filter}. */
   private ByteString encodeBlocks(long pageId, IdFilter.Builder filter) {
-    long blockBytes = (long) context.settings.idBlockCount() * IdRecords.RECORD_BYTES;
+    long blockBytes = (long) settings.idBlockCount() * IdRecords.RECORD_BYTES;
     List<ByteString> frames = new ArrayList<>();
     int start = 0;
     while (start < output.getCount()) {

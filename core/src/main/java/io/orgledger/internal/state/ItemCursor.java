@@ -1,6 +1,5 @@
 package io.orgledger.internal.state;
 
-import io.orgledger.internal.state.KeyState.Direction;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;

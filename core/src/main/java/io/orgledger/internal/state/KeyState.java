@@ -180,12 +180,6 @@ public interface KeyState {
   /** {@code onPurged} must run once no log has a record of a write below {@code version}. */
   record PurgeLogs(long version, Runnable onPurged) implements ErasureStep {}
 
-  /** The order of a scan. */
-  enum Direction {
-    ASCENDING,
-    DESCENDING
-  }
-
   /** Request ids, possibly none, and the cursor of the next batch unless this is the last. */
   record RequestBatch(List<StoredRequest> requests, OptionalLong nextCursor) {}
 
@@ -199,8 +193,7 @@ public interface KeyState {
   record Loaded() implements LoadResult {}
 
   /** A page that the current state references is absent, or else corrupt. */
-  record PageFailure(String reason, boolean absent)
-      implements LoadResult, CheckpointResult, StateStore.BuildResult {}
+  record PageFailure(String reason, boolean absent) implements LoadResult, CheckpointResult {}
 
   /**
    * A snapshot whose pages are all stored. Run {@code onSaved} once the head is known to hold it:

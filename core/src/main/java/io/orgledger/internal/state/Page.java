@@ -2,8 +2,8 @@ package io.orgledger.internal.state;
 
 import com.google.protobuf.ByteString;
 
-/** The decoded, immutable contents of a {@link PageAddress}. */
-sealed interface Page permits Node, Page.Value, IdPageFilter, IdRecords {
+/** The decoded, immutable contents of a page: a tree node, a value, a filter or request ids. */
+interface Page {
   long getHeapBytes();
 
   /** A value that is too large for a leaf. */

@@ -5,7 +5,7 @@ import static io.orgledger.internal.base.Invariants.checkInvariant;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
-import io.orgledger.internal.base.Text;
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.WireBuffer;
 import io.orgledger.internal.proto.CollisionSearch;
 import io.orgledger.internal.proto.Delta;
@@ -19,24 +19,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A key's state as a layout of immutable pages, plus buffers of entries and request ids. */
 final class PagedKeyState implements KeyState {
-  private static final Logger LOGGER = LoggerFactory.getLogger(PagedKeyState.class);
+
   private static final long NANOS_PER_SECOND = 1_000_000_000;
   private static final int DELTA_OVERHEAD_BYTES = 16;
   private static final int OBJECT_OVERHEAD_BYTES = 600;
 
   private final String key;
-  private final StateContext context;
+  private final Scheduler scheduler;
+  private final PageStore pages;
   private final EntryBuffer entries;
   private final IdBuffer ids;
   private final EntryReader entryReader;
   private final IdReader idReader;
   private final SizeLimits limits;
-  private final IdCompactor compactor;
+  private final PageLifecycle lifecycle;
   private Layout layout;
   private long layoutHeapBytes;
   private long baseVersion;
@@ -51,19 +50,21 @@ final class PagedKeyState implements KeyState {
   private long ageOriginNanos;
 
   private @Nullable ErasureProgress erasure;
-  private boolean checkpointing;
 
-  /** Whether the running checkpoint has stored all its pages. */
-  private boolean checkpointPrepared;
-
-  private boolean discarded;
-  private boolean mayCollect = true;
-
-  PagedKeyState(String key, Snapshot snapshot, StateContext context) throws CorruptObjectException {
+  PagedKeyState(
+      String key,
+      Snapshot snapshot,
+      Scheduler scheduler,
+      PageStore pages,
+      PageLifecycle lifecycle,
+      long maxStateBytes)
+      throws CorruptObjectException {
     String headName = ObjectNames.getHeadName(key);
     Delta buffer = snapshot.getBuffer();
     this.key = key;
-    this.context = context;
+    this.scheduler = scheduler;
+    this.pages = pages;
+    this.lifecycle = lifecycle;
     this.layout = Layout.decode(headName, snapshot);
     this.layoutHeapBytes = layout.computeHeapBytes();
     this.entries =
@@ -71,10 +72,9 @@ final class PagedKeyState implements KeyState {
             SortedItems.decode(headName, buffer.getItems(), kind -> kind != Item.Kind.REFERENCE),
             buffer.getCleared());
     this.ids = new IdBuffer(IdRecords.decode(headName, buffer.getIds()));
-    this.entryReader = new EntryReader(key, context.pages, entries);
-    this.idReader = new IdReader(key, context.pages, ids);
-    this.limits = new SizeLimits(entries, entryReader, context.settings.maxStateBytes());
-    this.compactor = new IdCompactor(key, context);
+    this.entryReader = new EntryReader(key, pages, entries);
+    this.idReader = new IdReader(key, pages, ids);
+    this.limits = new SizeLimits(entries, entryReader, maxStateBytes);
     this.erasure = ErasureProgress.fromSnapshot(snapshot);
     this.baseVersion = buffer.getLastVersion();
     DeltaReplay.checkVersion(headName, baseVersion);
@@ -91,7 +91,7 @@ final class PagedKeyState implements KeyState {
     nextDueMillis = delta.getNextDueMillis();
     delayStartMillis = delta.getDelayStartMillis();
     ageSeconds = delta.getAgeSeconds();
-    ageOriginNanos = context.scheduler.getEventNanos() - ageSeconds * NANOS_PER_SECOND;
+    ageOriginNanos = scheduler.getEventNanos() - ageSeconds * NANOS_PER_SECOND;
   }
 
   @Override
@@ -162,7 +162,7 @@ final class PagedKeyState implements KeyState {
   @Override
   public int prefetchDelta(int depth) {
     return depth == 0
-        ? (int) version + (checkpointing ? 0 : 1)
+        ? (int) version + (erasure == null ? 0 : 1)
         : entries.prefetchNewest(depth) + ids.prefetchLast(depth);
   }
 
@@ -277,10 +277,9 @@ final class PagedKeyState implements KeyState {
     if (purgeVersion > 0) {
       return new PurgeLogs(purgeVersion, () -> progress.setPurgedVersion(purgeVersion));
     }
-    if (!checkpointing) {
-      compactor.startMerges(round, getErasure().getVersion(), layout.idRuns());
-    }
-    return compactor.hasOutputs() ? new SaveCheckpoint() : new Wait();
+    return lifecycle.rewriteErasedRuns(round, getErasure().getVersion(), layout.idRuns())
+        ? new SaveCheckpoint()
+        : new Wait();
   }
 
   @Override
@@ -295,7 +294,7 @@ final class PagedKeyState implements KeyState {
   @Override
   public WarmHint getWarmHint() {
     return WarmHints.createHint(
-        key, layout.idRuns(), ageSeconds, entryReader.getLastLeaf(), context.pages.getCache());
+        key, layout.idRuns(), ageSeconds, entryReader.getLastLeaf(), pages.getCache());
   }
 
   /** Returns the layout for a read, and records it for {@link #loadPages}. */
@@ -359,7 +358,7 @@ final class PagedKeyState implements KeyState {
       List<Mutation> mutations, List<StoredRequest> requests, long nowMillis, long nextDueMillis) {
     version++;
     this.nextDueMillis = nextDueMillis;
-    ageSeconds = (context.scheduler.getEventNanos() - ageOriginNanos) / NANOS_PER_SECOND;
+    ageSeconds = (scheduler.getEventNanos() - ageOriginNanos) / NANOS_PER_SECOND;
     for (Mutation mutation : mutations) {
       if (mutation == Mutation.CLEAR) {
         entries.clear(version);
@@ -383,15 +382,6 @@ final class PagedKeyState implements KeyState {
     ids.add(request, Math.min(request.version(), version), false);
   }
 
-  /** Required for a state whose checkpoints are not saved in the key's head. */
-  void disableCollection() {
-    mayCollect = false;
-  }
-
-  IdCompactor getCompactor() {
-    return compactor;
-  }
-
   @Override
   public RequestBatch scanRequests(long cursor, PagePins pins) {
     beginRead(pins);
@@ -400,7 +390,7 @@ final class PagedKeyState implements KeyState {
 
   @Override
   public void pinPages(long maxEntryBytes, long maxIdBytes, PagePins pins) {
-    new PagePreload(key, context.pages, pins)
+    new PagePreload(key, pages, pins)
         .pinPages(getVisibleRoot(beginRead(pins)), maxEntryBytes, layout.idRuns(), maxIdBytes);
   }
 
@@ -413,7 +403,7 @@ final class PagedKeyState implements KeyState {
   @SuppressWarnings("ReferenceEquality") // Each checkpoint creates a layout.
   public void loadPages(PagePins pins, Consumer<LoadResult> callback) {
     Layout missedLayout = pins.layout;
-    context.pages.loadMisses(
+    pages.loadMisses(
         pins,
         PageStore.Priority.FOREGROUND,
         // A checkpoint since the miss may have deleted the page; the rerun reads its replacement.
@@ -423,30 +413,8 @@ final class PagedKeyState implements KeyState {
 
   @Override
   public void prepareCheckpoint(long round, Consumer<CheckpointResult> callback) {
-    checkInvariant(!checkpointing, "key %s: the previous checkpoint is not saved", key);
-    checkpointing = true;
-    checkpointPrepared = false;
-    ErasureProgress progress = erasure;
-    long erasedVersion = progress == null ? 0 : progress.getCompletableVersion();
-    if (progress == null || erasedVersion == 0) {
-      writeCheckpoint(round, getCompletedErasure(), callback);
-      return;
-    }
-    getCollector()
-        .collectAll(
-            round,
-            compactor::listUnpublishedPages,
-            collected -> {
-              ErasureMark.Builder completed = progress.getCompleted().toBuilder();
-              if (collected) {
-                completed
-                    .setVersion(erasedVersion)
-                    .setTimeMillis(context.scheduler.getWallMillis());
-              } else {
-                progress.setPurgedVersion(0);
-              }
-              writeCheckpoint(round, completed.build(), callback);
-            });
+    lifecycle.beginCheckpoint(
+        round, erasure, completed -> writeCheckpoint(round, completed, callback));
   }
 
   private void writeCheckpoint(
@@ -472,32 +440,25 @@ final class PagedKeyState implements KeyState {
           }
           long idBytes = buffer.hasIds() ? capture.idBytes() : 0;
           Snapshot snapshot = encodeSnapshot(result.layout(), buffer, completedErasure);
-          checkpointPrepared = true;
-          collectIfAbandoned();
           callback.accept(
               new Checkpoint(
                   snapshot,
                   () -> {
-                    completeCheckpoint(round, snapshot, idBytes, result);
-                    getCollector().deleteTree(clearedRoot);
+                    Layout previous = layout;
+                    rebaseOnCheckpoint(snapshot, idBytes, result);
+                    lifecycle.completeCheckpoint(
+                        round, getErasure().getVersion(), previous, result, clearedRoot);
                   }));
         };
-    Consumer<PageFailure> onFailure =
-        failure -> {
-          checkpointing = false;
-          getCollector().collectFromHead();
-          callback.accept(failure);
-        };
-    new CheckpointWriter(key, round, context, compactor, capture, onWritten, onFailure).start();
+    lifecycle.writePages(round, capture, onWritten, callback::accept);
   }
 
-  private void completeCheckpoint(
-      long round, Snapshot snapshot, long bufferedIdBytes, CheckpointWriter.Result result) {
+  private void rebaseOnCheckpoint(
+      Snapshot snapshot, long bufferedIdBytes, CheckpointWriter.Result result) {
     long savedVersion = snapshot.getBuffer().getLastVersion();
-    checkInvariant(checkpointing, "key %s: checkpoint %d was saved twice", key, savedVersion);
-    checkpointing = false;
+    checkInvariant(
+        lifecycle.isCheckpointing(), "key %s: checkpoint %d was saved twice", key, savedVersion);
     baseVersion = savedVersion;
-    reportCollisions(result.layout().collisions());
     if (erasure != null) {
       erasure.onCheckpointSaved(snapshot);
     }
@@ -506,42 +467,10 @@ final class PagedKeyState implements KeyState {
     idReader.setRuns(layout.idRuns(), ageSeconds);
     entries.rebase(savedVersion, result.items());
     ids.rebase(result.flushedIdCount(), bufferedIdBytes);
-    context.pages.delete(result.droppedPages());
-    compactor.startMerges(round, getErasure().getVersion(), layout.idRuns());
-    if (mayCollect
-        && round > 1
-        && context.scheduler.getRandom().nextInt(context.settings.collectionPeriod()) == 0) {
-      getCollector().collectEarlierRounds(round, layout);
-    }
-    mayCollect = false;
-  }
-
-  private void reportCollisions(CollisionSearch saved) {
-    long newCount = saved.getCount() - layout.collisions().getCount();
-    if (newCount > 0) {
-      context.collisionCount.add(newCount);
-      LOGGER.warn(
-          "key \"{}\": {} writes reused the request id of an earlier one",
-          Text.escapeForLog(key),
-          newCount);
-    }
-  }
-
-  private PageCollector getCollector() {
-    return new PageCollector(context.pages, key);
-  }
-
-  /** The pages may have been stored after a successor had erased the key and collected its own. */
-  private void collectIfAbandoned() {
-    if (discarded && checkpointing && checkpointPrepared) {
-      getCollector().collectFromHead();
-    }
   }
 
   @Override
   public void discard() {
-    discarded = true;
-    compactor.stop();
-    collectIfAbandoned();
+    lifecycle.discard();
   }
 }

@@ -14,7 +14,11 @@ import java.util.function.Consumer;
 public final class PagedStateStore implements StateStore {
   private static final int WARM_BATCH_PAGE_COUNT = 32;
 
-  private final StateContext context;
+  private final Scheduler scheduler;
+  private final StateSettings settings;
+  private final PageStore pages;
+  private final MergePermits mergePermits = new MergePermits();
+  private final Metrics.Counter collisionCount;
 
   /**
    * Creates a store with an empty cache.
@@ -28,20 +32,26 @@ public final class PagedStateStore implements StateStore {
       StoreClient background,
       Metrics metrics,
       StateSettings settings) {
-    PageStore pages =
-        new PageStore(scheduler, foreground, background, metrics, settings.cacheBytes());
-    context = new StateContext(scheduler, settings, pages, metrics);
-    metrics.setGauge("id_merges_running", context::getMergeCount);
+    this.scheduler = scheduler;
+    this.settings = settings;
+    pages = new PageStore(scheduler, foreground, background, metrics, settings.cacheBytes());
+    collisionCount = metrics.getCounter("id_collisions_total");
+    metrics.setGauge("id_merges_running", mergePermits::getMergeCount);
   }
 
   /** Limits the cache to {@code scale} times its size in the settings, and evicts the excess. */
   public void setCacheScale(double scale) {
-    context.pages.getCache().setLimitBytes((long) (context.settings.cacheBytes() * scale));
+    pages.getCache().setLimitBytes((long) (settings.cacheBytes() * scale));
   }
 
   @Override
   public KeyState openState(String key, Snapshot snapshot) throws CorruptObjectException {
-    return new PagedKeyState(key, snapshot, context);
+    return new PagedKeyState(
+        key, snapshot, scheduler, pages, createLifecycle(key), settings.maxStateBytes());
+  }
+
+  private PageLifecycle createLifecycle(String key) {
+    return new PageLifecycle(key, scheduler, pages, settings, mergePermits, collisionCount);
   }
 
   @Override
@@ -58,7 +68,7 @@ public final class PagedStateStore implements StateStore {
       pins.addMiss(new PageAddress(key, page.getRound(), page.getPageId(), kind, 0, 0, length));
     }
     // The holder may have dropped a page since it sent the hint, so failures are ignored.
-    context.pages.loadMisses(
+    pages.loadMisses(
         pins,
         PageStore.Priority.BACKGROUND,
         unused -> {
@@ -72,14 +82,20 @@ public final class PagedStateStore implements StateStore {
 
   @Override
   public void buildSnapshot(
-      String key, long round, StateImage image, Consumer<BuildResult> callback) {
-    new SnapshotBuilder(key, round, image, context, callback).writeBatch();
+      String key,
+      long round,
+      StateImage image,
+      Consumer<Snapshot> onBuilt,
+      Consumer<KeyState.PageFailure> onFailure) {
+    new SnapshotBuilder(
+            key, round, image, scheduler, pages, settings, createLifecycle(key), onBuilt, onFailure)
+        .writeBatch();
   }
 
   /** Reads and verifies every page that {@code snapshot} reaches, bypassing the cache. */
   public void verifyPages(String key, Snapshot snapshot, Consumer<PageAuditor.Audit> callback)
       throws CorruptObjectException {
     PageAuditor.verifyPages(
-        context.pages, key, Layout.decode(ObjectNames.getHeadName(key), snapshot), callback);
+        pages, key, Layout.decode(ObjectNames.getHeadName(key), snapshot), callback);
   }
 }

@@ -1,6 +1,5 @@
 package io.orgledger.internal.state;
 
-import io.orgledger.internal.state.KeyState.Direction;
 import org.jspecify.annotations.Nullable;
 
 /** The names from {@code from} (inclusive) to {@code to} (exclusive; null for no bound). */

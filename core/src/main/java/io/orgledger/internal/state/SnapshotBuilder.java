@@ -1,5 +1,6 @@
 package io.orgledger.internal.state;
 
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.state.KeyState.Checkpoint;
@@ -16,18 +17,26 @@ final class SnapshotBuilder {
   private final StateImage image;
   private final StateSettings settings;
   private final PagedKeyState state;
-  private final Consumer<StateStore.BuildResult> callback;
+  private final IdCompactor compactor;
+  private final Consumer<Snapshot> onBuilt;
+  private final Consumer<PageFailure> onFailure;
 
   SnapshotBuilder(
       String key,
       long round,
       StateImage image,
-      StateContext context,
-      Consumer<StateStore.BuildResult> callback) {
+      Scheduler scheduler,
+      PageStore pages,
+      StateSettings settings,
+      PageLifecycle lifecycle,
+      Consumer<Snapshot> onBuilt,
+      Consumer<PageFailure> onFailure) {
     this.round = round;
     this.image = image;
-    this.settings = context.settings;
-    this.callback = callback;
+    this.settings = settings;
+    this.compactor = lifecycle.getCompactor();
+    this.onBuilt = onBuilt;
+    this.onFailure = onFailure;
     Snapshot.Builder empty =
         Snapshot.newBuilder()
             .setBuffer(
@@ -42,12 +51,14 @@ final class SnapshotBuilder {
           .setErasure(image.erasure());
     }
     try {
-      this.state = new PagedKeyState(key, empty.build(), context);
+      this.state =
+          new PagedKeyState(
+              key, empty.build(), scheduler, pages, lifecycle, settings.maxStateBytes());
     } catch (CorruptObjectException e) {
       throw new IllegalArgumentException("invalid image version " + image.version(), e);
     }
     // The key may exist already, and its pages are not reachable from this state.
-    state.disableCollection();
+    lifecycle.disableCollection();
   }
 
   void writeBatch() {
@@ -71,17 +82,15 @@ final class SnapshotBuilder {
   private void finishBatch(CheckpointResult result) {
     if (!(result instanceof Checkpoint checkpoint)) {
       state.discard();
-      callback.accept((PageFailure) result);
+      onFailure.accept((PageFailure) result);
       return;
     }
     // No head references the pages that this drops.
     checkpoint.onSaved().run();
-    if (image.entries().hasNext()
-        || image.requests().hasNext()
-        || state.getCompactor().hasMerges()) {
-      state.getCompactor().runWhenIdle(this::writeBatch);
+    if (image.entries().hasNext() || image.requests().hasNext() || compactor.hasMerges()) {
+      compactor.runWhenIdle(this::writeBatch);
     } else {
-      callback.accept(new StateStore.Built(checkpoint.snapshot()));
+      onBuilt.accept(checkpoint.snapshot());
     }
   }
 }

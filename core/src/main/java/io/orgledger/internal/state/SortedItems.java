@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import io.orgledger.internal.proto.PageReference;
-import io.orgledger.internal.state.KeyState.Direction;
 import io.orgledger.internal.store.CorruptObjectException;
 import java.io.IOException;
 import java.io.UncheckedIOException;

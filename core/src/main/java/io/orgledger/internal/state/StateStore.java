@@ -22,15 +22,14 @@ public interface StateStore {
   void warmCache(String key, WarmHint hint, Runnable onDone);
 
   /**
-   * Writes the pages of {@code image}, named with {@code round}, and returns the snapshot for a new
-   * head of that round. Consumes the image in batches, so memory does not grow with its size.
-   * Checks no size limit.
+   * Writes the pages of {@code image}, named with {@code round}, and passes {@code onBuilt} the
+   * snapshot for a new head of that round. Consumes the image in batches, so memory does not grow
+   * with its size. Checks no size limit.
    */
-  void buildSnapshot(String key, long round, StateImage image, Consumer<BuildResult> callback);
-
-  /** The outcome of {@link #buildSnapshot}. */
-  sealed interface BuildResult permits Built, KeyState.PageFailure {}
-
-  /** A snapshot whose pages are all stored. */
-  record Built(Snapshot snapshot) implements BuildResult {}
+  void buildSnapshot(
+      String key,
+      long round,
+      StateImage image,
+      Consumer<Snapshot> onBuilt,
+      Consumer<KeyState.PageFailure> onFailure);
 }

@@ -2,7 +2,6 @@ package io.orgledger.internal.state;
 
 import io.orgledger.internal.proto.PageFrame;
 import io.orgledger.internal.proto.PageReference;
-import io.orgledger.internal.state.KeyState.Direction;
 import io.orgledger.internal.store.CorruptObjectException;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,11 +24,11 @@ final class TreeRewrite {
   private final int pageBytes;
   private final PagePins pins;
 
-  TreeRewrite(String key, long round, StateContext context, PagePins pins) {
+  TreeRewrite(String key, long round, PageStore pages, int pageBytes, PagePins pins) {
     this.key = key;
     this.round = round;
-    this.pages = context.pages;
-    this.pageBytes = context.settings.pageBytes();
+    this.pages = pages;
+    this.pageBytes = pageBytes;
     this.pins = pins;
   }
 

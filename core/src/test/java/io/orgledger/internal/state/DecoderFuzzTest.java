@@ -7,7 +7,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Snapshot;
-import io.orgledger.internal.state.KeyState.Direction;
 import io.orgledger.internal.state.KeyState.LoadResult;
 import io.orgledger.internal.state.KeyState.Loaded;
 import io.orgledger.internal.store.CorruptObjectException;

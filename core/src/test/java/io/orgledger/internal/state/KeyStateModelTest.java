@@ -9,7 +9,6 @@ import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.state.KeyState.Checkpoint;
 import io.orgledger.internal.state.KeyState.CheckpointResult;
-import io.orgledger.internal.state.KeyState.Direction;
 import io.orgledger.internal.store.CorruptObjectException;
 import java.time.Duration;
 import java.util.ArrayList;

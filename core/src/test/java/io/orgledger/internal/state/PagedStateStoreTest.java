@@ -8,7 +8,6 @@ import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.state.KeyState.CheckpointResult;
-import io.orgledger.internal.state.KeyState.Direction;
 import io.orgledger.internal.state.KeyState.LoadResult;
 import io.orgledger.internal.state.KeyState.Loaded;
 import io.orgledger.internal.state.KeyState.PageFailure;

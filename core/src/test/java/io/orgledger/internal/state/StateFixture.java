@@ -166,10 +166,19 @@ final class StateFixture implements Scheduler {
   }
 
   Snapshot build(long round, StateImage image) {
-    StateStore.BuildResult result =
-        await(callback -> store.buildSnapshot(KEY, round, image, callback));
+    Snapshot snapshot =
+        await(
+            onBuilt ->
+                store.buildSnapshot(
+                    KEY,
+                    round,
+                    image,
+                    onBuilt,
+                    failure -> {
+                      throw new AssertionError(failure.reason());
+                    }));
     runUntilIdle();
-    return ((StateStore.Built) result).snapshot();
+    return snapshot;
   }
 
   PageAuditor.Audit audit(Snapshot snapshot) {

@@ -80,6 +80,14 @@ class MutationTest {
         MAX_SEED, mutant.expectedFailure(), otherFailures.stream().limit(5).toList());
   }
 
+  /** Takes no compilation, so that every build notices an edit whose text has moved. */
+  @Test
+  void eachEditMatchesItsSource() throws IOException {
+    for (Mutant mutant : Mutant.loadAll()) {
+      assertThat(mutant.applyEdits()).as(mutant.name()).isNotEmpty();
+    }
+  }
+
   @Test
   void definesMutantForEachSafetyRuleAndEachMutantOfModel() throws IOException {
     List<String> names = Mutant.loadAll().stream().map(Mutant::name).toList();

@@ -1,0 +1,163 @@
+package io.orgledger.internal.execution;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.api.ErrorCodes;
+import io.orgledger.api.Limits;
+import io.orgledger.api.RejectedException;
+import io.orgledger.api.SavedRequest;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.execution.OperationRunner.Outcome;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.proto.Response.Status;
+import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.state.PageMissException;
+import io.orgledger.internal.state.PagePins;
+import io.orgledger.internal.state.RequestLookup;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
+
+/**
+ * Runs a query, or a write whose request id is new. Any other write is answered from what its id
+ * has saved.
+ */
+final class RequestRunner {
+  private static final int SUBMISSIONS_HEAP_DIVISOR = 64;
+
+  private final Scheduler scheduler;
+  private final BooleanSupplier isRestored;
+  private final OperationTable<StateTransaction> commands;
+  private final OperationTable<StateReader> queries;
+  private final RenamedCommands renamedCommands;
+  private final AppliedSubmissions submissions =
+      new AppliedSubmissions(Runtime.getRuntime().maxMemory() / SUBMISSIONS_HEAP_DIVISOR);
+
+  RequestRunner(
+      Scheduler scheduler,
+      BooleanSupplier isRestored,
+      OperationTable<StateTransaction> commands,
+      OperationTable<StateReader> queries,
+      RenamedCommands renamedCommands) {
+    this.scheduler = scheduler;
+    this.isRestored = isRestored;
+    this.commands = commands;
+    this.queries = queries;
+    this.renamedCommands = renamedCommands;
+  }
+
+  Outcome runWrite(String key, long round, KeyState state, Request request, PagePins pins) {
+    long nowMillis = scheduler.getWallMillis();
+    // The id comes first, so that a holder without the command still recognizes a retry.
+    RequestLookup lookup;
+    try {
+      lookup = state.findRequest(request, nowMillis, pins);
+    } catch (PageMissException e) {
+      recordCommandMisses(
+          new StateTransaction(key, state, pins, nowMillis, isRestored), request, pins);
+      return Outcomes.PAGE_MISS;
+    }
+    if (lookup instanceof RequestLookup.Conflict) {
+      lookup = findUnderOtherHash(state, request, nowMillis, pins);
+    }
+    if (lookup instanceof RequestLookup.Duplicate duplicate) {
+      long version = duplicate.version();
+      Response.Builder response =
+          Outcomes.newResponse(Status.STATUS_DUPLICATE, round, version)
+              .setSameSubmission(submissions.contains(request.getSubmissionId(), round, version));
+      return version < state.getErasure().getVersion()
+          ? Outcomes.createErasedAnswer(response, duplicate, state.getErasure().getVersion())
+          : Outcomes.createWriteAnswer(response, duplicate.result(), duplicate.rejected());
+    }
+    if (lookup instanceof RequestLookup.Conflict conflict) {
+      throw new RejectedException(
+          ErrorCodes.ID_CONFLICT,
+          "the id was used at version " + conflict.version() + " with different content");
+    }
+    if (lookup instanceof RequestLookup.OutsideWindow outside) {
+      throw new RejectedException(
+          ErrorCodes.OUTSIDE_WINDOW,
+          outside.reason()
+              + "; this request was not applied, but an earlier attempt with its id may be saved");
+    }
+    var command = commands.find(request.getOperation(), request.getOperationVersion());
+    return command == null
+        ? Outcomes.createUnsupported(round, state, request)
+        : applyRequest(
+            command,
+            new StateTransaction(key, state, pins, nowMillis, isRestored),
+            state,
+            round,
+            request,
+            pins);
+  }
+
+  /** Matches an id that was imported without its content, or saved under another command name. */
+  private RequestLookup findUnderOtherHash(
+      KeyState state, Request request, long nowMillis, PagePins pins) {
+    LongFunction<RequestLookup> findWithHash =
+        hash ->
+            state.findRequest(request.toBuilder().setRequestHash(hash).build(), nowMillis, pins);
+    for (long hash : renamedCommands.listRequestHashes(request)) {
+      if (findWithHash.apply(hash) instanceof RequestLookup.Duplicate duplicate) {
+        return duplicate;
+      }
+    }
+    return findWithHash.apply(SavedRequest.ANY_HASH);
+  }
+
+  /** Runs the command for a new request id, and saves its result or rejection under that id. */
+  private Outcome applyRequest(
+      MonitoredOperation<StateTransaction> command,
+      StateTransaction transaction,
+      KeyState state,
+      long round,
+      Request request,
+      PagePins pins) {
+
+    ByteString result;
+    boolean rejected = false;
+    try {
+      result = Writes.applyCommand(command, transaction, request.getInput(), request, pins);
+    } catch (RejectedException e) {
+      // Nobody retries the library's own requests after a rejection.
+      if (command.isReserved() || !ErrorCodes.isSavedRejection(Writes.truncateError(e.getCode()))) {
+        throw e;
+      }
+      result = SavedRejections.applyRejection(state, request, e, transaction.nowMillis);
+      rejected = true;
+    }
+    if (result == null) {
+      return Outcomes.PAGE_MISS;
+    }
+    submissions.add(request.getSubmissionId(), round, state.getVersion());
+    return Outcomes.createWriteAnswer(
+        Outcomes.newResponse(Status.STATUS_SAVED, round, state.getVersion()), result, rejected);
+  }
+
+  /** Runs a command for its page misses only, so that a cold key loads in one round of reads. */
+  private void recordCommandMisses(StateTransaction transaction, Request request, PagePins pins) {
+    var command = commands.find(request.getOperation(), request.getOperationVersion());
+    if (command != null) {
+      command.run(transaction, request.getInput(), pins);
+      transaction.close();
+    }
+  }
+
+  Outcome runQuery(String key, long round, KeyState state, Request request, PagePins pins) {
+    var query = queries.find(request.getOperation(), request.getOperationVersion());
+    if (query == null) {
+      return Outcomes.createUnsupported(round, state, request);
+    }
+    var view = new StateReader(key, state, pins, scheduler.getWallMillis());
+    try {
+      ByteString result = query.run(view, request.getInput(), pins);
+      if (result == null) {
+        return Outcomes.PAGE_MISS;
+      }
+      StateTransaction.checkSize("the result", result.size(), Limits.MAX_QUERY_RESULT_BYTES);
+      return Outcomes.createAnswer(Status.STATUS_READ, round, state.getVersion(), result);
+    } finally {
+      view.close();
+    }
+  }
+}
