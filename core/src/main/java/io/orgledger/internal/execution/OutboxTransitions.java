@@ -123,7 +123,13 @@ final class OutboxTransitions {
       failed.setAttemptDeadlineMillis(failed.getEarlierDeadlineMillis());
       // Without these two times the entry is parked, or an operator has just retried it.
       if (entry.getNextAttemptMillis() != 0 && entry.getFirstAttemptMillis() != 0) {
-        queueAfterBackoff(failed, binding.outbox().retryPolicy(), transaction.nowMillis, 0);
+        StoredOutboxEntry.Builder requeued = failed.clone();
+        queueAfterBackoff(requeued, binding.outbox().retryPolicy(), transaction.nowMillis, 0);
+        // The attempt's start has queued the entry for after a backoff, which a late error must not
+        // repeat.
+        if (requeued.getNextAttemptMillis() < failed.getNextAttemptMillis()) {
+          failed = requeued;
+        }
       }
       transaction.putStoredOutboxEntry(report.getId(), failed.build());
     } else {

@@ -86,6 +86,16 @@ class ClockStepTest {
   }
 
   @Test
+  void keepsAnEntryDueWhenItsErrorIsReportedAfterItsBackoff() {
+    enqueueNotice();
+    fixture.fireTimer().afterSave().run();
+    fixture.stepClock(Duration.ofMinutes(5));
+    advanceAndFire(Duration.ZERO);
+
+    assertThat(attemptCount).isEqualTo(2);
+  }
+
+  @Test
   void unparksAnEntryThatAClockStepParked() {
     enqueueNotice();
     fixture.fireDueTimers();
