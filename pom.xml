@@ -17,7 +17,9 @@
     <module>core</module>
     <module>client</module>
     <module>ledger</module>
+    <module>json</module>
     <module>server</module>
+    <module>backup</module>
     <module>emulator</module>
     <module>harness</module>
     <module>testkit</module>
@@ -126,7 +128,17 @@
       </dependency>
       <dependency>
         <groupId>io.orgledger</groupId>
+        <artifactId>orgledger-json</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.orgledger</groupId>
         <artifactId>orgledger-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.orgledger</groupId>
+        <artifactId>orgledger-backup</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

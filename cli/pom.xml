@@ -17,6 +17,10 @@
     </dependency>
     <dependency>
       <groupId>io.orgledger</groupId>
+      <artifactId>orgledger-backup</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.orgledger</groupId>
       <artifactId>orgledger-testkit</artifactId>
     </dependency>
     <dependency>

@@ -10,11 +10,7 @@
   <dependencies>
     <dependency>
       <groupId>io.orgledger</groupId>
-      <artifactId>orgledger-ledger</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
+      <artifactId>orgledger-json</artifactId>
     </dependency>
     <dependency>
       <groupId>com.networknt</groupId>

@@ -1,7 +1,7 @@
 package io.orgledger.cli;
 
 import io.orgledger.api.StoreReader;
-import io.orgledger.server.transfer.Exporter;
+import io.orgledger.backup.Exporter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -26,7 +26,7 @@ final class ExportCommand implements Callable<Integer> {
   private static final int PAGE_SIZE = 2000;
 
   @Mixin StoreOptions store;
-  @Mixin TransferOptions transfer;
+  @Mixin BackupOptions backup;
 
   @Parameters(paramLabel = "FILE", description = "A new file. It is FILE.partial until the end.")
   Path file;
@@ -36,9 +36,9 @@ final class ExportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (StoreReader reader = StoreReader.open(store.getLocation(), transfer.getSettings())) {
-      return transfer.reportTotals(
-          new Exporter(reader, transfer.concurrency, PAGE_SIZE, transfer, file)
+    try (StoreReader reader = StoreReader.open(store.getLocation(), backup.getSettings())) {
+      return backup.reportTotals(
+          new Exporter(reader, backup.concurrency, PAGE_SIZE, backup, file)
               .exportStore(store.urls + " at " + store.endpoints, resumeRequested));
     }
   }

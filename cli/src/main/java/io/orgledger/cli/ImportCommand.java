@@ -2,9 +2,9 @@ package io.orgledger.cli;
 
 import io.orgledger.api.StoreLocation;
 import io.orgledger.api.StoreReader;
-import io.orgledger.server.transfer.Importer;
-import io.orgledger.server.transfer.Totals;
-import io.orgledger.server.transfer.Totals.Count;
+import io.orgledger.backup.Importer;
+import io.orgledger.backup.Totals;
+import io.orgledger.backup.Totals.Count;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,7 +31,7 @@ import picocli.CommandLine.Spec;
     })
 final class ImportCommand implements Callable<Integer> {
   @Mixin StoreOptions store;
-  @Mixin TransferOptions transfer;
+  @Mixin BackupOptions backup;
 
   @Parameters(paramLabel = "FILE", description = "JSON Lines in UTF-8.")
   Path file;
@@ -57,7 +57,7 @@ final class ImportCommand implements Callable<Integer> {
     if (dryRun && location.getClusterId() != null) {
       StoreReader.open(location).close();
     }
-    Importer importer = new Importer(transfer.getSettings(), transfer);
+    Importer importer = new Importer(backup.getSettings(), backup);
     Totals totals =
         dryRun ? importer.checkFile(file) : importer.importFile(file, location, incompleteAllowed);
     if (!dryRun && totals.getCount(Count.TIMERS) + totals.getCount(Count.OUTBOX_ENTRIES) > 0) {
@@ -65,6 +65,6 @@ final class ImportCommand implements Callable<Integer> {
           .getErr()
           .println("Imported jobs and webhooks are paused until you run 'orgledger resume'.");
     }
-    return transfer.reportTotals(totals);
+    return backup.reportTotals(totals);
   }
 }

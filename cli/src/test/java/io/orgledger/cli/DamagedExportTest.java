@@ -8,10 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.orgledger.api.StoreAccessSettings;
+import io.orgledger.backup.BackupListener;
+import io.orgledger.backup.Importer;
 import io.orgledger.emulator.admin.RequestType;
 import io.orgledger.internal.store.ObjectNames;
-import io.orgledger.server.transfer.Importer;
-import io.orgledger.server.transfer.TransferListener;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -197,8 +197,8 @@ class DamagedExportTest {
 
   private List<String> findProblems(byte[] content) throws IOException {
     List<String> problems = new CopyOnWriteArrayList<>();
-    TransferListener listener =
-        new TransferListener() {
+    BackupListener listener =
+        new BackupListener() {
           @Override
           public void onProblem(String message) {
             problems.add(message);

@@ -9,9 +9,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.StoreReader;
 import io.orgledger.api.StoreWriter;
-import io.orgledger.server.transfer.Exporter;
-import io.orgledger.server.transfer.Totals;
-import io.orgledger.server.transfer.TransferListener;
+import io.orgledger.backup.BackupListener;
+import io.orgledger.backup.Exporter;
+import io.orgledger.backup.Totals;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,7 +37,7 @@ class ExportCommandTest {
   private Path backup;
 
   /** Interrupts an export once it has written {@code maxOrgCount} organizations. */
-  private record Interrupter(long maxOrgCount) implements TransferListener {
+  private record Interrupter(long maxOrgCount) implements BackupListener {
     @Override
     public void onProblem(String message) {
       throw new AssertionError(message);

@@ -1,5 +1,6 @@
 package io.orgledger.server.endpoint;
 
+import io.orgledger.json.JsonFields;
 import io.orgledger.ledger.entry.Entries;
 import io.orgledger.ledger.entry.Transactions;
 import io.orgledger.ledger.proto.EntryOperation;
@@ -9,7 +10,6 @@ import io.orgledger.server.endpoint.Paging.Listing;
 import io.orgledger.server.http.Exchange;
 import io.orgledger.server.http.Router;
 import io.orgledger.server.json.EntryJson;
-import io.orgledger.server.json.JsonFields;
 import java.util.stream.Stream;
 
 /** Transactions on the application's entries, and reads of them. */

@@ -1,5 +1,7 @@
 package io.orgledger.server.endpoint;
 
+import io.orgledger.json.InvoiceJson;
+import io.orgledger.json.JsonFields;
 import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.Page;
@@ -7,8 +9,6 @@ import io.orgledger.ledger.proto.Settlement;
 import io.orgledger.server.endpoint.Paging.Listing;
 import io.orgledger.server.http.Exchange;
 import io.orgledger.server.http.Router;
-import io.orgledger.server.json.InvoiceJson;
-import io.orgledger.server.json.JsonFields;
 import java.util.stream.Stream;
 
 /** Creating, reading, closing and collecting invoices. */

@@ -1,5 +1,7 @@
 package io.orgledger.server.endpoint;
 
+import io.orgledger.json.JobJson;
+import io.orgledger.json.JsonFields;
 import io.orgledger.ledger.job.Jobs;
 import io.orgledger.ledger.proto.Delivery;
 import io.orgledger.ledger.proto.Job;
@@ -9,8 +11,6 @@ import io.orgledger.ledger.webhook.Deliveries;
 import io.orgledger.server.endpoint.Paging.Listing;
 import io.orgledger.server.http.Exchange;
 import io.orgledger.server.http.Router;
-import io.orgledger.server.json.JobJson;
-import io.orgledger.server.json.JsonFields;
 import java.util.stream.Stream;
 
 /** The jobs and webhook deliveries of one organization. */

@@ -2,8 +2,8 @@ package io.orgledger.server.endpoint;
 
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Replica;
+import io.orgledger.json.JsonWriter;
 import io.orgledger.server.http.Exchange;
-import io.orgledger.server.http.JsonWriter;
 import io.orgledger.server.http.Problem;
 import io.orgledger.server.http.Router;
 import io.orgledger.server.http.Router.Access;

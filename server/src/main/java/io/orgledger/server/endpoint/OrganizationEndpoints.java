@@ -2,9 +2,9 @@ package io.orgledger.server.endpoint;
 
 import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
+import io.orgledger.json.JsonWriter;
 import io.orgledger.ledger.Organizations;
 import io.orgledger.server.http.Exchange;
-import io.orgledger.server.http.JsonWriter;
 import io.orgledger.server.http.Router;
 import io.orgledger.server.http.Router.Access;
 import io.orgledger.server.json.OrganizationJson;

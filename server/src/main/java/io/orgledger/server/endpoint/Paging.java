@@ -3,6 +3,7 @@ package io.orgledger.server.endpoint;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.orgledger.api.Query;
+import io.orgledger.json.JsonWriter;
 import io.orgledger.ledger.proto.Page;
 import io.orgledger.ledger.proto.PageRequest;
 import io.orgledger.ledger.proto.WorkStatus;
@@ -10,7 +11,6 @@ import io.orgledger.ledger.storage.PagedScan;
 import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.ledger.value.WorkStatuses;
 import io.orgledger.server.http.Exchange;
-import io.orgledger.server.http.JsonWriter;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;

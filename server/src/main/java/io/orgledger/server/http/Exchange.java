@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.RejectedException;
+import io.orgledger.json.JsonLimitException;
+import io.orgledger.json.JsonWriter;
 import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.server.http.Router.Access;
 import io.vertx.core.Future;
@@ -223,6 +225,8 @@ public final class Exchange {
       problem = thrown;
     } else if (cause instanceof InvalidInputException invalid) {
       problem = new Problem(400, "invalid", String.valueOf(invalid.getMessage()));
+    } else if (cause instanceof JsonLimitException excess) {
+      problem = new Problem(413, excess.getCode(), String.valueOf(excess.getMessage()));
     } else if (cause instanceof RejectedException rejection) {
       problem = new Problem(422, rejection.getCode(), String.valueOf(rejection.getMessage()));
     } else if (cause instanceof OrgledgerException) {

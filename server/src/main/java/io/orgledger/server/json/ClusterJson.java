@@ -3,7 +3,7 @@ package io.orgledger.server.json;
 import io.orgledger.api.Handoff;
 import io.orgledger.api.KeyExplanation;
 import io.orgledger.api.MemberInfo;
-import io.orgledger.server.http.JsonWriter;
+import io.orgledger.json.JsonWriter;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;

@@ -1,5 +1,7 @@
 package io.orgledger.server.json;
 
+import io.orgledger.json.JsonFields;
+import io.orgledger.json.JsonWriter;
 import io.orgledger.ledger.entry.Transactions;
 import io.orgledger.ledger.proto.Addition;
 import io.orgledger.ledger.proto.ApplicationEntry;
@@ -7,7 +9,6 @@ import io.orgledger.ledger.proto.Condition;
 import io.orgledger.ledger.proto.EntryOperation;
 import io.orgledger.ledger.proto.TransactionRequest;
 import io.orgledger.ledger.proto.TransactionResult;
-import io.orgledger.server.http.JsonWriter;
 
 /** The application's entries, and transactions on them. */
 public final class EntryJson {

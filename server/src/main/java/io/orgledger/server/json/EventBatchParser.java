@@ -3,6 +3,8 @@ package io.orgledger.server.json;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import io.orgledger.json.ContentHash;
+import io.orgledger.json.JsonSyntax;
 import io.orgledger.ledger.usage.UsageEvent;
 import io.orgledger.ledger.value.Decimals;
 import io.orgledger.ledger.value.Identifiers;
@@ -50,7 +52,7 @@ public final class EventBatchParser {
     try (JsonParser parser = FACTORY.createParser(body)) {
       return new EventBatchParser(parser).parseBody();
     } catch (IOException e) {
-      throw JsonSyntax.toProblem(e);
+      throw JsonSyntax.toInputError(e);
     }
   }
 

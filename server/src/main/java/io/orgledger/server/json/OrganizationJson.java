@@ -3,7 +3,7 @@ package io.orgledger.server.json;
 import io.orgledger.api.Erasure;
 import io.orgledger.api.IdCollisions;
 import io.orgledger.api.RequestId;
-import io.orgledger.server.http.JsonWriter;
+import io.orgledger.json.JsonWriter;
 import java.time.Instant;
 
 /** The JSON of an organization's erasure and id collisions. */

@@ -1,9 +1,9 @@
 package io.orgledger.server.json;
 
 import io.orgledger.api.WriteResult;
+import io.orgledger.json.JsonWriter;
 import io.orgledger.ledger.usage.UsageReport;
 import io.orgledger.ledger.value.Decimals;
-import io.orgledger.server.http.JsonWriter;
 import io.orgledger.server.json.EventBatchParser.ParsedEvent;
 
 /** Usage reports and the results of events. */

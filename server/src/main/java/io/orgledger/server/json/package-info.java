@@ -1,2 +1,2 @@
-/** The JSON form of the ledger's requests and answers. */
+/** The JSON form of the requests and answers that only the HTTP API has. */
 package io.orgledger.server.json;

@@ -2,15 +2,15 @@ package io.orgledger.server.webhook;
 
 import io.orgledger.api.Empty;
 import io.orgledger.api.Outbox.Delivery;
+import io.orgledger.json.InvoiceJson;
+import io.orgledger.json.JsonFields;
+import io.orgledger.json.JsonLimitException;
+import io.orgledger.json.JsonWriter;
 import io.orgledger.ledger.proto.CollectionAnswer;
 import io.orgledger.ledger.proto.Webhook;
 import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.ledger.webhook.WebhookHandler;
 import io.orgledger.server.http.EventLoops;
-import io.orgledger.server.http.JsonWriter;
-import io.orgledger.server.http.Problem;
-import io.orgledger.server.json.InvoiceJson;
-import io.orgledger.server.json.JsonFields;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -132,7 +132,7 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
     try {
       return Future.succeededFuture(
           InvoiceJson.parseCollectionAnswer(JsonFields.parseObject(answer.body().getBytes())));
-    } catch (InvalidInputException | Problem e) {
+    } catch (InvalidInputException | JsonLimitException e) {
       return failAttempt(
           "answered "
               + answer.status()

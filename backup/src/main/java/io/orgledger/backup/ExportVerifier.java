@@ -1,0 +1,73 @@
+package io.orgledger.backup;
+
+import io.orgledger.json.JsonFields;
+import io.orgledger.ledger.value.InvalidInputException;
+import java.util.function.Consumer;
+
+/**
+ * Compares the lines of a file with its manifests. Each manifest covers the lines since the last
+ * one, so concatenated exports are valid.
+ */
+final class ExportVerifier {
+  private final Consumer<String> onProblem;
+  private Manifest actual = Manifest.EMPTY;
+  private long lastLineNumber;
+  private boolean manifestFound;
+  private boolean format1Found;
+
+  ExportVerifier(Consumer<String> onProblem) {
+    this.onProblem = onProblem;
+  }
+
+  /** Returns whether the lines so far include one of an export. */
+  boolean isExport() {
+    return manifestFound || format1Found || lastLineNumber > 0;
+  }
+
+  /** Returns whether a snapshot had no checksum. */
+  boolean hasFormat1Lines() {
+    return format1Found;
+  }
+
+  void addLine(Part part) {
+    if (part.kind() == Part.Kind.MANIFEST) {
+      compareManifest(part);
+    } else if (part.checksum() != null) {
+      actual = actual.addLine(part.checksum());
+      lastLineNumber = part.lineNumber();
+    } else {
+      format1Found |= part.kind() == Part.Kind.SNAPSHOT;
+    }
+  }
+
+  void finishFile() {
+    if (actual.lineCount() > 0) {
+      onProblem.accept(
+          "the export is truncated: no intact manifest follows line " + lastLineNumber);
+    }
+  }
+
+  private void compareManifest(Part part) {
+    manifestFound = true;
+    String position = "line " + part.lineNumber() + ": ";
+    try {
+      Manifest expected =
+          Manifest.parseManifest(JsonFields.parseObject(part.json()).getObject(Manifest.MEMBER));
+      if (expected.lineCount() != actual.lineCount()) {
+        onProblem.accept(
+            position
+                + "the manifest lists "
+                + expected.lineCount()
+                + " lines, but "
+                + actual.lineCount()
+                + " intact lines precede it");
+      } else if (!expected.equals(actual)) {
+        onProblem.accept(
+            position + "the manifest's checksum_sum is wrong, so a line is from another export");
+      }
+    } catch (InvalidInputException e) {
+      onProblem.accept(position + e.getMessage());
+    }
+    actual = Manifest.EMPTY;
+  }
+}

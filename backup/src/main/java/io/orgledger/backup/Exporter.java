@@ -1,0 +1,171 @@
+package io.orgledger.backup;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.orgledger.api.KeyPage;
+import io.orgledger.api.OrgledgerException;
+import io.orgledger.api.StoreReader;
+import io.orgledger.backup.Totals.Count;
+import io.orgledger.ledger.value.InvalidInputException;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exports all organizations to one file. The output is {@code FILE.partial} until the listing has
+ * ended and the manifest is written, so an interrupted export cannot be mistaken for a backup.
+ */
+public final class Exporter {
+  static final String PARTIAL_SUFFIX = ".partial";
+
+  private final StoreReader reader;
+  private final int concurrency;
+  private final int pageSize;
+  private final BackupListener listener;
+  private final Path file;
+  private final Path partialFile;
+  private final Path checkpointFile;
+  private final BlockingQueue<FinishedScan> finishedScans = new LinkedBlockingQueue<>();
+
+  private record FinishedScan(String org, SnapshotSpool spool, @Nullable Throwable failure) {}
+
+  /** A checkpoint follows every {@code pageSize} organizations. */
+  public Exporter(
+      StoreReader reader, int concurrency, int pageSize, BackupListener listener, Path file) {
+    this.reader = reader;
+    this.concurrency = concurrency;
+    this.pageSize = pageSize;
+    this.listener = listener;
+    this.file = file.toAbsolutePath();
+    partialFile = Path.of(this.file + PARTIAL_SUFFIX);
+    checkpointFile = Path.of(this.file + ".checkpoint");
+  }
+
+  /** Exports the store that {@code source} names, from the start or from the last checkpoint. */
+  public Totals exportStore(String source, boolean resume)
+      throws IOException, InterruptedException {
+    if (Files.exists(file)) {
+      throw new IOException(file + " already exists");
+    }
+    Totals totals;
+    try (FileChannel channel = FileChannel.open(partialFile, CREATE, WRITE)) {
+      if (channel.tryLock() == null) {
+        throw new IOException("another export is writing " + partialFile);
+      }
+      ExportCheckpoint start =
+          resume
+              ? readCheckpoint(source, channel.size())
+              : new ExportCheckpoint(
+                  source, null, 0, new Totals(Count.EXPORTED_ORGS), Manifest.EMPTY);
+      start.writeFile(checkpointFile);
+      channel.truncate(start.byteCount()).position(start.byteCount());
+      exportPages(start, channel);
+      totals = start.totals();
+    }
+    Files.move(partialFile, file);
+    Files.delete(checkpointFile);
+    return totals;
+  }
+
+  private ExportCheckpoint readCheckpoint(String source, long partialBytes) throws IOException {
+    if (!Files.exists(checkpointFile)) {
+      throw new IOException("cannot resume: " + checkpointFile + " does not exist");
+    }
+    ExportCheckpoint checkpoint = ExportCheckpoint.readFile(checkpointFile);
+    if (!checkpoint.source().equals(source)) {
+      throw new IOException(
+          "cannot resume: " + partialFile + " is an export of " + checkpoint.source());
+    }
+    if (partialBytes < checkpoint.byteCount()) {
+      throw new IOException(
+          "cannot resume: "
+              + partialFile
+              + " has "
+              + partialBytes
+              + " bytes, expected at least "
+              + checkpoint.byteCount());
+    }
+    return checkpoint;
+  }
+
+  private void exportPages(ExportCheckpoint start, FileChannel channel)
+      throws IOException, InterruptedException {
+    OutputStream stream = new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 20);
+    ExportOutput output = new ExportOutput(stream, start.manifest());
+    CompletableFuture<KeyPage> nextPage = reader.listKeys(start.cursor(), pageSize);
+    while (nextPage != null) {
+      KeyPage page = nextPage.join();
+      String cursor = page.nextCursor();
+      nextPage = cursor == null ? null : reader.listKeys(cursor, pageSize);
+      exportOrgs(page.keys(), output, start.totals());
+      if (cursor == null) {
+        stream.write(output.getManifest().formatLine(start.totals()));
+      }
+      stream.flush();
+      channel.force(/* metaData= */ true);
+      if (cursor != null) {
+        new ExportCheckpoint(
+                start.source(), cursor, channel.position(), start.totals(), output.getManifest())
+            .writeFile(checkpointFile);
+      }
+    }
+  }
+
+  private void exportOrgs(List<String> orgs, ExportOutput output, Totals totals)
+      throws IOException, InterruptedException {
+    int startedCount = 0;
+    for (int finishedCount = 0; finishedCount < orgs.size(); finishedCount++) {
+      while (startedCount < orgs.size() && startedCount - finishedCount < concurrency) {
+        startScan(orgs.get(startedCount++));
+      }
+      FinishedScan scan = finishedScans.take();
+      try (SnapshotSpool spool = scan.spool()) {
+        if (scan.failure() == null) {
+          totals.addTotals(spool.writeLines(output));
+        } else {
+          reportFailure(scan.org(), scan.failure(), output);
+          totals.addCount(Count.UNREADABLE_ORGS, 1);
+        }
+      }
+      listener.onProgress(totals.getCount(Count.EXPORTED_ORGS));
+    }
+  }
+
+  private void startScan(String org) {
+    var spool = new SnapshotSpool(org, Objects.requireNonNull(file.getParent()));
+    var unused =
+        reader
+            .scanKey(org, spool)
+            .whenComplete(
+                (none, failure) -> finishedScans.add(new FinishedScan(org, spool, failure)));
+  }
+
+  /** Damage to one organization must not prevent a backup of the others; an outage ends the run. */
+  private void reportFailure(String org, Throwable failure, ExportOutput output)
+      throws IOException {
+    Throwable cause =
+        failure instanceof CompletionException
+            ? Objects.requireNonNull(failure.getCause())
+            : failure;
+    if (cause instanceof UncheckedIOException
+        || (cause instanceof OrgledgerException storeError
+            && storeError.getReason() != OrgledgerException.Reason.CORRUPT)) {
+      throw new IOException(cause.getMessage() + "; continue with --resume", cause);
+    }
+    listener.onProblem("org " + InvalidInputException.quoteText(org) + ": " + cause.getMessage());
+    output.writeLine(SnapshotFormat.formatUnreadableLine(org, String.valueOf(cause.getMessage())));
+  }
+}

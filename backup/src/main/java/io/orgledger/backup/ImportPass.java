@@ -1,0 +1,143 @@
+package io.orgledger.backup;
+
+import io.orgledger.api.ImportTransaction;
+import io.orgledger.api.OrgledgerException;
+import io.orgledger.api.StoreWriter;
+import io.orgledger.api.StoreWriter.ImportStatus;
+import io.orgledger.backup.Totals.Count;
+import io.orgledger.json.JsonFields;
+import io.orgledger.ledger.Format1Audit;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Passes each organization of a file to one writer, a bounded number of bytes at a time. */
+final class ImportPass {
+  private static final int MAX_IN_FLIGHT_BYTES = 64 << 20;
+
+  private final StoreWriter writer;
+  private final int concurrency;
+  private final boolean dryRun;
+  private final BackupListener listener;
+  private final Semaphore inFlightBytes = new Semaphore(MAX_IN_FLIGHT_BYTES);
+  private final AtomicLong processedCount = new AtomicLong();
+  private final Totals totals =
+      new Totals(
+          Count.CREATED_ORGS, Count.ALREADY_IMPORTED_ORGS, Count.CONFLICTING_ORGS, Count.BAD_LINES);
+  private volatile @Nullable OrgledgerException storeFailure;
+
+  /** Aborts an organization's import before anything is written. */
+  private static final class Abort extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Abort(String problem) {
+      super(problem, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+    }
+  }
+
+  /** With {@code dryRun}, {@code writer} stores nothing, and what it accepts counts as valid. */
+  ImportPass(StoreWriter writer, int concurrency, boolean dryRun, BackupListener listener) {
+    this.writer = writer;
+    this.concurrency = concurrency;
+    this.dryRun = dryRun;
+    this.listener = listener;
+  }
+
+  /**
+   * Returns the totals of the organizations that this or an earlier run has imported.
+   *
+   * @throws OrgledgerException if the store stops answering
+   */
+  Totals importOrgs(ImportFile file) throws IOException {
+    file.readOrgs(problem -> reportProblem(Count.BAD_LINES, problem), this::startImport);
+    acquireBytes(MAX_IN_FLIGHT_BYTES);
+    return totals;
+  }
+
+  private void startImport(List<Part> parts) {
+    long byteCount = parts.stream().mapToLong(part -> part.json().length).sum();
+    int permits =
+        (int) Math.min(MAX_IN_FLIGHT_BYTES, Math.max(byteCount, MAX_IN_FLIGHT_BYTES / concurrency));
+    acquireBytes(permits);
+    Part first = parts.get(0);
+    Totals orgTotals = new Totals();
+    var unused =
+        writer
+            .importKey(first.org(), transaction -> applyParts(parts, transaction, orgTotals))
+            .whenComplete(
+                (status, failure) -> {
+                  try {
+                    recordOutcome(first, orgTotals, status, failure);
+                    listener.onProgress(processedCount.incrementAndGet());
+                  } finally {
+                    inFlightBytes.release(permits);
+                  }
+                });
+  }
+
+  private void acquireBytes(int byteCount) {
+    inFlightBytes.acquireUninterruptibly(byteCount);
+    OrgledgerException failure = storeFailure;
+    if (failure != null) {
+      throw new OrgledgerException(
+          failure.getReason(),
+          failure.getMessage() + "; run the same import again to resume it",
+          failure);
+    }
+  }
+
+  private void applyParts(List<Part> parts, ImportTransaction transaction, Totals orgTotals) {
+    MigrationFormat migration = new MigrationFormat(transaction, orgTotals);
+    for (Part part : parts) {
+      try {
+        JsonFields line = JsonFields.parseObject(part.json());
+        if (part.kind() == Part.Kind.SNAPSHOT) {
+          SnapshotFormat.applyLine(line, transaction, orgTotals);
+        } else {
+          migration.applyLine(line, !part.hasMore());
+        }
+      } catch (RuntimeException e) {
+        throw new Abort(part.formatProblem(e.getMessage()));
+      }
+    }
+    transaction.forEachEntry(orgTotals::addEntry);
+    if (parts.get(0).kind() == Part.Kind.SNAPSHOT && parts.get(0).checksum() == null) {
+      Format1Audit.checkState(transaction);
+    }
+  }
+
+  private void recordOutcome(
+      Part first, Totals orgTotals, @Nullable ImportStatus status, @Nullable Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (status == ImportStatus.CONFLICT) {
+      reportProblem(
+          Count.CONFLICTING_ORGS,
+          first.formatProblem("already has other data, and was left unchanged"));
+    } else if (cause == null && dryRun) {
+      orgTotals.addCount(Count.VALID_ORGS, 1);
+      totals.addTotals(orgTotals);
+    } else if (cause == null) {
+      orgTotals.addCount(
+          status == ImportStatus.CREATED ? Count.CREATED_ORGS : Count.ALREADY_IMPORTED_ORGS, 1);
+      totals.addTotals(orgTotals);
+    } else if (cause instanceof OrgledgerException storeError) {
+      if (storeError.getReason() == OrgledgerException.Reason.CORRUPT) {
+        reportProblem(Count.UNREADABLE_ORGS, first.formatProblem(cause.getMessage()));
+      } else {
+        storeFailure = storeError;
+      }
+    } else {
+      String problem = String.valueOf(cause.getMessage());
+      reportProblem(
+          Count.BAD_LINES, cause instanceof Abort ? problem : first.formatProblem(problem));
+    }
+  }
+
+  private void reportProblem(Count count, String message) {
+    totals.addCount(count, 1);
+    listener.onProblem(message);
+  }
+}

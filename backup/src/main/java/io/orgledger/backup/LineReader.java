@@ -1,0 +1,64 @@
+package io.orgledger.backup;
+
+import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** Splits a file into lines of bytes, so that a wrong encoding or length affects only its line. */
+final class LineReader implements Closeable {
+  static final int MAX_LINE_BYTES = 32 << 20;
+
+  private final InputStream input;
+  private final byte[] buffer = new byte[1 << 16];
+  private int position;
+  private int limit;
+  private long lineNumber;
+
+  LineReader(Path file) throws IOException {
+    input = Files.newInputStream(file);
+  }
+
+  /** Returns the next line, truncated once it exceeds {@link #MAX_LINE_BYTES}; null at the end. */
+  byte @Nullable [] readLine() throws IOException {
+    if (!fillBuffer()) {
+      return null;
+    }
+    lineNumber++;
+    ByteArrayOutputStream line = new ByteArrayOutputStream();
+    while (fillBuffer()) {
+      int start = position;
+      while (position < limit && buffer[position] != '\n') {
+        position++;
+      }
+      if (line.size() <= MAX_LINE_BYTES) {
+        line.write(buffer, start, position - start);
+      }
+      if (position < limit) {
+        position++;
+        break;
+      }
+    }
+    return line.toByteArray();
+  }
+
+  long getLineNumber() {
+    return lineNumber;
+  }
+
+  @Override
+  public void close() throws IOException {
+    input.close();
+  }
+
+  private boolean fillBuffer() throws IOException {
+    if (position == limit) {
+      position = 0;
+      limit = Math.max(0, input.read(buffer));
+    }
+    return position < limit;
+  }
+}
