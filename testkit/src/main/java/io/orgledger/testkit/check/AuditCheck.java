@@ -7,10 +7,10 @@ import io.orgledger.emulator.storage.AuditReader;
 import io.orgledger.emulator.storage.AuditRecord;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.testkit.audit.StoreAudit;
+import io.orgledger.testkit.audit.Violation;
 import io.orgledger.testkit.history.proto.Attempt;
 import io.orgledger.testkit.history.proto.Outcome;
-import io.orgledger.testkit.simulation.model.StoreAudit;
-import io.orgledger.testkit.simulation.model.Violation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -52,7 +52,7 @@ public final class AuditCheck {
     boolean isLogObject = name.startsWith(ObjectNames.LOG_PREFIX);
     try {
       if (record.isDelete()) {
-        audit.onDeleted(record.client(), name);
+        audit.auditDeletion(record.client(), name);
         logObjects.remove(name);
       } else if (isLogObject || name.startsWith(ObjectNames.HEAD_PREFIX)) {
         if (record.body() == null) {

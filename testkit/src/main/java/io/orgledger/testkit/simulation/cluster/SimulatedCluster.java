@@ -1,6 +1,6 @@
 package io.orgledger.testkit.simulation.cluster;
 
-import static io.orgledger.testkit.simulation.model.Violation.check;
+import static io.orgledger.testkit.audit.Violation.check;
 
 import io.orgledger.api.Application;
 import io.orgledger.api.Empty;
@@ -14,6 +14,7 @@ import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.PutCondition;
+import io.orgledger.testkit.audit.StoreAudit;
 import io.orgledger.testkit.simulation.Machine;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedWorld;
@@ -21,7 +22,6 @@ import io.orgledger.testkit.simulation.model.Action;
 import io.orgledger.testkit.simulation.model.ErasureCheck;
 import io.orgledger.testkit.simulation.model.ReferenceModel;
 import io.orgledger.testkit.simulation.model.SimulatedApplication;
-import io.orgledger.testkit.simulation.model.StoreAudit;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -67,7 +67,7 @@ public final class SimulatedCluster {
     this.world = world;
     this.settings = settings;
     audit = new StoreAudit(world.getStore().getObjects());
-    world.getStore().addObserver(audit);
+    world.getStore().addObserver(new AuditObserver(audit));
     model = new ReferenceModel(audit);
     erasures = new ErasureCheck(world.getStore().getObjects(), audit, model);
     world.getStore().addObserver(erasures);

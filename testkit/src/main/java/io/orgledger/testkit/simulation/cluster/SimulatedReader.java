@@ -18,8 +18,8 @@ import io.orgledger.internal.state.StateSettings;
 import io.orgledger.internal.state.StateStore;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.StoreClient;
+import io.orgledger.testkit.audit.StoreAudit;
 import io.orgledger.testkit.simulation.SimulatedProcess;
-import io.orgledger.testkit.simulation.model.StoreAudit;
 
 /** A process that answers queries from the store alone. It reports damage as unavailable. */
 final class SimulatedReader {

@@ -1,6 +1,6 @@
 package io.orgledger.testkit.simulation.deploy;
 
-import static io.orgledger.testkit.simulation.model.Violation.check;
+import static io.orgledger.testkit.audit.Violation.check;
 
 import io.orgledger.api.Application;
 import io.orgledger.api.Codec;

@@ -1,11 +1,12 @@
 package io.orgledger.testkit.simulation.model;
 
-import static io.orgledger.testkit.simulation.model.Violation.check;
+import static io.orgledger.testkit.audit.Violation.check;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.testkit.audit.StoreAudit;
 import io.orgledger.testkit.simulation.SimulatedStore;
 import io.orgledger.testkit.simulation.StoreRequest;
 import java.util.HashMap;

@@ -1,8 +1,9 @@
 package io.orgledger.testkit.simulation.model;
 
-import static io.orgledger.testkit.simulation.model.Violation.check;
+import static io.orgledger.testkit.audit.Violation.check;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.orgledger.testkit.audit.Violation;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;

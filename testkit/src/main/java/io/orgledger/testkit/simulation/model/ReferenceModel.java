@@ -1,10 +1,12 @@
 package io.orgledger.testkit.simulation.model;
 
-import static io.orgledger.testkit.simulation.model.Violation.check;
+import static io.orgledger.testkit.audit.Violation.check;
 
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;
+import io.orgledger.testkit.audit.StoreAudit;
+import io.orgledger.testkit.audit.Violation;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;

@@ -1,11 +1,13 @@
 package io.orgledger.testkit.simulation.swarm;
 
-import static io.orgledger.testkit.simulation.model.Violation.check;
+import static io.orgledger.testkit.audit.Violation.check;
 
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Response;
+import io.orgledger.testkit.audit.StoreAudit;
+import io.orgledger.testkit.audit.Violation;
 import io.orgledger.testkit.simulation.Sampler;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.cluster.Call;
@@ -13,8 +15,6 @@ import io.orgledger.testkit.simulation.cluster.GarbageCheck;
 import io.orgledger.testkit.simulation.cluster.SimulatedCluster;
 import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
 import io.orgledger.testkit.simulation.model.Action;
-import io.orgledger.testkit.simulation.model.StoreAudit;
-import io.orgledger.testkit.simulation.model.Violation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -1,6 +1,6 @@
 package io.orgledger.testkit.simulation.cluster;
 
-import static io.orgledger.testkit.simulation.model.Violation.check;
+import static io.orgledger.testkit.audit.Violation.check;
 
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.placement.Member;

@@ -1,4 +1,4 @@
-package io.orgledger.testkit.simulation.model;
+package io.orgledger.testkit.audit;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;

@@ -1,6 +1,6 @@
-package io.orgledger.testkit.simulation.model;
+package io.orgledger.testkit.audit;
 
-import static io.orgledger.testkit.simulation.model.Violation.check;
+import static io.orgledger.testkit.audit.Violation.check;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.orgledger.internal.proto.Head;
@@ -11,9 +11,7 @@ import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
-import io.orgledger.testkit.simulation.SimulatedStore;
-import io.orgledger.testkit.simulation.StoreRequest;
-import io.orgledger.testkit.simulation.model.LogContents.Range;
+import io.orgledger.testkit.audit.LogContents.Range;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Follows every accepted put and every deletion, so it knows when each write landed, and checks the
  * safety rules that are visible in the bucket at the moment that they break.
  */
-public final class StoreAudit implements SimulatedStore.Observer {
+public final class StoreAudit {
   private final Map<String, Found> objects;
   private final Map<String, AuditedKey> keys = new HashMap<>();
   private final Map<Long, LogContents> logs = new TreeMap<>();
@@ -100,11 +98,6 @@ public final class StoreAudit implements SimulatedStore.Observer {
     return round;
   }
 
-  @Override
-  public void onPutAccepted(StoreRequest request, @Nullable Found previous, Found current) {
-    auditPut(request.name(), previous, current);
-  }
-
   /** Audits an accepted put, which the map of objects already has. */
   public void auditPut(String name, @Nullable Found previous, Found current) {
     try {
@@ -131,8 +124,7 @@ public final class StoreAudit implements SimulatedStore.Observer {
     }
   }
 
-  @Override
-  public void onDeleted(String clientAddress, String name) {
+  public void auditDeletion(String clientAddress, String name) {
     deletedNames.add(name);
     check(
         !name.startsWith(ObjectNames.HEAD_PREFIX) && !isRootName(name),
