@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Test;
 class OverloadScenarioTest {
   private static final int REPLICA_COUNT = 40;
 
-  /** Gives a quarter of the reference load nearly its CPU time, which shortens the test. */
-  private static final double NORMAL_CONTENTION = 3;
+  /** Gives a quarter of the reference load its CPU time, which shortens the test. */
+  private static final double NORMAL_CONTENTION = 4;
 
   /**
    * Every replica looks silent during the stall. A client that then sent each one's writes through
@@ -25,7 +25,7 @@ class OverloadScenarioTest {
     fleet.setContention(NORMAL_CONTENTION);
     fleet.runSteadyLoad(Duration.ofSeconds(1));
 
-    fleet.setContention(20);
+    fleet.setContention(30);
     Phase overload = fleet.runSteadyLoad(Duration.ofSeconds(2));
     fleet.setContention(NORMAL_CONTENTION);
     fleet.runSteadyLoad(Duration.ofSeconds(3));
