@@ -25,5 +25,5 @@ public record CpuCosts(
 
   /** One core of the virtual machines of the reference scale; see journal/simulated-cpu.md. */
   public static final CpuCosts REFERENCE =
-      new CpuCosts(150_000, 10_000, 230_000, 1_800_000, 150_000, 25_000, 1_000_000);
+      new CpuCosts(200_000, 10_000, 180_000, 1_500_000, 150_000, 25_000, 1_000_000);
 }
