@@ -55,7 +55,7 @@ final class ReplicaCommand implements Callable<Integer> {
       names = "--drain-timeout",
       defaultValue = "20",
       paramLabel = "SECONDS",
-      description = "How long to hand off keys after SIGTERM. Default: ${DEFAULT-VALUE}.")
+      description = "The longest time from SIGTERM to the exit. Default: ${DEFAULT-VALUE}.")
   int drainTimeoutSeconds;
 
   // The long warm-up is off by default because it misses the start-up target of 3 s on one core.
@@ -71,8 +71,6 @@ final class ReplicaCommand implements Callable<Integer> {
 
   /** Completes on a signal, and fails when the replica stops by itself. */
   private final CompletableFuture<Void> stopRequest = new CompletableFuture<>();
-
-  private final CompletableFuture<Integer> exitCode = new CompletableFuture<>();
 
   @Override
   public Integer call() throws IOException {
@@ -96,27 +94,31 @@ final class ReplicaCommand implements Callable<Integer> {
     } catch (IllegalArgumentException e) {
       throw new ParameterException(spec.commandLine(), String.valueOf(e.getMessage()), e);
     }
-    if (!Boolean.FALSE.equals(warmUp)) {
-      WarmUp.run(warmUp == null ? WarmUp.Size.SHORT : WarmUp.Size.LONG);
-    }
+    var stop = GracefulStop.install(Duration.ofSeconds(drainTimeoutSeconds), stopRequest);
+    int exitCode = ExitCode.SOFTWARE;
     try {
+      if (!Boolean.FALSE.equals(warmUp)) {
+        WarmUp.run(warmUp == null ? WarmUp.Size.SHORT : WarmUp.Size.LONG);
+      }
       // The port is bound first: joining fences a running replica of the same name, which a process
       // that then fails on its port must not do.
       try (webhooks;
           replica;
           LedgerServer server = LedgerServer.start(replica, serverSettings)) {
-        serveUntilStopped(replica, server);
+        if (stop.startReplica(replica)) {
+          printReadyLine(replica, server);
+          stopRequest.join();
+          stop.drainReplica(replica, server);
+        }
       }
-      exitCode.complete(ExitCode.OK);
-      return ExitCode.OK;
+      exitCode = ExitCode.OK;
+      return exitCode;
     } finally {
-      exitCode.complete(ExitCode.SOFTWARE);
+      stop.finish(exitCode);
     }
   }
 
-  private void serveUntilStopped(Replica replica, LedgerServer server) {
-    replica.start();
-    Runtime.getRuntime().addShutdownHook(new Thread(this::stopOnSignal, "orgledger-shutdown"));
+  private void printReadyLine(Replica replica, LedgerServer server) {
     spec.commandLine()
         .getOut()
         .println(
@@ -126,14 +128,5 @@ final class ReplicaCommand implements Callable<Integer> {
                 + server.getUrl()
                 + ", peers "
                 + replica.getAddress());
-    stopRequest.join();
-    // HTTP stays open during the handoff, and its requests are forwarded to the new owners.
-    replica.handOffKeys(Duration.ofSeconds(drainTimeoutSeconds));
-  }
-
-  private void stopOnSignal() {
-    stopRequest.complete(null);
-    // Only halt replaces the exit code 143 that the JVM reports after SIGTERM.
-    Runtime.getRuntime().halt(exitCode.join());
   }
 }

@@ -50,6 +50,12 @@ final class ReplicaOptions {
   int httpThreadCount = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
 
   @Option(
+      names = "--http-idle-timeout",
+      paramLabel = "SECONDS",
+      description = "Closes idle connections. Keep it above the load balancer's. Default: 180.")
+  long httpIdleTimeoutSeconds = ServerSettings.DEFAULT_IDLE_TIMEOUT.toSeconds();
+
+  @Option(
       names = "--api-token",
       paramLabel = "TOKEN",
       description = "The bearer token of clients. Required unless --http is loopback.")
@@ -142,6 +148,7 @@ final class ReplicaOptions {
         certificateChain,
         privateKey,
         httpThreadCount,
-        ServerSettings.DEFAULT_MAX_IN_FLIGHT_BYTES);
+        ServerSettings.DEFAULT_MAX_IN_FLIGHT_BYTES,
+        Duration.ofSeconds(httpIdleTimeoutSeconds));
   }
 }

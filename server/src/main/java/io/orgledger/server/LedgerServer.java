@@ -4,6 +4,7 @@ import io.orgledger.api.Replica;
 import io.orgledger.server.endpoint.Endpoints;
 import io.orgledger.server.http.AccessControl;
 import io.orgledger.server.http.ConnectionLimit;
+import io.orgledger.server.http.ConnectionTracker;
 import io.orgledger.server.http.EventBudget;
 import io.orgledger.server.http.EventLoops;
 import io.orgledger.server.http.RequestBudget;
@@ -21,25 +22,30 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Serves the HTTP API of one replica, on event loops of its own so that parsing never delays the
  * protocol thread. It may start before the replica does: {@code /readyz} then answers 503.
  */
 public final class LedgerServer implements AutoCloseable {
-  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration CLOSE_DRAIN_TIMEOUT = Duration.ofSeconds(3);
 
-  /** Above the longest {@code timeout_ms}, and above the 60 s of common load balancers. */
-  private static final int IDLE_TIMEOUT_SECONDS = 180;
+  /** The time to send the answers that a replica gives to its pending requests when it stops. */
+  private static final Duration FLUSH_TIMEOUT = Duration.ofMillis(100);
 
   private final Vertx vertx;
   private final ServerSettings settings;
   private final ConnectionLimit connectionLimit;
   private final List<HttpServer> listeners = new CopyOnWriteArrayList<>();
+  private final ConnectionTracker connections;
+  private final AtomicBoolean closed = new AtomicBoolean();
+  private volatile boolean drained;
 
-  private LedgerServer(ServerSettings settings, ConnectionLimit connectionLimit) {
+  private LedgerServer(Replica replica, ServerSettings settings, ConnectionLimit connectionLimit) {
     this.settings = settings;
     this.connectionLimit = connectionLimit;
+    connections = new ConnectionTracker(replica::isReady);
     vertx = EventLoops.newVertx(settings.threadCount());
   }
 
@@ -56,7 +62,7 @@ public final class LedgerServer implements AutoCloseable {
       Replica replica, ServerSettings settings, ConnectionLimit connectionLimit) {
     RequestBudget budget = new RequestBudget(settings.maxInFlightBytes());
     Router router = Endpoints.newRouter(replica, budget);
-    LedgerServer server = new LedgerServer(settings, connectionLimit);
+    LedgerServer server = new LedgerServer(replica, settings, connectionLimit);
     try {
       EventLoops.waitFor(
           server.vertx.deployVerticle(
@@ -79,12 +85,23 @@ public final class LedgerServer implements AutoCloseable {
         + listeners.get(0).actualPort();
   }
 
-  /** Stops accepting connections, lets the requests in flight finish, and releases the threads. */
+  /**
+   * Refuses new connections, and blocks until all requests are answered and their connections are
+   * closed, or {@code timeout} has passed. Call it between {@link Replica#handOffKeys} and {@link
+   * Replica#drain}.
+   */
+  public void drain(Duration timeout) {
+    drained = true;
+    connections.drainConnections(timeout);
+  }
+
+  /** Drains for up to 3 seconds unless that was done, and releases the port and the threads. */
   @Override
   public void close() {
-    EventLoops.waitFor(
-        Future.join(listeners.stream().map(server -> server.shutdown(SHUTDOWN_TIMEOUT)).toList()));
-    EventLoops.waitFor(vertx.close());
+    if (!closed.getAndSet(true)) {
+      connections.drainConnections(drained ? FLUSH_TIMEOUT : CLOSE_DRAIN_TIMEOUT);
+      EventLoops.waitFor(vertx.close());
+    }
   }
 
   private Future<HttpServer> startListener(Context context, Router router, RequestBudget budget) {
@@ -99,7 +116,11 @@ public final class LedgerServer implements AutoCloseable {
     int port = settings.address().getPort();
     return vertx
         .createHttpServer(newOptions())
-        .connectionHandler(connectionLimit::admitConnection)
+        .connectionHandler(
+            connection -> {
+              connections.addConnection(connection);
+              connectionLimit.admitConnection(connection);
+            })
         .requestHandler(dispatcher::dispatchRequest)
         .invalidRequestHandler(dispatcher::refuseMalformedRequest)
         // A negative port makes the event loops share one free port.
@@ -118,7 +139,7 @@ public final class LedgerServer implements AutoCloseable {
             .setMaxInitialLineLength(RequestDispatcher.MAX_REQUEST_LINE_BYTES)
             .setMaxHeaderSize(RequestDispatcher.MAX_HEADER_BYTES)
             .setMaxChunkSize(64 << 10)
-            .setIdleTimeout(IDLE_TIMEOUT_SECONDS);
+            .setIdleTimeout((int) settings.idleTimeout().toSeconds());
     if (settings.certificateChain() != null) {
       options
           .setSsl(true)

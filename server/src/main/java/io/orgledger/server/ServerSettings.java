@@ -2,6 +2,7 @@ package io.orgledger.server;
 
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param privateKey the PEM file of the first certificate's key
  * @param threadCount the number of event loops
  * @param maxInFlightBytes the limit on the bodies of unanswered requests, plus 1 KiB for each
+ * @param idleTimeout how long a connection may be silent while it awaits no answer
  */
 public record ServerSettings(
     InetSocketAddress address,
@@ -22,8 +24,32 @@ public record ServerSettings(
     @Nullable Path certificateChain,
     @Nullable Path privateKey,
     int threadCount,
-    long maxInFlightBytes) {
+    long maxInFlightBytes,
+    Duration idleTimeout) {
   public static final long DEFAULT_MAX_IN_FLIGHT_BYTES = 48 << 20;
+
+  /** Above the 60 s of common load balancers, which must close an idle connection first. */
+  public static final Duration DEFAULT_IDLE_TIMEOUT = Duration.ofMinutes(3);
+
+  /** Creates settings with {@link #DEFAULT_IDLE_TIMEOUT}. */
+  public ServerSettings(
+      InetSocketAddress address,
+      @Nullable String apiToken,
+      @Nullable String adminToken,
+      @Nullable Path certificateChain,
+      @Nullable Path privateKey,
+      int threadCount,
+      long maxInFlightBytes) {
+    this(
+        address,
+        apiToken,
+        adminToken,
+        certificateChain,
+        privateKey,
+        threadCount,
+        maxInFlightBytes,
+        DEFAULT_IDLE_TIMEOUT);
+  }
 
   /** Refuses settings that would expose the API without authentication. */
   public ServerSettings {
@@ -44,6 +70,11 @@ public record ServerSettings(
     }
     if (threadCount < 1) {
       throw new IllegalArgumentException("--http-threads must be positive, got " + threadCount);
+    }
+    if (idleTimeout.toSeconds() < 1 || idleTimeout.toSeconds() > Integer.MAX_VALUE) {
+      throw new IllegalArgumentException(
+          "--http-idle-timeout must be a positive number of seconds, got "
+              + idleTimeout.toSeconds());
     }
   }
 

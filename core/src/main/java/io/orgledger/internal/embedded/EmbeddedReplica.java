@@ -36,7 +36,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link Replica} of an application: encodes its calls, and orders start and close. */
 public final class EmbeddedReplica implements Replica {
-  private static final Duration CLOSE_DRAIN_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration CLOSE_DRAIN_TIMEOUT = Duration.ofSeconds(20);
+
+  /** The caller has already chosen a time for the handoffs. */
+  private static final Duration CLOSE_TIMEOUT_AFTER_HANDOFF = Duration.ofSeconds(5);
 
   /** Longer timeouts are shortened to this, so that deadlines in nanoseconds cannot overflow. */
   private static final Duration MAX_TIMEOUT = Duration.ofDays(365);
@@ -49,6 +52,7 @@ public final class EmbeddedReplica implements Replica {
   private final Executor callbackExecutor;
   private final ResultCallbacks resultCallbacks = new ResultCallbacks();
   private volatile @Nullable RunningReplica running;
+  private volatile boolean handedOff;
 
   // Guarded by this.
   private boolean startCalled;
@@ -207,17 +211,28 @@ public final class EmbeddedReplica implements Replica {
 
   @Override
   public void handOffKeys(Duration timeout) {
-    RunningReplica replica = running;
+    RunningReplica replica = waitForStart();
     if (replica != null) {
+      handedOff = true;
       replica.handOffKeys(limitTimeout(timeout));
     }
   }
 
   @Override
   public void drain(Duration timeout) {
-    RunningReplica replica = running;
+    RunningReplica replica = waitForStart();
     if (replica != null) {
       replica.drain(limitTimeout(timeout));
+    }
+  }
+
+  /** Returns the running replica, after a concurrent {@link #start} has returned. */
+  private @Nullable RunningReplica waitForStart() {
+    if (running != null) {
+      return running;
+    }
+    synchronized (this) {
+      return running;
     }
   }
 
@@ -225,7 +240,7 @@ public final class EmbeddedReplica implements Replica {
   public void close() {
     synchronized (this) {
       if (!closed) {
-        drain(CLOSE_DRAIN_TIMEOUT);
+        drain(handedOff ? CLOSE_TIMEOUT_AFTER_HANDOFF : CLOSE_DRAIN_TIMEOUT);
         abort();
       }
     }

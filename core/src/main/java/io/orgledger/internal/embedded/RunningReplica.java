@@ -40,8 +40,11 @@ import org.slf4j.LoggerFactory;
 final class RunningReplica implements Engine.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(RunningReplica.class);
 
-  /** How long past its own timeout the protocol thread is waited for. */
+  /** How long the protocol thread may take to stop. */
   private static final Duration GRACE_PERIOD = Duration.ofSeconds(5);
+
+  /** How long past its own timeout a drain on the protocol thread is waited for. */
+  private static final Duration DRAIN_MARGIN = Duration.ofMillis(100);
 
   private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(50);
   private static final StoreAccessSettings READER_SETTINGS =
@@ -131,14 +134,14 @@ final class RunningReplica implements Engine.Listener {
     CompletableFuture<Void> handedOff = new CompletableFuture<>();
     drained.whenComplete((unused, error) -> handedOff.complete(null));
     loop.execute(() -> engine.handOffKeys(timeout.toNanos(), () -> handedOff.complete(null)));
-    waitUntilDone(handedOff, timeout.plus(GRACE_PERIOD));
+    waitForDrainStep(handedOff, timeout);
   }
 
   void drain(Duration timeout) {
     checkNotOnProtocolThread();
     draining = true;
     loop.execute(() -> engine.drain(timeout.toNanos(), () -> drained.complete(null)));
-    if (!waitUntilDone(drained, timeout.plus(GRACE_PERIOD))) {
+    if (!waitForDrainStep(drained, timeout)) {
       LOG.warn("replica {} did not drain within {}", settings.name(), timeout);
     }
   }
@@ -254,6 +257,13 @@ final class RunningReplica implements Engine.Listener {
       throw new IllegalStateException(
           "drain and close block, and cannot run on the protocol thread");
     }
+  }
+
+  /** Not interruptible, since applications often interrupt a thread to shut it down. */
+  private static boolean waitForDrainStep(CompletableFuture<Void> step, Duration timeout) {
+    return step.thenApply(unused -> true)
+        .completeOnTimeout(false, timeout.plus(DRAIN_MARGIN).toNanos(), NANOSECONDS)
+        .join();
   }
 
   private static boolean waitUntilDone(CompletableFuture<Void> future, Duration timeout) {
