@@ -17,6 +17,7 @@ import io.orgledger.server.endpoint.Endpoints;
 import io.orgledger.server.http.RequestBudget;
 import io.orgledger.server.http.Route;
 import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -50,6 +51,22 @@ class RequestInputApiTest {
           .contains("unknown query parameter \"dry_run\"");
     }
     assertThat(api.getJson("/v1/orgs/unknown").get("version").asInt()).isZero();
+  }
+
+  @Test
+  void refusesAnUnknownMemberBesideTheEventsButNotInOne() {
+    String event = formatEvent("e", "members", "m", 1, Instant.now());
+    for (String body : List.of("{'dry_run':true,'events':[%s]}", "{'events':[%s],'dry_run':{}}")) {
+      assertThat(
+              api.sendRequest("POST", "/v1/events", body.formatted(event))
+                  .expectProblem(400, "invalid"))
+          .contains("unknown member \"dry_run\"");
+    }
+    assertThat(api.getJson("/v1/orgs/members").get("version").asInt()).isZero();
+
+    String body = "{'dry_run':null,'events':[{'source':'web'," + event.substring(1) + "]}";
+    api.sendRequest("POST", "/v1/events", body);
+    assertThat(api.getJson("/v1/orgs/members").get("version").asInt()).isEqualTo(1);
   }
 
   @Test

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Parses the body of {@code POST /v1/events} in one pass. A syntax error refuses the whole request;
- * an invalid event affects only itself. Unknown members are skipped: every member that changes the
- * result is required, so a misspelled one is reported as missing.
+ * an invalid event affects only itself. Unknown members of an event are skipped: every member that
+ * changes the result is required, so a misspelled one is reported as missing.
  */
 public final class EventBatchParser {
   public static final int MAX_EVENT_COUNT = 1000;
@@ -65,6 +65,10 @@ public final class EventBatchParser {
       JsonToken token = parser.nextToken();
       if (!name.equals("events")) {
         parser.skipChildren();
+        if (token != JsonToken.VALUE_NULL) {
+          throw new InvalidInputException(
+              BODY_SHAPE + ", but has the unknown member " + InvalidInputException.quoteText(name));
+        }
       } else if (token == JsonToken.START_ARRAY && events == null) {
         events = parseEvents();
       } else {
