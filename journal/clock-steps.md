@@ -35,3 +35,6 @@ The age guards against a second charge, so each doubt parks the entry.
   park every entry. The step is stored apart, and an equal step forward cancels it.
 - A first attempt on a clock that is 20 hours behind still parks the entry when the clock is corrected. It looks exactly
   like an outage of that length.
+- A step back queued every reversibly parked entry, even one that was still too old and was parked again by the next
+  write. An operator's retry between the two did not restart the age, and so had no effect. Such an entry now stays parked.
+  Restarting the age on any retry was rejected: `jobs --retry` would then resend an overdue collection that is days old.

@@ -43,3 +43,11 @@ the first half of a checkpoint, so none is in flight, and because the head is re
 The same test with S3's latencies: no object had the marker. Completion took 0.62, 0.75 and 0.77 s, and 1.0 and 1.3 s
 when the holder was killed right after the answer. The allowance for large keys in the docs is calculated, not measured:
 10 million ids are 153 pages, each read and written in turn at about 0.3 s.
+
+## Found by a review of combinations
+
+- `clearKey()` of an application removed the ledger's invoice number and erasure count, since only the ledger's own command
+  wrote them back. The next invoice with the same id then had number 1 and the earlier webhook id, so a provider would
+  repeat "paid" without a charge. The library now keeps both. Deriving the id from the erasure's version was the other
+  option, but that version differs after a restore.
+- A late completion got the message of an erased entry, and could store it again after the erasure was complete.

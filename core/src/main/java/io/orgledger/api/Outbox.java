@@ -77,8 +77,9 @@ public record Outbox<M, A>(
 
   /**
    * Returns a copy that passes to {@code function} each answer whose entry is already cancelled,
-   * cleared or answered by another attempt. It may get one answer several times. Nothing is sent
-   * again for such an entry, so an answer is lost if the replica that received it stops.
+   * cleared or answered by another attempt, unless the key was {@linkplain Transaction#clearKey
+   * erased} since it was enqueued. It may get one answer several times. Nothing is sent again for
+   * such an entry, so an answer is lost if the replica that received it stops.
    */
   public Outbox<M, A> withLateCompletion(Completion<M, A> function) {
     return new Outbox<>(

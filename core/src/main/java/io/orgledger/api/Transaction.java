@@ -48,8 +48,9 @@ public interface Transaction extends StateView {
   /**
    * Erases the key: removes the entries, timers and outbox entries of all namespaces and the stored
    * results of earlier writes, and ends a pause, in constant time. The key keeps its round, version
-   * and request ids. The holder then deletes every copy from the bucket, which involves all
-   * replicas; {@link #findErasure} shows when it has finished.
+   * and request ids, and the ledger's next invoice number and erasure count. The holder then
+   * deletes every copy from the bucket, which involves all replicas; {@link #findErasure} shows
+   * when it has finished.
    */
   default void clearKey() {
     // Only implementations outside this library, such as test doubles, use this body.

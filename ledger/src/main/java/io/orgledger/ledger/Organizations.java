@@ -12,7 +12,6 @@ import io.orgledger.api.Query;
 import io.orgledger.api.RejectedException;
 import io.orgledger.api.StateView;
 import io.orgledger.api.Transaction;
-import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.value.Rejections;
 
 /** The operations on an organization as a whole. */
@@ -73,13 +72,7 @@ public final class Organizations {
   }
 
   private static Empty eraseState(Transaction transaction) {
-    long lastNumber = transaction.getLong(EntryNames.LAST_INVOICE_NUMBER);
-    long erasureCount = transaction.getLong(EntryNames.ERASURE_COUNT);
     transaction.clearKey();
-    transaction.put(EntryNames.ERASURE_COUNT, Codec.LONG, erasureCount + 1);
-    if (lastNumber != 0) {
-      transaction.put(EntryNames.LAST_INVOICE_NUMBER, Codec.LONG, lastNumber);
-    }
     return Empty.INSTANCE;
   }
 

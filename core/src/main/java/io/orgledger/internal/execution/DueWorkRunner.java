@@ -61,7 +61,7 @@ final class DueWorkRunner {
   }
 
   /** Applies one write that restarts a delay, or returns false if none starts in the future. */
-  private static boolean restartLatestDelay(StateTransaction transaction, KeyState state) {
+  private boolean restartLatestDelay(StateTransaction transaction, KeyState state) {
     long nowMillis = transaction.nowMillis;
     if (!Delays.isInFuture(state.getDelayStartMillis(), nowMillis)) {
       return false;
@@ -74,8 +74,7 @@ final class DueWorkRunner {
           timer.id(), Delays.restartDelay(DueTable.TIMERS.getDelayed(overlay, timer), nowMillis));
     } else if (entry != null && Delays.isInFuture(entry.millis(), nowMillis)) {
       for (var stored : OutboxRecords.getEntries(DueTable.OUTBOX.getDelayed(overlay, entry))) {
-        transaction.putStoredOutboxEntry(
-            entry.id(), Delays.adjustToClock(stored, nowMillis).build());
+        transaction.putStoredOutboxEntry(entry.id(), outboxes.restartDelay(stored, nowMillis));
       }
     } else {
       return false;

@@ -6,6 +6,7 @@ import io.orgledger.api.Application.OutboxBinding;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
+import io.orgledger.api.Erasure;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Outbox;
 import io.orgledger.api.Outbox.RetryPolicy;
@@ -64,6 +65,22 @@ final class OutboxTransitions {
       bindings.put(new OutboxVersion(binding.outbox().name(), binding.outbox().version()), binding);
     }
     parkedCount = metrics.getCounter("outbox_parked_total");
+  }
+
+  /**
+   * Returns {@code entry} on a clock that has stepped back. A parked one that is too old by that
+   * clock too stays parked, since the retry of a queued entry would not restart its maximum age.
+   */
+  StoredOutboxEntry restartDelay(StoredOutboxEntry entry, long nowMillis) {
+    StoredOutboxEntry.Builder adjusted = Delays.adjustToClock(entry, nowMillis);
+    OutboxBinding<?, ?> binding = bindings.get(new OutboxVersion(entry));
+    if (entry.getNextAttemptMillis() == 0
+        && binding != null
+        && Delays.getAgeMillis(adjusted, nowMillis)
+            >= binding.outbox().retryPolicy().maxAge().toMillis()) {
+      adjusted.clearNextAttemptMillis();
+    }
+    return adjusted.build();
   }
 
   /** Applies one write for the entry {@code due}. Returns null if that starts no attempt. */
@@ -140,6 +157,11 @@ final class OutboxTransitions {
   }
 
   private void applyLateAnswer(Transaction transaction, AttemptReport report) {
+    // The completion could store an erased message again.
+    Erasure erasure = transaction.findErasure();
+    if (erasure != null && report.getEnqueueVersion() < erasure.version()) {
+      throw new RejectedException(STALE_REPORT, "the entry is erased");
+    }
     OutboxBinding<?, ?> binding =
         bindings.get(new OutboxVersion(report.getOutbox(), report.getMessageVersion()));
     if (!report.hasMessage() || binding == null) {

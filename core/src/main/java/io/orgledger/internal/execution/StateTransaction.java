@@ -74,7 +74,11 @@ class StateTransaction extends StateReader implements Transaction {
   @Override
   public void clearKey() {
     ByteString importHash = overlay.get(StoredNames.IMPORT_HASH);
+    LedgerCounters counters = LedgerCounters.findCounters(this);
     overlay.clear();
+    if (counters != null) {
+      counters.putAfterErasure(entries);
+    }
     if (importHash != null) {
       overlay.set(StoredNames.IMPORT_HASH, importHash);
     }

@@ -107,6 +107,33 @@ class ClockStepTest {
   }
 
   @Test
+  void retriesAnEntryThatIsStillTooOldAfterTheStepBack() {
+    fixture.stepClock(DAY.multipliedBy(3));
+    enqueueNotice();
+    fixture.fireDueTimers();
+    stepAndFire(DAY.multipliedBy(50));
+    fixture.stepClock(DAY.multipliedBy(-53));
+    fixture.fireTimer();
+
+    fixture.write(transaction -> transaction.retryOutboxEntry(NOTICES, "a"));
+    fixture.fireDueTimers();
+    assertThat(attemptCount).isEqualTo(2);
+    assertThat(findNotice().isParked()).isFalse();
+  }
+
+  @Test
+  void unparksAnEntryWhenTheClockReturnsInTwoSteps() {
+    enqueueNotice();
+    fixture.fireDueTimers();
+    stepAndFire(DAY.multipliedBy(2));
+    stepAndFire(DAY.negated());
+    assertThat(findNotice().isParked()).isTrue();
+
+    stepAndFire(DAY.negated());
+    assertThat(attemptCount).isEqualTo(2);
+  }
+
+  @Test
   void goesOnDeliveringWhenTheClockStepsBackAndReturns() {
     enqueueNotice();
     fixture.fireDueTimers();

@@ -10,10 +10,10 @@ public final class EntryNames {
   /** Counter: the number of meters. */
   public static final String METER_COUNT = "M";
 
-  /** Counter: the number of the newest invoice. It survives erasure. */
+  /** Counter: the number of the newest invoice. {@code clearKey} keeps it. */
   public static final String LAST_INVOICE_NUMBER = "N";
 
-  /** Counter: how often the organization was erased. It survives erasure. */
+  /** Counter: how often the organization was erased. {@code clearKey} increments it. */
   public static final String ERASURE_COUNT = "E";
 
   /** Followed by the meter. The value is its {@code ReturnedUsage}. */

@@ -1,0 +1,53 @@
+package io.orgledger.internal.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.api.Application;
+import io.orgledger.api.Codec;
+import io.orgledger.api.Empty;
+import io.orgledger.api.Outbox;
+import io.orgledger.api.Transaction;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class LateCompletionTest {
+  private static final String ADDRESS = "ada@example.com";
+  private static final Outbox<String, Empty> MAIL =
+      Outbox.of("mail", Codec.STRING, Codec.EMPTY, (transaction, id, address, answer) -> {})
+          .withLateCompletion(
+              (transaction, id, address, answer) -> transaction.put("late", Codec.STRING, address));
+
+  private final CompletableFuture<Empty> answer = new CompletableFuture<>();
+  private final RunnerFixture fixture =
+      new RunnerFixture(Application.newBuilder().addOutbox(MAIL, delivery -> answer));
+
+  @Test
+  void storesNoMessageFromBeforeAnErasure() {
+    fixture.write(transaction -> transaction.enqueue(MAIL, "a", ADDRESS));
+
+    assertThat(readLateMessageAfter(Transaction::clearKey)).isNull();
+  }
+
+  @Test
+  void runsForACancelledMessageThatTheErasingWriteEnqueued() {
+    fixture.write(
+        transaction -> {
+          transaction.clearKey();
+          transaction.enqueue(MAIL, "a", ADDRESS);
+        });
+
+    assertThat(readLateMessageAfter(transaction -> transaction.cancelOutboxEntry(MAIL, "a")))
+        .isEqualTo(ADDRESS);
+  }
+
+  /** Applies {@code removal} during an attempt, which then gets its answer. */
+  private String readLateMessageAfter(Consumer<Transaction> removal) {
+    fixture.fireDueTimers();
+    fixture.write(removal);
+    answer.complete(Empty.INSTANCE);
+    fixture.advance(Duration.ofSeconds(1));
+    return fixture.read(view -> view.get("late", Codec.STRING));
+  }
+}
