@@ -109,12 +109,12 @@ final class KeyImport {
   private void waitForRoundEnd(StoredRoot root) {
     long nowNanos = operation.scheduler.getNanos();
     if (awaitedRootEtag == null) {
-      awaitedRootEtag = root.etag();
+      awaitedRootEtag = Objects.requireNonNull(root.etag());
       waitDeadlineNanos = nowNanos + HOLDER_TIMEOUT_NANOS;
     }
     if (nowNanos - waitDeadlineNanos < 0) {
       operation.scheduler.schedule(POLL_INTERVAL_NANOS, this::loadKey);
-    } else if (sealAttempted || !root.etag().equals(awaitedRootEtag)) {
+    } else if (sealAttempted || !awaitedRootEtag.equals(root.etag())) {
       operation.failAsTimeout("it has no saved write, but keeps receiving requests; stop them");
     } else {
       sealAttempted = true;
