@@ -6,9 +6,7 @@ import io.orgledger.internal.proto.CollisionSearch;
 import io.orgledger.internal.proto.CollisionSearch.Collision;
 import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.state.KeyState.PageFailure;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,7 +23,6 @@ import org.slf4j.LoggerFactory;
 final class CollisionFinder {
   private static final Logger LOGGER = LoggerFactory.getLogger(CollisionFinder.class);
   private static final int MAX_LISTED_COUNT = 100;
-  private static final int MAX_READ_COUNT = 8;
 
   /** Bounds the reads of one range, when a small run meets large ones. */
   private static final int MAX_RANGE_PAGE_COUNT = 16;
@@ -35,20 +32,18 @@ final class CollisionFinder {
 
   private final String key;
   private final Scheduler scheduler;
-  private final PageStore pages;
   private final StateSettings settings;
   private final List<IdRun> runs;
   private final long ageSeconds;
   private final Consumer<CollisionSearch> onDone;
   private final CollisionSearch.Builder search;
-  private final Deque<Runnable> queuedReads = new ArrayDeque<>();
+  private final PageReadStack reads;
 
   /** The collisions of the current range, by version. */
   private final Map<Long, Collision> collisions = new TreeMap<>();
 
   private Runnable onRangeRead = () -> {};
   private @Nullable PageFailure failure;
-  private int readCount;
 
   /** The id {@code request} may be the one at {@code index} of an older page. */
   private record Candidate(StoredRequest request, int index) {}
@@ -64,7 +59,7 @@ final class CollisionFinder {
       Consumer<CollisionSearch> onDone) {
     this.key = key;
     this.scheduler = scheduler;
-    this.pages = pages;
+    this.reads = new PageReadStack(pages, () -> onRangeRead.run());
     this.settings = settings;
     this.runs = runs;
     this.ageSeconds = ageSeconds;
@@ -125,7 +120,7 @@ final class CollisionFinder {
             olderRuns.forEach(older -> probeRun(older, ids));
           }
         });
-    startReads();
+    reads.startReads();
   }
 
   /** Returns the highest sort key of {@code pageCount} pages, from that of {@code sortKey} on. */
@@ -164,7 +159,7 @@ final class CollisionFinder {
   }
 
   private void probeFilter(PageAddress address, IdPageFilter filter, IdRecords ids) {
-    readCount++;
+    reads.beginTask();
     scheduler.computeAsync(
         () -> findCandidates(filter, ids),
         candidatesByBlock -> {
@@ -175,7 +170,7 @@ final class CollisionFinder {
                     address.toBlock(filter, block),
                     records -> compareIds(candidates, (IdRecords) records, start));
               });
-          finishRead();
+          reads.finishTask();
         });
   }
 
@@ -254,32 +249,6 @@ final class CollisionFinder {
 
   private void queueRead(PageAddress address, Consumer<Page> onLoaded) {
     // Blocks come before further filters, which bounds the candidates in memory.
-    queuedReads.push(
-        () ->
-            pages.read(
-                address,
-                page -> {
-                  onLoaded.accept(page);
-                  finishRead();
-                },
-                newFailure -> {
-                  failure = newFailure;
-                  finishRead();
-                }));
-  }
-
-  private void finishRead() {
-    readCount--;
-    startReads();
-  }
-
-  private void startReads() {
-    while (readCount < MAX_READ_COUNT && !queuedReads.isEmpty()) {
-      readCount++;
-      queuedReads.pop().run();
-    }
-    if (readCount == 0) {
-      onRangeRead.run();
-    }
+    reads.pushRead(address, onLoaded, newFailure -> failure = newFailure);
   }
 }

@@ -4,8 +4,6 @@ import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.proto.PageReference;
 import io.orgledger.internal.state.KeyState.PageFailure;
 import io.orgledger.internal.store.ObjectNames;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.SortedMap;
@@ -15,16 +13,12 @@ import java.util.function.Predicate;
 
 /** Walks the pages that a snapshot reaches, to verify them or to find those that it does not. */
 public final class PageAuditor {
-  private static final int MAX_READ_COUNT = 8;
 
-  private final PageStore pages;
+  private final PageReadStack reads;
   private final String key;
   private final boolean verifies;
-  private final Consumer<Audit> callback;
   private final Set<String> reachableNames = new HashSet<>();
   private final SortedMap<String, PageFailure> failures = new TreeMap<>();
-  private final Deque<Visit> visits = new ArrayDeque<>();
-  private int readCount;
 
   /**
    * The outcome of a walk.
@@ -44,14 +38,10 @@ public final class PageAuditor {
     }
   }
 
-  /** A page to read, and the check of its contents against its reference. */
-  private record Visit(PageAddress address, Predicate<Page> matchesReference) {}
-
   private PageAuditor(PageStore pages, String key, boolean verifies, Consumer<Audit> callback) {
-    this.pages = pages;
     this.key = key;
     this.verifies = verifies;
-    this.callback = callback;
+    reads = new PageReadStack(pages, () -> callback.accept(new Audit(reachableNames, failures)));
   }
 
   /** Reads every page of {@code layout}. The callback runs at once if there is none. */
@@ -74,7 +64,7 @@ public final class PageAuditor {
       }
     }
     visitChildren(layout.root());
-    startReads();
+    reads.startReads();
   }
 
   private void visitChildren(Node node) {
@@ -89,7 +79,10 @@ public final class PageAuditor {
 
   private void addVisit(PageAddress address, boolean hasReferences, Predicate<Page> check) {
     if (reachableNames.add(address.getObjectName()) && (verifies || hasReferences)) {
-      visits.push(new Visit(address, check));
+      reads.pushRead(
+          address,
+          page -> checkPage(address, page, check),
+          failure -> failures.put(address.getObjectName(), failure));
     }
   }
 
@@ -107,34 +100,12 @@ public final class PageAuditor {
             .equals(reference);
   }
 
-  private void startReads() {
-    while (readCount < MAX_READ_COUNT && !visits.isEmpty()) {
-      Visit visit = visits.pop();
-      readCount++;
-      pages.read(
-          visit.address(), page -> checkPage(visit, page), failure -> addFailure(visit, failure));
-    }
-    if (readCount == 0) {
-      callback.accept(new Audit(reachableNames, failures));
-    }
-  }
-
-  private void checkPage(Visit visit, Page page) {
-    if (!visit.matchesReference().test(page)) {
-      String reason = "object " + visit.address().getObjectName() + ": differs from its reference";
-      addFailure(visit, new PageFailure(reason, false));
-      return;
-    }
-    if (page instanceof Node node) {
+  private void checkPage(PageAddress address, Page page, Predicate<Page> matchesReference) {
+    String name = address.getObjectName();
+    if (!matchesReference.test(page)) {
+      failures.put(name, new PageFailure("object " + name + ": differs from its reference", false));
+    } else if (page instanceof Node node) {
       visitChildren(node);
     }
-    readCount--;
-    startReads();
-  }
-
-  private void addFailure(Visit visit, PageFailure failure) {
-    failures.put(visit.address().getObjectName(), failure);
-    readCount--;
-    startReads();
   }
 }

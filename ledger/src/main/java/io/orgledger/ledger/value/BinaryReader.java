@@ -1,5 +1,6 @@
 package io.orgledger.ledger.value;
 
+import static com.google.protobuf.CodedInputStream.decodeZigZag64;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
@@ -34,7 +35,7 @@ public final class BinaryReader {
   }
 
   public long readSigned() {
-    return decodeZigZag(readUnsigned());
+    return decodeZigZag64(readUnsigned());
   }
 
   /** Returns whether there is more input, and {@link #readSigned} would be negative. */
@@ -50,7 +51,7 @@ public final class BinaryReader {
   public BigDecimal readDecimal() {
     long header = readUnsigned();
     if ((header & 1) == 0) {
-      return BigDecimal.valueOf(decodeZigZag(header >>> 1));
+      return BigDecimal.valueOf(decodeZigZag64(header >>> 1));
     }
     if (header >>> 2 > Decimals.MAX_DIGITS) {
       throw new IllegalArgumentException("decimal scale " + (header >>> 2) + " is out of range");
@@ -76,9 +77,5 @@ public final class BinaryReader {
     }
     offset += (int) length;
     return (int) length;
-  }
-
-  private static long decodeZigZag(long value) {
-    return (value >>> 1) ^ -(value & 1);
   }
 }

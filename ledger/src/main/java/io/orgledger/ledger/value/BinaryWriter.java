@@ -1,5 +1,6 @@
 package io.orgledger.ledger.value;
 
+import static com.google.protobuf.CodedOutputStream.encodeZigZag64;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
@@ -32,7 +33,7 @@ public final class BinaryWriter {
   }
 
   public BinaryWriter writeSigned(long value) {
-    return writeUnsigned(encodeZigZag(value));
+    return writeUnsigned(encodeZigZag64(value));
   }
 
   public BinaryWriter writeText(String text) {
@@ -51,7 +52,7 @@ public final class BinaryWriter {
           .writeBytes(canonical.unscaledValue().toByteArray());
     }
     if (scale == 0) {
-      return writeUnsigned(encodeZigZag(canonical.longValue()) << 1);
+      return writeUnsigned(encodeZigZag64(canonical.longValue()) << 1);
     }
     return writeUnsigned((long) scale << 2 | DECIMAL_TAG_SCALED)
         .writeSigned(canonical.scaleByPowerOfTen(scale).longValue());
@@ -73,9 +74,5 @@ public final class BinaryWriter {
     if (length + byteCount > buffer.length) {
       buffer = Arrays.copyOf(buffer, 2 * (length + byteCount));
     }
-  }
-
-  private static long encodeZigZag(long value) {
-    return (value << 1) ^ (value >> 63);
   }
 }
