@@ -3,6 +3,7 @@ package io.orgledger.internal.key;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.orgledger.internal.base.ConcurrencyLimiter;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.head.HeadStore;
@@ -12,6 +13,7 @@ import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.ObjectNames;
 import java.util.Collection;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -41,8 +43,7 @@ final class Checkpointer {
   private final OwnershipSettings settings;
 
   private final Metrics.Counter checkpointCount;
-  private final Set<HeldKey> queue = new LinkedHashSet<>();
-  private int runningCount;
+  private final ConcurrencyLimiter<HeldKey> limiter;
   private long logBytes;
 
   private long lastScanNanos;
@@ -64,6 +65,7 @@ final class Checkpointer {
     this.evictor = evictor;
     this.corruption = corruption;
     this.settings = settings;
+    limiter = new ConcurrencyLimiter<>(scheduler, MAX_CONCURRENCY, this::startCheckpoint);
     checkpointCount = metrics.getCounter("checkpoints_total");
     lastScanNanos = scheduler.getNanos();
     lastLogScanNanos = lastScanNanos;
@@ -78,7 +80,7 @@ final class Checkpointer {
 
   void removeKey(HeldKey held) {
     setLogBytes(held, 0);
-    queue.remove(held);
+    limiter.cancelTask(held);
   }
 
   private void setLogBytes(HeldKey held, long keyLogBytes) {
@@ -106,11 +108,7 @@ final class Checkpointer {
 
   /** A large or erased key does not queue behind the many small ones. */
   private void startUrgentCheckpoint(HeldKey held) {
-    if (runningCount < 2 * MAX_CONCURRENCY) {
-      startCheckpoint(held);
-    } else {
-      queue.add(held);
-    }
+    limiter.submitUrgentTask(held, 2 * MAX_CONCURRENCY);
   }
 
   void runTick() {
@@ -121,33 +119,32 @@ final class Checkpointer {
         evictor.isLoadingFast() ? URGENT_SCAN_PAUSE_NANOS_PER_KEY : settings.scanPauseNanosPerKey();
     if (nowNanos - lastScanNanos >= pauseNanos * keyCount) {
       lastScanNanos = nowNanos;
-      scanKeys(nowNanos);
+      scanKeys(nowNanos).forEach(limiter::submitTask);
     } else if (logBytes > settings.maxLogBytes()
-        && queue.isEmpty()
+        && !limiter.hasWaitingTasks()
         && nowNanos - lastLogScanNanos >= URGENT_SCAN_PAUSE_NANOS_PER_KEY * keyCount) {
       // Reads no state, each of which would cost several cache misses.
-      queueLargestKeys(nowNanos);
-    } else {
-      return;
+      selectLargestKeys(nowNanos).forEach(limiter::submitTask);
     }
-    startQueuedCheckpoints();
   }
 
-  private void queueLargestKeys(long nowNanos) {
+  private List<HeldKey> selectLargestKeys(long nowNanos) {
     lastLogScanNanos = nowNanos;
-    queue.addAll(
-        ExcessSelector.selectKeys(
-            keys, logBytes, settings.maxLogBytes(), key -> key.logBytes, key -> -key.logBytes));
+    return ExcessSelector.selectKeys(
+        keys, logBytes, settings.maxLogBytes(), key -> key.logBytes, key -> -key.logBytes);
   }
 
-  private void scanKeys(long nowNanos) {
+  /** Returns the keys that need a checkpoint: for their age, the log's size, or an unload. */
+  private Set<HeldKey> scanKeys(long nowNanos) {
+    Set<HeldKey> dueKeys = new LinkedHashSet<>();
     for (HeldKey held : keys) {
       if (held.checkpointDueNanos != null && nowNanos - held.checkpointDueNanos >= 0) {
-        queue.add(held);
+        dueKeys.add(held);
       }
     }
-    queueLargestKeys(nowNanos);
-    queue.addAll(evictor.unloadExcess(nowNanos));
+    dueKeys.addAll(selectLargestKeys(nowNanos));
+    dueKeys.addAll(evictor.unloadExcess(nowNanos));
+    return dueKeys;
   }
 
   private static long getLogBytes(HeldKey held) {
@@ -155,24 +152,18 @@ final class Checkpointer {
     return state == null ? 0 : state.getLogBytes();
   }
 
-  private void startQueuedCheckpoints() {
-    while (runningCount < MAX_CONCURRENCY && !queue.isEmpty()) {
-      startCheckpoint(queue.iterator().next());
-    }
-  }
-
   private void startCheckpoint(HeldKey held) {
-    queue.remove(held);
     KeyState state = held.getListing().getState();
     if (state == null
+        || !log.getLifetime().isActive()
         || !held.allowsEvent(Event.START_CHECKPOINT)
         || (held.getListing().isCheckpointed() && !held.checkpointForced)) {
+      limiter.finishTask();
       return;
     }
     held.checkpointForced = false;
     held.applyEvent(Event.START_CHECKPOINT);
     held.checkpointDueNanos = null;
-    runningCount++;
     state.prepareCheckpoint(
         held.getRound(),
         result -> {
@@ -193,7 +184,7 @@ final class Checkpointer {
         held.getHead(),
         checkpoint.snapshot(),
         stored -> {
-          runningCount--;
+          limiter.finishTask();
           if (stored != null) {
             held.replaceHead(stored);
             held.getListing().advanceBaseVersion(version);
@@ -210,12 +201,11 @@ final class Checkpointer {
                     corruption.reportCorruption(
                         "object " + headName + ": changed during its round"));
           }
-          startQueuedCheckpoints();
         });
   }
 
   private void failCheckpoint(HeldKey held, String reason) {
-    runningCount--;
+    limiter.finishTask();
     log.confirmOpen(
         () -> {
           corruption.reportCorruption(reason);
