@@ -69,7 +69,7 @@ With that first row, removing the three limits on probes also kept 100 replicas 
 | A bucketed event queue; preloading in the order of the head names | No gain above the noise; the queue fell from 20% of the preload's profile at 400 replicas to 9% at 200 |
 
 A preload without store latency ran in one instant at 400 replicas, which the livelock check refuses, so it was dropped. The preload still takes 100 s there, and the main thread about 60% of the time.
-Eight restarts at 400 replicas took 551 s, and two took 188 s. Concentrating the load of the replicas that do not restart on a few keys would save most of the preload. It was not built,
+Eight restarts at 400 replicas took 551 s, and four under new names 180 s. Concentrating the load of the replicas that do not restart on a few keys would save most of the preload. It was not built,
 since a crash needs all keys, and the commits would no longer have their real contents.
 
 ## What random seeds found
