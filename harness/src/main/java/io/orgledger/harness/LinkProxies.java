@@ -49,6 +49,8 @@ public final class LinkProxies implements AutoCloseable {
   /** Null if no link is cut. */
   private volatile @Nullable BiPredicate<String, String> isCut;
 
+  private boolean holdsOnlyMessages;
+
   /** A proxy of the replica {@code name}: for its own store requests, or for its peers. */
   private record Route(String name, boolean isToStore, TcpProxy proxy) {}
 
@@ -73,7 +75,24 @@ public final class LinkProxies implements AutoCloseable {
    * links are cut just before this method returns.
    */
   public void cutLinks(BiPredicate<String, String> predicate) {
-    CompletableFuture.runAsync(() -> scanConnections(() -> isCut = predicate), scanner).join();
+    startCut(predicate, /* holdsOnlyMessages= */ false);
+  }
+
+  /**
+   * Like {@link #cutLinks}, but a peer connection from source to destination still carries the
+   * destination's messages, so that a one-way cut does not depend on who opened the connection.
+   */
+  public void holdMessages(BiPredicate<String, String> predicate) {
+    startCut(predicate, /* holdsOnlyMessages= */ true);
+  }
+
+  private void startCut(BiPredicate<String, String> predicate, boolean holdsOnlyMessages) {
+    Runnable setCut =
+        () -> {
+          isCut = predicate;
+          this.holdsOnlyMessages = holdsOnlyMessages;
+        };
+    CompletableFuture.runAsync(() -> scanConnections(setCut), scanner).join();
     // Connections that were opened during the scan are not blocked yet.
     requestScan();
   }
@@ -83,6 +102,7 @@ public final class LinkProxies implements AutoCloseable {
     for (Route route : routes) {
       for (TcpProxy.Connection connection : route.proxy().getConnections()) {
         connection.setReplyBlocked(false);
+        connection.setRequestBlocked(false);
         connection.setBlocked(false);
       }
     }
@@ -157,8 +177,11 @@ public final class LinkProxies implements AutoCloseable {
                     && source != null
                     && !route.isToStore()
                     && predicate.test(destination, source));
-            connection.setBlocked(
-                predicate != null && source != null && predicate.test(source, destination));
+            boolean isLinkCut =
+                predicate != null && source != null && predicate.test(source, destination);
+            boolean isFiltered = holdsOnlyMessages && !route.isToStore();
+            connection.setRequestBlocked(isLinkCut && isFiltered);
+            connection.setBlocked(isLinkCut && !isFiltered);
           });
     }
   }

@@ -31,6 +31,9 @@ public final class TcpProxy implements AutoCloseable {
   private static final ChannelFutureListener CLOSE_ON_FAILURE =
       ChannelFutureListener.CLOSE_ON_FAILURE;
 
+  /** The challenge and the result, without which the source could not open a connection. */
+  private static final int HANDSHAKE_REPLY_COUNT = 2;
+
   private final InetSocketAddress target;
   private final boolean isToPeer;
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
@@ -91,11 +94,13 @@ public final class TcpProxy implements AutoCloseable {
     private boolean isDialed;
     private @Nullable Channel outbound;
     private boolean isBlocked = true;
-    private final ReplyFilter replyFilter;
+    private final MessageFilter replyFilter;
+    private @Nullable MessageFilter requestFilter;
+    private boolean areRequestsHeld;
 
     private Connection(Channel inbound) {
       this.inbound = inbound;
-      replyFilter = new ReplyFilter(inbound);
+      replyFilter = new MessageFilter(inbound, HANDSHAKE_REPLY_COUNT);
       sourcePort = ((InetSocketAddress) inbound.remoteAddress()).getPort();
       proxyPort = ((InetSocketAddress) inbound.localAddress()).getPort();
     }
@@ -119,6 +124,19 @@ public final class TcpProxy implements AutoCloseable {
       return inbound.eventLoop().submit(() -> replyFilter.setHolding(blocked));
     }
 
+    /** Holds the messages to a target that is a peer port. Callable from any thread. */
+    Future<?> setRequestBlocked(boolean blocked) {
+      return inbound
+          .eventLoop()
+          .submit(
+              () -> {
+                areRequestsHeld = blocked;
+                if (requestFilter != null) {
+                  requestFilter.setHolding(blocked);
+                }
+              });
+    }
+
     private void connectToTarget() {
       isDialed = true;
       ChannelFuture attempt =
@@ -134,6 +152,9 @@ public final class TcpProxy implements AutoCloseable {
               outbound = attempt.channel();
               if (isToPeer) {
                 outbound.pipeline().addFirst(replyFilter);
+                requestFilter = new MessageFilter(outbound, /* exemptFrameCount= */ 0);
+                requestFilter.setHolding(areRequestsHeld);
+                inbound.pipeline().addFirst(requestFilter);
               }
               inbound.pipeline().addLast(new Relay(attempt.channel()));
               updateReading();

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The source is a child process that echoes all bytes, so the target reads what it received. */
 @EnabledOnOs(OS.LINUX)
@@ -69,6 +71,36 @@ class LinkProxiesTest {
     assertThatThrownBy(echoes::read).isInstanceOf(SocketTimeoutException.class);
     target.setSoTimeout(0);
     assertDeliveryAfterRestore();
+  }
+
+  @Test
+  void deliversReceiversOwnMessagesOnConnectionThatItAccepted() throws IOException {
+    links.holdMessages((from, to) -> to.equals("target"));
+
+    // The source received the frame, and the acknowledgement stands for its echo.
+    target.getOutputStream().write(FRAME);
+    assertThat(echoes.readNBytes(ACKNOWLEDGEMENT.length)).isEqualTo(ACKNOWLEDGEMENT);
+    assertDeliveryAfterRestore();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversStoreRequestOfSenderThatClosedDuringCut(boolean isReset) throws Exception {
+    int port = FreePorts.findPort();
+    links.openStoreProxy("source", port, server.getLocalPort());
+    links.cutLinks((from, to) -> to.equals(LinkProxies.STORE));
+    try (var sender = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      sender.setSoLinger(isReset, 0);
+      sender.getOutputStream().write(FRAME);
+      server.setSoTimeout(SILENCE_MILLIS);
+      assertThatThrownBy(server::accept).isInstanceOf(SocketTimeoutException.class);
+    }
+
+    links.restoreLinks();
+    server.setSoTimeout(0);
+    try (Socket store = server.accept()) {
+      assertThat(store.getInputStream().readNBytes(FRAME.length)).isEqualTo(FRAME);
+    }
   }
 
   @Test

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-@Timeout(30)
+@Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class TcpProxyTest {
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
   private static final int SILENCE_MILLIS = 200;
@@ -73,9 +73,9 @@ class TcpProxyTest {
         for (long number = 1; number <= 3; number++) {
           replies.writeLong(number);
         }
-        source.getOutputStream().write(9);
+        new DataOutputStream(source.getOutputStream()).writeLong(9);
 
-        assertThat(target.getInputStream().read()).isEqualTo(9);
+        assertThat(new DataInputStream(target.getInputStream()).readLong()).isEqualTo(9);
         target.shutdownOutput();
         assertThat(received.readLong()).isEqualTo(1);
         assertThat(received.readLong()).isEqualTo(2);

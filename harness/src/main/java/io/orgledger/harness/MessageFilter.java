@@ -8,22 +8,24 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 
 /**
- * Holds the messages that a replica sends over an accepted peer connection. The handshake and the
- * acknowledgements pass, so the connection goes on carrying the other direction.
+ * Holds the messages in one direction of a peer connection. The acknowledgements pass, and each
+ * held message is replaced by one, so the connection goes on carrying the other direction.
  */
-final class ReplyFilter extends ChannelInboundHandlerAdapter {
-  private static final int HANDSHAKE_FRAME_COUNT = 2;
+final class MessageFilter extends ChannelInboundHandlerAdapter {
   private static final int ACKNOWLEDGEMENT = -1;
 
   // Netty's frame decoders would read on after a partial frame, although the connection is blocked.
   private final ByteBuf receivedBytes = Unpooled.buffer();
   private ByteBuf heldBytes = Unpooled.buffer();
   private final Channel destination;
+  private final int exemptFrameCount;
   private long frameCount;
   private boolean isHolding;
   private boolean isCloseHeld;
 
-  ReplyFilter(Channel destination) {
+  /** Never holds the first {@code exemptFrameCount} messages. */
+  MessageFilter(Channel destination, int exemptFrameCount) {
+    this.exemptFrameCount = exemptFrameCount;
     this.destination = destination;
   }
 
@@ -59,7 +61,7 @@ final class ReplyFilter extends ChannelInboundHandlerAdapter {
       if (!receivedBytes.isReadable(byteCount)) {
         break;
       }
-      if (length != ACKNOWLEDGEMENT && ++frameCount > HANDSHAKE_FRAME_COUNT && isHolding) {
+      if (length != ACKNOWLEDGEMENT && ++frameCount > exemptFrameCount && isHolding) {
         heldBytes.writeBytes(receivedBytes, byteCount);
         passedBytes.writeInt(ACKNOWLEDGEMENT);
       } else {
