@@ -34,7 +34,8 @@ public final class Main {
         remote  Records and checks a running cluster. Faults must end within --seconds.
                 --replicas URL,URL... --store s3://BUCKET/PREFIX [--endpoint URL,URL...]
                 --provider-listen HOST:PORT
-                Reads ORGLEDGER_WEBHOOK_SECRET, ORGLEDGER_API_TOKEN and the AWS variables.
+                Reads ORGLEDGER_WEBHOOK_SECRET, ORGLEDGER_API_TOKEN, ORGLEDGER_ADMIN_TOKEN,
+                AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION.
         check   Checks the history in DIR again.
       local and remote take [--seconds 60] [--seed 1] [--writers 24] [--launcher ./orgledger].\
       """;
@@ -93,7 +94,8 @@ public final class Main {
       Deployment deployment = cluster.startProcesses(replicaCount, provider.getPort(), secret);
       Session session = new Session(deployment, recorder, provider, settings.seed());
       session.startLoad(settings.writerCount());
-      new FaultDriver(cluster, recorder, settings.seed()).injectFaults(settings.duration());
+      new FaultDriver(cluster, session, recorder, settings.seed())
+          .injectFaults(settings.duration());
       session.stopLoadAndReadOwners();
       cluster.killProcesses();
       cluster.startStore();
@@ -104,22 +106,16 @@ public final class Main {
 
   private static Path recordRemoteRun(Flags flags) throws IOException {
     RunSettings settings = RunSettings.fromFlags(flags);
-    List<String> storeFlags = new ArrayList<>(List.of("--store=" + flags.requireText("--store")));
-    String endpoints = flags.getText("--endpoint", "");
-    if (!endpoints.isEmpty()) {
-      storeFlags.add("--endpoint=" + endpoints);
-    }
     Deployment deployment =
         new Deployment(
             Arrays.stream(flags.requireText("--replicas").split(",")).map(URI::create).toList(),
             System.getenv().getOrDefault("ORGLEDGER_API_TOKEN", ""),
+            requireReplicaVariable("ORGLEDGER_ADMIN_TOKEN"),
             settings.launcher(),
-            storeFlags,
+            flags.requireText("--store"),
+            flags.getText("--endpoint", ""),
             Map.of());
-    String secret = System.getenv("ORGLEDGER_WEBHOOK_SECRET");
-    if (secret == null) {
-      throw new UsageException("ORGLEDGER_WEBHOOK_SECRET must be set to the replicas' secret");
-    }
+    String secret = requireReplicaVariable("ORGLEDGER_WEBHOOK_SECRET");
     InetSocketAddress providerAddress = parseAddress(flags.requireText("--provider-listen"));
     try (Recorder recorder = settings.openRecorder();
         MockProvider provider = new MockProvider(providerAddress, secret, recorder)) {
@@ -130,6 +126,14 @@ public final class Main {
       session.readFinalStore();
     }
     return settings.directory();
+  }
+
+  private static String requireReplicaVariable(String name) {
+    String value = System.getenv(name);
+    if (value == null) {
+      throw new UsageException(name + " must be set to the replicas' value");
+    }
+    return value;
   }
 
   private static InetSocketAddress parseAddress(String text) {

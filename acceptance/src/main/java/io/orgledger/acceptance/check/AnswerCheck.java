@@ -21,7 +21,8 @@ record AnswerCheck(Findings findings) {
       Map.of(
           400, List.of("invalid"),
           404, List.of("not_found"),
-          409, List.of("already_exists", "invalid_status", "condition_failed"),
+          409, List.of("already_exists", "invalid_status", "condition_failed", "erased"),
+          410, List.of("erased"),
           422, List.of("id_conflict"),
           429, List.of("unavailable"),
           503, List.of("unavailable"),
@@ -40,7 +41,13 @@ record AnswerCheck(Findings findings) {
       checkCommandFailure(call);
     }
     switch (call.getKind()) {
-      case FAULT, WEBHOOK -> {}
+      case FAULT, WEBHOOK, BUCKET_SCAN, IDLE_BUCKET_SCAN -> {}
+      case INIT ->
+          findings.checkThat(
+              STORE_INTEGRITY,
+              call.status() == 200 || call.phase() == Phase.LOAD,
+              "init to accept an existing cluster",
+              call);
       case DRY_RUN_TRANSACTION, DRY_RUN_ERASE, READ_USAGE_FROM -> checkRefusal(call);
       case FSCK -> checkFsck(call);
       case UNREQUESTED_EXIT ->

@@ -27,6 +27,7 @@ public final class Checker {
           .merge(call.getOutcome(), 1L, Long::sum);
       answerCheck.checkCall(call);
     }
+    checkClusterIds(calls);
     List<Call> orgCalls =
         calls.stream()
             .filter(call -> !call.request().org().isEmpty() || call.getKind() == Kind.WEBHOOK)
@@ -45,6 +46,20 @@ public final class Checker {
     new ReplayCheck(findings, history).replayHistory();
     new WebhookCheck(findings, history).checkWebhooks();
     new JobCheck(findings, history).checkJobs();
+    new ErasureCheck(findings, history).checkErasure();
+  }
+
+  private void checkClusterIds(List<Call> calls) {
+    List<Call> inits =
+        calls.stream().filter(call -> call.getKind() == Kind.INIT && call.status() == 200).toList();
+    for (Call init : inits) {
+      findings.checkEqual(
+          Guarantee.STORE_INTEGRITY,
+          "the output of init",
+          inits.get(0).response(),
+          init.response(),
+          init);
+    }
   }
 
   /** Reports each guarantee that the history gave no occasion to check. Call it last. */

@@ -62,6 +62,10 @@ final class EntryModel {
     }
   }
 
+  void eraseEntries() {
+    entries.clear();
+  }
+
   void checkListing(Call read) {
     List<Entry> actual =
         Json.getElements(read.response(), "entries").stream()

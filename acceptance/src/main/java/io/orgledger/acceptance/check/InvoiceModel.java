@@ -42,6 +42,7 @@ final class InvoiceModel {
   private final UsageModel usage;
   private final Map<String, Call> firstAnswersByWebhookId = new HashMap<>();
   private final Map<String, Invoice> invoices = new HashMap<>();
+  private int lastNumber;
 
   InvoiceModel(Findings findings, UsageModel usage, List<Call> webhooks) {
     this.findings = findings;
@@ -78,7 +79,7 @@ final class InvoiceModel {
     invoices.put(id, invoice);
     JsonNode request = call.request().body();
     JsonNode actual = call.response();
-    findings.checkEqual(INVOICES, "number", invoices.size(), actual.path("number").asInt(), call);
+    findings.checkEqual(INVOICES, "number", ++lastNumber, actual.path("number").asInt(), call);
     for (String name : List.of("id", "currency", "metadata")) {
       findings.checkEqual(INVOICES, name, request.path(name), actual.path(name), call);
     }
@@ -127,6 +128,11 @@ final class InvoiceModel {
     }
   }
 
+  /** The numbers continue after an erasure. */
+  void eraseInvoices() {
+    invoices.clear();
+  }
+
   void checkRead(Call read) {
     checkErrorCode(invoices.containsKey(read.request().target()) ? "" : "not_found", read);
     if (read.getOutcome().isSuccess()) {
@@ -158,7 +164,7 @@ final class InvoiceModel {
     findings.checkEqual(
         INVOICES,
         "the listed numbers",
-        LongStream.range(0, expectedCount).mapToObj(index -> invoices.size() - index).toList(),
+        LongStream.range(0, expectedCount).mapToObj(index -> lastNumber - index).toList(),
         listing.stream().map(invoice -> invoice.path("number").asLong()).toList(),
         read);
   }

@@ -2,101 +2,157 @@ package io.orgledger.acceptance.check;
 
 import static io.orgledger.acceptance.check.Guarantee.IDLE_JOBS;
 import static io.orgledger.acceptance.check.Guarantee.JOBS;
+import static io.orgledger.acceptance.check.Guarantee.JOB_ORDER;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.orgledger.acceptance.check.JobModel.Run;
 import io.orgledger.acceptance.history.Call;
 import io.orgledger.acceptance.history.Json;
 import io.orgledger.acceptance.history.Kind;
 import io.orgledger.acceptance.history.Phase;
 import java.math.BigDecimal;
-import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.LongStream;
+import java.util.Map;
+import java.util.TreeMap;
 
-/** Checks each job's run count against its schedule, and its effects against its run count. */
+/** Checks each job's run count and effects against the runs of its {@link JobModel}. */
 record JobCheck(Findings findings, OrgHistory history) {
-  /** The only cron schedule of the workload is every minute. */
-  private static final Duration CRON_PERIOD = Duration.ofMinutes(1);
-
-  /** The lateness beyond which the API calls a job overdue. */
-  private static final Duration MAX_LATENESS = Duration.ofMinutes(1);
+  private static final Comparator<Run> RUN_ORDER =
+      Comparator.comparing(Run::time).thenComparing(run -> isEvent(run));
 
   static String getActionType(Call job) {
     return job.request().body().at("/action/type").asText();
   }
 
   void checkJobs() {
-    List<JsonNode> finalJobs = history.listFinalElements(Kind.LIST_JOBS, "jobs");
-    for (Call job : history.listWrites(Kind.PUT_JOB)) {
-      Optional<JsonNode> finalJob =
-          finalJobs.stream()
-              .filter(listed -> Json.getText(listed, "id").equals(job.request().target()))
-              .findFirst();
-      if (findings.checkThat(JOBS, finalJob.isPresent(), "a saved job to be listed", job)) {
-        long runCount = finalJob.orElseThrow().path("run_count").asLong();
-        checkRunCount(job, runCount);
-        checkEffects(job, runCount);
+    Map<String, JsonNode> finalJobs = indexFinalElements(Kind.LIST_JOBS, "jobs");
+    Map<String, JobModel> jobs = replayJobWrites();
+    List<Run> allRuns = new ArrayList<>();
+    jobs.forEach(
+        (id, job) -> {
+          List<Run> runs = job.finishRuns();
+          allRuns.addAll(runs);
+          JsonNode finalJob = finalJobs.getOrDefault(id, Json.newObject());
+          if (findings.checkThat(
+              JOBS, !finalJob.isEmpty(), "a saved job to be listed", job.getCreation())) {
+            findings.checkEqual(
+                job.getGuarantee(),
+                "run_count",
+                runs.size(),
+                finalJob.path("run_count").asInt(),
+                job.getCreation());
+            checkEffects(job, runs);
+          }
+        });
+    checkInvoiceTotals(jobs, allRuns);
+  }
+
+  private Map<String, JobModel> replayJobWrites() {
+    Map<String, JobModel> jobs = new TreeMap<>();
+    for (SavedWrite write : history.writes()) {
+      Call call = write.call();
+      JobModel job = jobs.get(call.request().target());
+      boolean isApplied = call.getOutcome().isSuccess();
+      if (call.getKind() == Kind.ERASE) {
+        jobs.clear();
+      } else if (call.getKind() == Kind.PUT_JOB && job != null) {
+        job.editJob(call, write.earliestMicros());
+      } else if (call.getKind() == Kind.PUT_JOB
+          && findings.checkThat(JOBS, isApplied, "a valid job to be accepted", call)) {
+        jobs.put(call.request().target(), new JobModel(findings, call));
+      } else if (call.getKind() == Kind.CANCEL_JOB && isApplied && job != null) {
+        job.cancelJob(call);
       }
     }
+    return jobs;
   }
 
-  private void checkRunCount(Call job, long runCount) {
-    Optional<Call> cancellation =
-        history.listWrites(Kind.CANCEL_JOB).stream()
-            .filter(call -> call.request().target().equals(job.request().target()))
-            .findFirst();
-    if (cancellation.isEmpty()) {
-      findings.checkEqual(JOBS, "run_count", 1L, runCount, job);
-      return;
-    }
-    Call cancel = cancellation.get();
-    findings.checkEqual(
-        JOBS, "run_count", cancel.response().path("run_count").asLong(), runCount, cancel);
-    if (job.request().body().has("cron")) {
-      Instant cancelTime = Instant.EPOCH.plus(cancel.startMicros(), ChronoUnit.MICROS);
-      Duration lateness = Duration.between(getRunTime(job, runCount), cancelTime);
-      findings.checkThat(
-          JOBS,
-          lateness.compareTo(MAX_LATENESS) <= 0
-              && lateness.compareTo(CRON_PERIOD.plus(MAX_LATENESS).negated()) >= 0,
-          "one run for each minute before the cancellation",
-          job,
-          cancel);
-    }
-  }
-
-  private void checkEffects(Call job, long runCount) {
+  private void checkEffects(JobModel model, List<Run> runs) {
+    Call job = model.getCreation();
     String id = job.request().target();
-    List<String> runTimes =
-        LongStream.range(0, runCount).mapToObj(index -> getRunTime(job, index).toString()).toList();
     switch (getActionType(job)) {
       case "event" -> {
-        BigDecimal quantity = Json.getDecimal(job.request().body().path("action"), "quantity");
+        BigDecimal total =
+            runs.stream()
+                .map(run -> Json.getDecimal(run.action(), "quantity"))
+                .reduce(BigDecimal.ZERO, BigDecimal::add);
         for (Call read : history.listFinalReads(Kind.READ_USAGE)) {
           findings.checkEqual(
-              JOBS,
+              model.getGuarantee(),
               "the total of " + id,
-              Json.formatDecimal(quantity.multiply(BigDecimal.valueOf(runCount))),
+              Json.formatDecimal(total),
               read.response().path("meters").path(id).path("total").asText("0"),
               read);
         }
       }
       case "invoice" ->
           findings.checkEqual(
-              JOBS,
+              model.getGuarantee(),
               "the job's invoices",
-              runTimes.stream().map(time -> id + "-" + time).toList(),
-              history.listFinalElements(Kind.LIST_INVOICES, "invoices").stream()
-                  .map(invoice -> Json.getText(invoice, "id"))
+              runs.stream().map(JobCheck::getInvoiceId).toList(),
+              indexFinalElements(Kind.LIST_INVOICES, "invoices").keySet().stream()
                   .filter(invoiceId -> invoiceId.startsWith(id + "-"))
-                  .sorted()
                   .toList(),
               job);
-      default -> checkDeliveries(job, runTimes);
+      default -> checkDeliveries(job, runs.stream().map(run -> run.time().toString()).toList());
     }
+  }
+
+  /**
+   * Each invoice bills the event runs since the previous one. Prices and quantities are integers.
+   */
+  private void checkInvoiceTotals(Map<String, JobModel> jobs, List<Run> runs) {
+    Map<String, JsonNode> invoices = indexFinalElements(Kind.LIST_INVOICES, "invoices");
+    List<Run> unbilledRuns = new ArrayList<>();
+    for (Run run : runs.stream().sorted(RUN_ORDER).toList()) {
+      JsonNode invoice = invoices.get(getInvoiceId(run));
+      if (isEvent(run)) {
+        unbilledRuns.add(run);
+      } else if (invoice != null) {
+        JsonNode prices = run.action().at("/usage/unit_prices");
+        long usageAmount =
+            unbilledRuns.stream()
+                .mapToLong(
+                    event ->
+                        event.action().path("quantity").asLong()
+                            * prices.path(event.jobId()).asLong())
+                .sum();
+        unbilledRuns.removeIf(event -> prices.has(event.jobId()));
+        JobModel job = requireNonNull(jobs.get(run.jobId()));
+        findings.countSituation(
+            Situation.CAUGHT_UP_INVOICE, usageAmount > 0 && wasDueAtResume(run));
+        findings.checkEqual(
+            !prices.isEmpty() && jobs.size() > 1 ? JOB_ORDER : job.getGuarantee(),
+            "the total of " + getInvoiceId(run),
+            run.action().at("/lines/0/amount").asLong() + usageAmount,
+            invoice.path("total").asLong(),
+            job.getCreation());
+      }
+    }
+  }
+
+  private boolean wasDueAtResume(Run run) {
+    return history.listWrites(Kind.RESUME).stream()
+        .anyMatch(resume -> run.time().toEpochMilli() * 1000 < resume.startMicros());
+  }
+
+  private Map<String, JsonNode> indexFinalElements(Kind kind, String memberName) {
+    Map<String, JsonNode> elementsById = new TreeMap<>();
+    history
+        .listFinalElements(kind, memberName)
+        .forEach(element -> elementsById.put(Json.getText(element, "id"), element));
+    return elementsById;
+  }
+
+  private static boolean isEvent(Run run) {
+    return Json.getText(run.action(), "type").equals("event");
+  }
+
+  private static String getInvoiceId(Run run) {
+    return run.jobId() + "-" + run.time();
   }
 
   private void checkDeliveries(Call job, List<String> runTimes) {
@@ -130,12 +186,5 @@ record JobCheck(Findings findings, OrgHistory history) {
           "a job to run without traffic to its organization",
           job);
     }
-  }
-
-  private static Instant getRunTime(Call job, long runIndex) {
-    JsonNode definition = job.request().body();
-    return definition.has("run_at")
-        ? Json.getTime(definition, "run_at")
-        : Json.getTime(job.response(), "next_run_at").plus(CRON_PERIOD.multipliedBy(runIndex));
   }
 }

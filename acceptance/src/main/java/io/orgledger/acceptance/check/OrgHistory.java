@@ -7,6 +7,7 @@ import io.orgledger.acceptance.history.Kind;
 import io.orgledger.acceptance.history.Outcome;
 import io.orgledger.acceptance.history.Phase;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Everything that is known about one organization.
@@ -15,6 +16,9 @@ import java.util.List;
  * @param writes in the order of their versions
  */
 record OrgHistory(List<Call> calls, List<SavedWrite> writes) {
+  private static final Set<Kind> UNVERSIONED_KINDS =
+      Set.of(Kind.WEBHOOK, Kind.BUCKET_SCAN, Kind.IDLE_BUCKET_SCAN);
+
   List<Call> listCalls(Kind kind) {
     return calls.stream().filter(call -> call.getKind() == kind).toList();
   }
@@ -55,6 +59,6 @@ record OrgHistory(List<Call> calls, List<SavedWrite> writes) {
   private static boolean isObservation(Call call) {
     return (call.getOutcome() == Outcome.OK || call.getOutcome() == Outcome.REJECTED)
         && !call.getKind().isWrite()
-        && call.getKind() != Kind.WEBHOOK;
+        && !UNVERSIONED_KINDS.contains(call.getKind());
   }
 }

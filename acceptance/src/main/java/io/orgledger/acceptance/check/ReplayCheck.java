@@ -60,6 +60,11 @@ final class ReplayCheck {
       case LIST_ENTRIES, STORE_ENTRIES -> entries.checkListing(call);
       case CREATE_INVOICE -> invoices.createInvoice(call);
       case PAY, VOID, COLLECT -> invoices.changeStatus(call);
+      case ERASE -> {
+        usage.eraseMeters();
+        invoices.eraseInvoices();
+        entries.eraseEntries();
+      }
       case READ_INVOICE -> invoices.checkRead(call);
       case LIST_INVOICES, LIST_NEWEST_INVOICES -> {
         if (!hasInvoiceJob) {

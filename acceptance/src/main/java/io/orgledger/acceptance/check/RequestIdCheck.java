@@ -85,11 +85,12 @@ record RequestIdCheck(Findings findings, long lastRound) {
     Guarantee guarantee = hasRejection ? FINAL_REJECTIONS : APPLIED_ONCE;
     findings.countSituation(Situation.REPEATED_REJECTION, hasRejection);
     if (!findings.checkThat(
-        guarantee,
-        saved.getOutcome().isSuccess() == retry.getOutcome().isSuccess(),
-        "no id to be both applied and rejected",
-        saved,
-        retry)) {
+            guarantee,
+            saved.getOutcome().isSuccess() == retry.getOutcome().isSuccess(),
+            "no id to be both applied and rejected",
+            saved,
+            retry)
+        || retry.isErasedAnswer()) {
       return;
     }
     findings.checkThat(

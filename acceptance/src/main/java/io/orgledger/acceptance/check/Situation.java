@@ -15,7 +15,16 @@ enum Situation {
   PARTIAL_QUARTER("Invoice lines that billed the quarter hour of their period's end"),
   DEFERRED_USAGE("Invoices with deferred usage"),
   FUTURE_PERIOD("Invoices with a period end in the future"),
-  UNCOLLECTABLE_TOTAL("Collections of a total of 0 or less");
+  UNCOLLECTABLE_TOTAL("Collections of a total of 0 or less"),
+  EDIT_WITH_DUE_RUN("Job edits while a run was due"),
+  EDIT_AFTER_RUN("Job edits after a run"),
+  TIME_ZONE_CHANGE("Changes of a daily job's time zone"),
+  CAUGHT_UP_INVOICE("Invoice runs that billed an event run of the same catch-up"),
+  ERASURE("Erasures"),
+  INTERRUPTED_ERASURE("Erasures that were pending under a later holder, or completed by one"),
+  ERASED_RETRY("Retries that were answered as erased"),
+  SCAN_AFTER_COMPLETION("Bucket scans right after a reported completion, during the load"),
+  LATE_UPLOAD("Objects with erased content that were stored after the completion");
 
   private final String description;
 

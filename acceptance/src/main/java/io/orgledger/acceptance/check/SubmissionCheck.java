@@ -3,6 +3,7 @@ package io.orgledger.acceptance.check;
 import static io.orgledger.acceptance.check.Guarantee.FIRST_SUBMISSIONS;
 
 import io.orgledger.acceptance.history.Call;
+import io.orgledger.acceptance.history.Kind;
 import io.orgledger.acceptance.history.Outcome;
 import io.orgledger.acceptance.history.Phase;
 import java.util.List;
@@ -24,6 +25,25 @@ final class SubmissionCheck {
 
   void checkSubmissions() {
     history.writes().forEach(this::checkSubmission);
+    history.writes().forEach(this::countDelayedDebit);
+  }
+
+  /** {@link RequestIdCheck} and {@link OrderCheck} find a delayed attempt that was applied. */
+  private void countDelayedDebit(SavedWrite write) {
+    Call first = write.attempts().get(0);
+    boolean isRejectedByRetry =
+        first.request().body().at("/operations/0").has("min")
+            && write.attempts().stream()
+                .skip(1)
+                .anyMatch(retry -> retry.isSavedRejection() && !retry.isRepeatedAnswer());
+    if (isRejectedByRetry) {
+      findings.countSituation(Situation.ABANDONED_DEBIT, first.getOutcome() == Outcome.UNKNOWN);
+      findings.countSituation(
+          Situation.RELEASED_DEBIT,
+          first.isSavedAnswer()
+              && history.listWrites(Kind.TRANSACTION).stream()
+                  .anyMatch(credit -> credit.endMicros() < first.endMicros()));
+    }
   }
 
   private void checkSubmission(SavedWrite write) {

@@ -64,6 +64,10 @@ final class UsageModel {
     meter.sumsByQuarter.merge(quarter, new Sum(quarter, time, quantity, false), Sum::add);
   }
 
+  void eraseMeters() {
+    meters.clear();
+  }
+
   Set<String> getMeterNames() {
     return meters.keySet();
   }

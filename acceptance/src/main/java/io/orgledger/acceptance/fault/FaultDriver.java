@@ -11,6 +11,7 @@ import io.orgledger.harness.LinkProxies;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BiPredicate;
@@ -30,17 +31,20 @@ public final class FaultDriver {
     CUT_STORE_LINK_AND_KILL,
     KILL_STORE,
     PAUSE_STORE,
-    LOSE_PUT_RESPONSES_AND_KILL
+    LOSE_PUT_RESPONSES_AND_KILL,
+    KILL_ERASING_HOLDER
   }
 
   /** Exceeds the longest seal wait and the default request timeout. */
   private static final int LONG_HOLD_MILLIS = 12_000;
 
   private final LocalCluster cluster;
+  private final Session session;
   private final Recorder recorder;
   private final Random random;
 
-  public FaultDriver(LocalCluster cluster, Recorder recorder, long seed) {
+  public FaultDriver(LocalCluster cluster, Session session, Recorder recorder, long seed) {
+    this.session = session;
     this.cluster = cluster;
     this.recorder = recorder;
     random = new Random(seed);
@@ -53,8 +57,10 @@ public final class FaultDriver {
     while (System.nanoTime() - deadlineNanos < 0) {
       Tasks.sleepMillis(random.nextInt(1000, 5000));
       if (queue.isEmpty()) {
-        queue.addAll(List.of(Fault.values()));
+        // The load's own erasures meet every other kill, so a short run can end before this one.
+        queue.addAll(EnumSet.complementOf(EnumSet.of(Fault.KILL_ERASING_HOLDER)));
         Collections.shuffle(queue, random);
+        queue.add(Fault.KILL_ERASING_HOLDER);
       }
       Fault fault = queue.remove(0);
       List<Replica> replicas = new ArrayList<>(cluster.getReplicas());
@@ -76,6 +82,11 @@ public final class FaultDriver {
     Runnable hold = () -> Tasks.sleepMillis(holdMillis);
     switch (fault) {
       case KILL_REPLICA -> runWhileKilled(List.of(first), hold);
+      case KILL_ERASING_HOLDER -> {
+        String holder = session.eraseNewOrg();
+        runWhileKilled(
+            replicas.stream().filter(replica -> replica.name().equals(holder)).toList(), hold);
+      }
       case KILL_ALL_REPLICAS -> runWhileKilled(replicas, hold);
       case DRAIN_REPLICA -> {
         first.process().terminateProcess();
@@ -95,7 +106,11 @@ public final class FaultDriver {
                 Tasks.sleepMillis(1400);
                 runWhileKilled(List.of(replicas.get(1)), hold);
               });
-      case CUT_INBOUND_PEER_LINK -> runWhileCut((from, to) -> to.equals(first.name()), hold);
+      case CUT_INBOUND_PEER_LINK -> {
+        cluster.getLinks().holdMessages((from, to) -> to.equals(first.name()));
+        hold.run();
+        cluster.getLinks().restoreLinks();
+      }
       case CUT_ALL_PEER_LINKS -> runWhileCut((from, to) -> !to.equals(LinkProxies.STORE), hold);
       case CUT_STORE_LINK -> runWhileCut(storeLink, hold);
       case CUT_STORE_LINK_AND_KILL -> {

@@ -28,6 +28,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 public final class LocalCluster implements AutoCloseable {
   private static final String HOST = "127.0.0.1";
   private static final String API_TOKEN = "acceptance-token";
+  private static final String ADMIN_TOKEN = "acceptance-admin-token";
+  private static final String STORE_URL = "s3://acceptance";
   private static final Map<String, String> ENVIRONMENT =
       Map.of(
           "AWS_ACCESS_KEY_ID", "acceptance",
@@ -86,29 +88,38 @@ public final class LocalCluster implements AutoCloseable {
       links.openPeerProxy(name, advertisedPort, peerPort);
       links.openStoreProxy(name, storeProxyPort, storePort);
       List<String> arguments =
-          new ArrayList<>(
-              List.of(
-                  "replica",
-                  "--name=" + name,
-                  "--listen=" + HOST + ":" + peerPort,
-                  "--advertise=" + HOST + ":" + advertisedPort,
-                  "--http=" + httpAddress,
-                  "--checkpoint-period=" + CHECKPOINT_PERIOD_SECONDS,
-                  "--webhook-url=http://" + HOST + ":" + providerPort + "/"));
-      arguments.addAll(getStoreFlags(storeProxyPort));
+          List.of(
+              "replica",
+              "--name=" + name,
+              "--listen=" + HOST + ":" + peerPort,
+              "--advertise=" + HOST + ":" + advertisedPort,
+              "--http=" + httpAddress,
+              "--store=" + STORE_URL,
+              "--endpoint=" + formatEndpoint(storeProxyPort),
+              "--checkpoint-period=" + CHECKPOINT_PERIOD_SECONDS,
+              "--webhook-url=http://" + HOST + ":" + providerPort + "/");
+
       ManagedProcess process =
           newProcess(
               name,
               arguments,
-              Map.of("ORGLEDGER_API_TOKEN", API_TOKEN, "ORGLEDGER_WEBHOOK_SECRET", webhookSecret));
+              Map.of(
+                  "ORGLEDGER_API_TOKEN",
+                  API_TOKEN,
+                  "ORGLEDGER_ADMIN_TOKEN",
+                  ADMIN_TOKEN,
+                  "ORGLEDGER_WEBHOOK_SECRET",
+                  webhookSecret));
       replicas.add(new Replica(name, URI.create("http://" + httpAddress), process));
       process.startProcess();
     }
     return new Deployment(
         replicas.stream().map(Replica::url).toList(),
         API_TOKEN,
+        ADMIN_TOKEN,
         launcher,
-        getStoreFlags(storePort),
+        STORE_URL,
+        formatEndpoint(storePort),
         ENVIRONMENT);
   }
 
@@ -140,7 +151,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Sends a request to the emulator's list of fault rules. */
   void sendFaultRequest(String method, String body) {
     HttpRequest request =
-        HttpRequest.newBuilder(URI.create("http://" + HOST + ":" + storePort + "/_admin/faults"))
+        HttpRequest.newBuilder(URI.create(formatEndpoint(storePort) + "/_admin/faults"))
             .method(method, HttpRequest.BodyPublishers.ofString(body))
             .build();
     var response = adminClient.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
@@ -149,8 +160,8 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private static List<String> getStoreFlags(int port) {
-    return List.of("--store=s3://acceptance", "--endpoint=http://" + HOST + ":" + port);
+  private static String formatEndpoint(int port) {
+    return "http://" + HOST + ":" + port;
   }
 
   private ManagedProcess newProcess(

@@ -55,13 +55,18 @@ public record Call(
 
   /** Returns whether the answer claims that an earlier attempt saved it. */
   public boolean isRepeatedAnswer() {
-    return replayed || getOutcome() == Outcome.DUPLICATE;
+    return replayed || getOutcome() == Outcome.DUPLICATE || isErasedAnswer();
+  }
+
+  public boolean isErasedAnswer() {
+    return getErrorCode().equals("erased");
   }
 
   public Outcome getOutcome() {
     return switch (status) {
       case 200, 201 -> getSuccessOutcome();
       case 400, 404, 409, 422 -> Outcome.REJECTED;
+      case 410 -> Outcome.DUPLICATE;
       case NOT_SENT, 429, 503 -> Outcome.UNAVAILABLE;
       case NO_RESPONSE, 504 -> Outcome.UNKNOWN;
       default -> Outcome.MALFORMED;

@@ -10,6 +10,11 @@ public enum Kind {
   TRANSACTION("POST", "/v1/orgs/{org}/transactions"),
   PUT_JOB("PUT", "/v1/orgs/{org}/jobs/{target}"),
   CANCEL_JOB("DELETE", "/v1/orgs/{org}/jobs/{target}"),
+  PAUSE("POST", "/v1/orgs/{org}/pause"),
+  RESUME("POST", "/v1/orgs/{org}/resume"),
+  /** The target is a text that only the erased content has: its marker. */
+  ERASE("DELETE", "/v1/orgs/{org}"),
+  READ_ERASURE("GET", "/v1/orgs/{org}/erasure"),
   READ_USAGE("GET", "/v1/orgs/{org}/usage"),
   READ_INVOICE("GET", "/v1/orgs/{org}/invoices/{target}"),
   LIST_NEWEST_INVOICES("GET", "/v1/orgs/{org}/invoices?limit=3"),
@@ -34,6 +39,12 @@ public enum Kind {
   EXPORT,
   /** One organization of a {@link #LIST_ORGS} or {@link #SCAN_ORGS} listing. */
   LISTED_ORG,
+  /** {@code orgledger init}. */
+  INIT,
+  /** A search of the bucket. The response lists the objects that have the target as a marker. */
+  BUCKET_SCAN,
+  /** The last {@link #BUCKET_SCAN} of a wait in which the organization got no request. */
+  IDLE_BUCKET_SCAN,
   /** {@code orgledger fsck}. */
   FSCK,
   /** A request that the provider received. Its request id is the {@code webhook-id}. */

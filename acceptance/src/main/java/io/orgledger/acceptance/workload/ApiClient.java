@@ -35,24 +35,37 @@ final class ApiClient {
           .version(HttpClient.Version.HTTP_1_1)
           .proxy(HttpClient.Builder.NO_PROXY)
           .build();
-  private final String apiToken;
+  private final Deployment deployment;
   private final Recorder recorder;
 
-  ApiClient(String apiToken, Recorder recorder) {
-    this.apiToken = apiToken;
+  ApiClient(Deployment deployment, Recorder recorder) {
+    this.deployment = deployment;
     this.recorder = recorder;
   }
 
   /** Sends a batch of events, or one request of another kind. Returns one call for each. */
   List<Call> sendRequests(URI replica, List<Request> requests) {
-    Request first = requests.get(0);
-    boolean isBatch = first.kind() == Kind.EVENT;
-    boolean isStreamed = isBatch && ThreadLocalRandom.current().nextBoolean();
     Phase phase = recorder.getPhase();
     long timeoutMillis =
         phase == Phase.LOAD
             ? LOAD_TIMEOUTS_MILLIS[ThreadLocalRandom.current().nextInt(LOAD_TIMEOUTS_MILLIS.length)]
             : DEFAULT_TIMEOUT_MILLIS;
+    return exchangeRequests(replica, requests, phase, timeoutMillis);
+  }
+
+  Call sendRequest(URI replica, Request request) {
+    return sendRequests(replica, List.of(request)).get(0);
+  }
+
+  Call sendRequest(URI replica, Request request, long timeoutMillis) {
+    return exchangeRequests(replica, List.of(request), recorder.getPhase(), timeoutMillis).get(0);
+  }
+
+  private List<Call> exchangeRequests(
+      URI replica, List<Request> requests, Phase phase, long timeoutMillis) {
+    Request first = requests.get(0);
+    boolean isBatch = first.kind() == Kind.EVENT;
+    boolean isStreamed = isBatch && ThreadLocalRandom.current().nextBoolean();
     JsonNode body =
         isBatch
             ? Json.newObject("events", requests.stream().map(Request::body).toList())
@@ -83,10 +96,6 @@ final class ApiClient {
                   answer.body())));
     }
     return calls;
-  }
-
-  Call sendRequest(URI replica, Request request) {
-    return sendRequests(replica, List.of(request)).get(0);
   }
 
   private record Answer(int status, long endMicros, JsonNode body) {}
@@ -149,8 +158,12 @@ final class ApiClient {
     if (kind.isWrite() && kind != Kind.EVENT) {
       builder.header("Idempotency-Key", request.requestId());
     }
-    if (!apiToken.isEmpty()) {
-      builder.header("Authorization", "Bearer " + apiToken);
+    String token =
+        kind == Kind.ERASE || kind == Kind.DRY_RUN_ERASE
+            ? deployment.adminToken()
+            : deployment.apiToken();
+    if (!token.isEmpty()) {
+      builder.header("Authorization", "Bearer " + token);
     }
     return builder.build();
   }

@@ -26,7 +26,7 @@ final class JobScheduler {
 
   void scheduleJobs(Random random) {
     RequestFactory factory = new RequestFactory(random);
-    String org = organizations.createJobOrg();
+    String org = organizations.createScenarioOrg();
     if (random.nextInt(8) == 0) {
       Request cronJob = factory.newCronJob(org, ACTION_TYPES.get(random.nextInt(3)));
       cronJobs.add(cronJob);

@@ -16,7 +16,7 @@ final class Organizations {
   private final String prefix = Long.toString(System.currentTimeMillis(), 36);
   private final List<String> active = listNames("/active ", ACTIVE_COUNT);
   private final List<String> dormant = listNames("/休眠 ", DORMANT_COUNT);
-  private final Set<String> jobOrgs = ConcurrentHashMap.newKeySet();
+  private final Set<String> scenarioOrgs = ConcurrentHashMap.newKeySet();
   private final AtomicInteger nextIndex = new AtomicInteger();
 
   /** These get the load. Their names are ASCII, so that any locale can pass them to a process. */
@@ -29,21 +29,21 @@ final class Organizations {
     return dormant;
   }
 
-  /** These get jobs once, and no traffic afterwards. */
-  Set<String> getJobOrgs() {
-    return jobOrgs;
+  /** These get one short sequence of writes, such as jobs, and no traffic afterwards. */
+  Set<String> getScenarioOrgs() {
+    return scenarioOrgs;
   }
 
   Set<String> collectAll() {
-    Set<String> orgs = new HashSet<>(jobOrgs);
+    Set<String> orgs = new HashSet<>(scenarioOrgs);
     orgs.addAll(active);
     orgs.addAll(dormant);
     return orgs;
   }
 
-  String createJobOrg() {
+  String createScenarioOrg() {
     String org = createName();
-    jobOrgs.add(org);
+    scenarioOrgs.add(org);
     return org;
   }
 

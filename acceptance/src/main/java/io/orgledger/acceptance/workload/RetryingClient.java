@@ -18,6 +18,7 @@ import java.util.concurrent.ThreadLocalRandom;
 /** Resends requests through random replicas, as the API tells clients to. Thread-safe. */
 final class RetryingClient {
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(45);
+  private static final Duration STEP_TIMEOUT = Duration.ofMinutes(2);
   private static final long RETRY_DELAY_MILLIS = 50;
 
   private final ApiClient client;
@@ -41,6 +42,17 @@ final class RetryingClient {
   /** Returns the last attempt. */
   Call sendRequest(Request request) {
     return sendRequests(pickReplica(), List.of(request)).get(0);
+  }
+
+  /** For a step on which the next one depends: it is not abandoned, and outlasts any fault. */
+  Call sendUntilAnswered(Request request) {
+    long deadlineNanos = System.nanoTime() + STEP_TIMEOUT.toNanos();
+    Call call = sendRequest(request);
+    while (!call.getOutcome().isDefinitive() && System.nanoTime() - deadlineNanos < 0) {
+      Tasks.sleepMillis(RETRY_DELAY_MILLIS);
+      call = sendRequest(request);
+    }
+    return call;
   }
 
   /** Returns the last attempt of each request, in the order of completion. */

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The steps of one run, to be called in the order of their declaration. A wait that times out does
@@ -30,6 +31,7 @@ public final class Session {
   private static final Duration DELIVERY_TIMEOUT = Duration.ofMinutes(2);
 
   private static final int JOB_THREAD_COUNT = 2;
+  private static final int SCENARIO_THREAD_COUNT = 2;
   private static final int FINAL_STORE_READ_COUNT = 4;
 
   private final Deployment deployment;
@@ -40,6 +42,10 @@ public final class Session {
   private final ApiClient client;
   private final RetryingClient retryingClient;
   private final JobScheduler jobs;
+  private final JobScenarios jobScenarios;
+  private final ErasureObserver erasureObserver;
+  private final Erasures erasures;
+  private final List<DelayedDebits> debits = new ArrayList<>();
   private final StoreCommands store;
   private final List<CompletableFuture<Void>> loops = new ArrayList<>();
   private final List<String> probedOrgs = new ArrayList<>();
@@ -50,9 +56,12 @@ public final class Session {
     this.recorder = recorder;
     this.provider = provider;
     random = new Random(seed);
-    client = new ApiClient(deployment.apiToken(), recorder);
+    client = new ApiClient(deployment, recorder);
     retryingClient = new RetryingClient(client, deployment.replicas());
     jobs = new JobScheduler(retryingClient, organizations);
+    jobScenarios = new JobScenarios(retryingClient, organizations);
+    erasureObserver = new ErasureObserver(retryingClient, new BucketScanner(deployment), recorder);
+    erasures = new Erasures(retryingClient, organizations, erasureObserver);
     store = new StoreCommands(deployment, recorder);
   }
 
@@ -60,13 +69,15 @@ public final class Session {
     System.err.println(Instant.now().truncatedTo(ChronoUnit.SECONDS) + " " + message);
   }
 
-  /** Starts {@code writerCount} writers, half as many readers, job creation and store reads. */
+  /** Starts {@code writerCount} writers, half as many readers, the scenarios and store reads. */
   public void startLoad(int writerCount) {
     waitForReadiness();
     RequestFactory factory = new RequestFactory(random);
     retryingClient.sendRequests(
         retryingClient.pickReplica(),
         organizations.getDormant().stream().map(factory::newEvent).toList());
+    erasures.writeControlContent(random);
+    store.runInit();
     isLoadRunning = true;
     for (int index = 0; index < writerCount; index++) {
       startLoop(newWorker(index)::sendWrite, 0);
@@ -78,6 +89,7 @@ public final class Session {
       Random jobRandom = new Random(random.nextLong());
       startLoop(() -> jobs.scheduleJobs(jobRandom), 300);
     }
+    startScenarios();
     Random storeRandom = new Random(random.nextLong());
     startLoop(() -> readRandomStoreObject(storeRandom), 0);
     // A listing needs no start of a JVM, so its intervals are much shorter than those of a command.
@@ -85,6 +97,28 @@ public final class Session {
     startLoop(() -> listings.listOrgs(Kind.LIST_ORGS, Set.copyOf(organizations.getActive())), 100);
     startLoop(() -> listings.listOrgs(Kind.SCAN_ORGS, organizations.collectAll()), 1000);
     printProgress("load started");
+  }
+
+  private void startScenarios() {
+    for (URI replica : deployment.replicas()) {
+      DelayedDebits replicaDebits =
+          new DelayedDebits(client, deployment.replicas(), replica, organizations);
+      debits.add(replicaDebits);
+      startLoop(replicaDebits::sendDebit, 100);
+    }
+    AtomicInteger scenarioIndex = new AtomicInteger();
+    for (int index = 0; index < SCENARIO_THREAD_COUNT; index++) {
+      Random jobRandom = new Random(random.nextLong());
+      startLoop(() -> jobScenarios.runScenario(scenarioIndex.getAndIncrement(), jobRandom), 300);
+      Random erasureRandom = new Random(random.nextLong());
+      startLoop(() -> erasures.writeAndErase(erasureRandom), 100);
+    }
+    startLoop(erasureObserver::scanForCompletedErasures, 100);
+  }
+
+  /** Returns the name of the organization's holder, which has just begun its erasure. */
+  public String eraseNewOrg() {
+    return erasures.eraseNewOrg(random);
   }
 
   /** Tests the 10 s bound, and reads every organization. All faults must have ended. */
@@ -100,6 +134,7 @@ public final class Session {
       probeKeys(replicas);
     }
     loops.forEach(CompletableFuture::join);
+    debits.forEach(DelayedDebits::waitForRequests);
     if (!replicas.isEmpty()) {
       readFinalState();
     }
@@ -121,16 +156,20 @@ public final class Session {
 
   /** Waits for jobs and webhooks, and then reads every organization through its owner. */
   private void readFinalState() {
-    printProgress("waiting for jobs and webhooks");
-    // No request may reach an idle organization before this wait ends.
+    printProgress("waiting for jobs, webhooks and erasures");
+    erasures.eraseRemainingOrgs();
+    // No request may reach an idle organization before these two waits end.
+    erasureObserver.waitForRemoval();
     Tasks.waitUntil(
         () -> provider.getReceivedJobIds().containsAll(jobs.getWebhookJobIds()), DELIVERY_TIMEOUT);
     recorder.setPhase(Phase.SETTLE);
     retryingClient.resolveWrites();
     jobs.cancelCronJobs();
+    jobScenarios.finishScenarios();
+    erasureObserver.waitForCompletion();
     Set<String> busyOrgs = ConcurrentHashMap.newKeySet();
     busyOrgs.addAll(organizations.getActive());
-    busyOrgs.addAll(organizations.getJobOrgs());
+    busyOrgs.addAll(organizations.getScenarioOrgs());
     List<String> orgsWithJobs = List.copyOf(busyOrgs);
     Tasks.waitUntil(
         () -> {
@@ -140,15 +179,18 @@ public final class Session {
         DELIVERY_TIMEOUT);
 
     recorder.setPhase(Phase.FINAL);
+    erasureObserver.readFinalStatuses();
     Tasks.runInParallel(orgsWithJobs, this::readListings);
-    probedOrgs.addAll(organizations.getJobOrgs());
+    probedOrgs.addAll(organizations.getScenarioOrgs());
     Tasks.runInParallel(probedOrgs, org -> readOrg(Kind.READ_USAGE, org));
   }
 
   /** Needs no replica. */
   public void readFinalStore() {
     printProgress("reading the store");
+    store.runInit();
     store.runFsck();
+    erasureObserver.scanForAllMarkers();
     store.runExport(probedOrgs);
     for (String org : organizations.getActive().subList(0, FINAL_STORE_READ_COUNT)) {
       store.readUsage(org);

@@ -39,6 +39,11 @@ final class StoreCommands {
     recordCommand(Request.ofRead(Kind.STORE_ENTRIES, org), "get", "--entries", org);
   }
 
+  /** The cluster exists, so this must change nothing and print its id. */
+  void runInit() {
+    recordCommand(Request.ofRead(Kind.INIT, ""), "init");
+  }
+
   /** Also deletes garbage, which must be safe beside live replicas. */
   void runFsck() {
     recordCommand(Request.ofRead(Kind.FSCK, ""), "fsck", "--json", "--collect");
@@ -102,7 +107,7 @@ final class StoreCommands {
   private Output runCommand(String... arguments) {
     List<String> command = new ArrayList<>(List.of(deployment.launcher()));
     command.addAll(List.of(arguments));
-    command.addAll(deployment.storeFlags());
+    command.addAll(deployment.listStoreFlags());
     try {
       Path stdoutFile = Files.createTempFile("acceptance", ".out");
       Path stderrFile = Files.createTempFile("acceptance", ".err");

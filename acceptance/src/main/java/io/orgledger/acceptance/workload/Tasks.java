@@ -9,6 +9,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Threads and waiting. */
 public final class Tasks {
@@ -18,13 +19,17 @@ public final class Tasks {
 
   /** Runs {@code task} on a new daemon thread. */
   public static CompletableFuture<Void> startTask(Runnable task) {
-    return CompletableFuture.runAsync(
-        task,
-        runnable -> {
-          Thread thread = new Thread(runnable);
-          thread.setDaemon(true);
-          thread.start();
-        });
+    return CompletableFuture.runAsync(task, Tasks::startThread);
+  }
+
+  static <T> CompletableFuture<T> startCall(Supplier<T> call) {
+    return CompletableFuture.supplyAsync(call, Tasks::startThread);
+  }
+
+  private static void startThread(Runnable task) {
+    Thread thread = new Thread(task);
+    thread.setDaemon(true);
+    thread.start();
   }
 
   static <T> void runInParallel(Collection<T> items, Consumer<T> action) {

@@ -5,12 +5,16 @@ import static io.orgledger.acceptance.check.Guarantee.APPLIED_ONCE;
 import static io.orgledger.acceptance.check.Guarantee.AVAILABILITY;
 import static io.orgledger.acceptance.check.Guarantee.COLLECTIONS;
 import static io.orgledger.acceptance.check.Guarantee.COVERAGE;
+import static io.orgledger.acceptance.check.Guarantee.ERASED_ANSWERS;
+import static io.orgledger.acceptance.check.Guarantee.ERASED_OBJECTS;
 import static io.orgledger.acceptance.check.Guarantee.FINAL_REJECTIONS;
 import static io.orgledger.acceptance.check.Guarantee.FIRST_SUBMISSIONS;
 import static io.orgledger.acceptance.check.Guarantee.IDLE_JOBS;
 import static io.orgledger.acceptance.check.Guarantee.ID_CONFLICTS;
 import static io.orgledger.acceptance.check.Guarantee.INVOICES;
 import static io.orgledger.acceptance.check.Guarantee.JOBS;
+import static io.orgledger.acceptance.check.Guarantee.JOB_EDITS;
+import static io.orgledger.acceptance.check.Guarantee.JOB_ORDER;
 import static io.orgledger.acceptance.check.Guarantee.LINEARIZABLE;
 import static io.orgledger.acceptance.check.Guarantee.NOT_APPLIED;
 import static io.orgledger.acceptance.check.Guarantee.NO_LOST_WRITE;
@@ -34,6 +38,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +62,12 @@ final class CheckerTest {
   @TempDir Path directory;
 
   static List<Defect> listDefects() {
+    return Stream.of(listLedgerDefects(), listJobEditDefects(), listErasureDefects())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private static List<Defect> listLedgerDefects() {
     return List.of(
         inResponse(NO_LOST_WRITE, "last saved write", "final usage", "/version", "4"),
         inResponse(ONE_HISTORY, "each version", "pay", "/version", "3"),
@@ -218,7 +229,69 @@ final class CheckerTest {
             Call.NO_RESPONSE,
             "org 'a': " + CORRUPTION_MESSAGE + "\n" + TIMEOUT_MESSAGE),
         new Defect(COVERAGE, "final read", history -> history.removeStep("final usage")),
-        new Defect(COVERAGE, "STORE_INTEGRITY", history -> history.removeStep("fsck")));
+        inResponse(STORE_INTEGRITY, "output of init", "second init", "/cluster_id", "'2'"),
+        new Defect(
+            STORE_INTEGRITY,
+            "existing cluster",
+            history -> failStep(history, "second init", Phase.FINAL)),
+        new Defect(COVERAGE, "UNKNOWN_PARAMETERS", history -> history.removeStep("dry run")));
+  }
+
+  private static List<Defect> listJobEditDefects() {
+    return List.of(
+        // Due runs got the new quantity.
+        inResponse(JOB_EDITS, "total of seats", "catch-up usage", "/meters/seats/total", "'10'"),
+        // Another spelling dropped the due runs.
+        inResponse(
+            JOB_EDITS, "next_run_at", "new spelling", "/next_run_at", "'2027-01-07T10:03:00Z'"),
+        inResponse(JOB_EDITS, "job's invoices", "catch-up invoices", "/invoices", "[]"),
+        inResponse(
+            JOB_EDITS,
+            "no future run",
+            "new quantity",
+            "/earlier_runs_until",
+            "'2027-01-07T10:04:00Z'"),
+        // A completed job ran again.
+        inResponse(JOB_EDITS, "run_count", "completed jobs", "/jobs/0/run_count", "2"),
+        inResponse(JOB_EDITS, "total of fee", "completed usage", "/meters/fee/total", "'18'"),
+        inResponse(JOB_EDITS, "error code", "earlier time", "/code", "''"),
+        // A new time zone skipped a day, or billed it twice.
+        inResponse(
+            JOB_EDITS, "next_run_at", "eastward move", "/next_run_at", "'2027-01-08T09:30:00Z'"),
+        inResponse(
+            JOB_EDITS, "next_run_at", "westward move", "/next_run_at", "'2027-01-07T11:30:00Z'"),
+        inResponse(JOB_EDITS, "total of daily", "time zone invoices", "/invoices/0/total", "1"),
+        // An invoice ran before an earlier event.
+        inResponse(JOB_ORDER, "total of bill", "catch-up invoices", "/invoices/0/total", "0"),
+        new Defect(
+            JOBS,
+            "valid job",
+            history -> history.editStep("one-time job", step -> step.status = 409)));
+  }
+
+  private static List<Defect> listErasureDefects() {
+    String page = ErasureSample.formatObjects("pages/a/1-1", /* isLate= */ false);
+    String latePage = ErasureSample.formatObjects("pages/a/1-1", /* isLate= */ true);
+    String lateRoot = ErasureSample.formatObjects("logs/a/root", /* isLate= */ true);
+    return List.of(
+        inResponse(ERASED_ANSWERS, "no erased content", "erased retry", "/detail", "'marker-1'"),
+        inResponse(ERASED_ANSWERS, "only for a write before", "delayed debit", "/code", "'erased'"),
+        inResponse(ERASED_ANSWERS, "erasure_version", "pending erasure", "/erasure_version", "3"),
+        inResponse(ERASED_ANSWERS, "stay complete", "final erasure", "/status", "'pending'"),
+        inResponse(ERASED_OBJECTS, "to complete", "final erasure", "/status", "'pending'"),
+        inResponse(ERASED_OBJECTS, "once the erasure is complete", "scan", "/objects", page),
+        inResponse(ERASED_OBJECTS, "once the erasure is complete", "scan", "/objects", lateRoot),
+        inResponse(ERASED_OBJECTS, "without a request", "idle scan", "/objects", page),
+        inResponse(ERASED_OBJECTS, "after fsck", "final scan", "/objects", latePage),
+        inResponse(USAGE, "meters", "erased usage", "/meters", "{'api':{'total':'1'}}"),
+        inResponse(TRANSACTIONS, "entries", "erased entries", "/entries", "[{'name':'n'}]"),
+        inResponse(INVOICES, "number", "later invoice", "/number", "1"),
+        new Defect(
+            FINAL_REJECTIONS,
+            "both applied and rejected",
+            history -> history.editStep("erased retry", step -> step.status = 409)),
+        inResponse(COVERAGE, "not erased", "control scan", "/objects", "[]"),
+        new Defect(COVERAGE, "final scan", history -> history.removeStep("final scan")));
   }
 
   @Test
@@ -231,6 +304,14 @@ final class CheckerTest {
     SampleHistory history = new SampleHistory().setMember("first event", "/status", "'duplicate'");
 
     assertThat(findViolations(history)).isEmpty();
+  }
+
+  @Test
+  void acceptsUploadThatArrivesAfterErasureIsComplete() throws IOException {
+    String objects = ErasureSample.formatObjects("logs/a/run-3", /* isLate= */ true);
+
+    assertThat(findViolations(new SampleHistory().setMember("scan", "/objects", objects)))
+        .isEmpty();
   }
 
   @Test

@@ -64,11 +64,15 @@ final class SampleHistory {
 
   SampleHistory() {
     addStep("fsck", Request.ofRead(FSCK, ""), 200, "'damage_count':0");
+    addStep("first init", Request.ofRead(Kind.INIT, ""), 200, "'cluster_id':'1'");
+    addStep("second init", Request.ofRead(Kind.INIT, ""), 200, "'cluster_id':'1'");
     addLedgerSteps();
     addCollectionSteps();
     addJobSteps();
     RejectionSample.addSteps(this);
     ReissueSample.addSteps(this);
+    JobEditSample.addSteps(this);
+    ErasureSample.addSteps(this);
   }
 
   private void addLedgerSteps() {
