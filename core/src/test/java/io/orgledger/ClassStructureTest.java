@@ -20,16 +20,11 @@ import org.junit.jupiter.api.Test;
 
 /** Checks that each class of the protocol can be understood, and built, without its callers. */
 class ClassStructureTest {
-  /** The classes that move keys share {@code Owner}, and are exempt until they no longer do. */
-  private static final List<String> EXEMPT_PACKAGES = List.of("transfer");
 
   private static final int MAX_EXPOSED_COLLABORATOR_COUNT = 2;
 
   private static final JavaClasses CHECKED_CLASSES =
-      selectClasses(
-          ArchitectureTest.PROTOCOL_PACKAGES.stream()
-              .filter(name -> !EXEMPT_PACKAGES.contains(name))
-              .toList());
+      selectClasses(ArchitectureTest.PROTOCOL_PACKAGES);
 
   private static final ArchRule NO_CLASS_CYCLES =
       slices()

@@ -101,6 +101,13 @@ final class ReplicaOptions {
   @Nullable Long checkpointPeriodSeconds;
 
   @Option(
+      names = "--standby-ms",
+      paramLabel = "MS",
+      description =
+          "Time for which a new replica of a running fleet only forwards requests. Default: 4000.")
+  @Nullable Long standbyMillis;
+
+  @Option(
       names = "--max-view-delay-ms",
       paramLabel = "MS",
       description = "For fault tests: delay membership news by a random time up to this.")
@@ -113,6 +120,9 @@ final class ReplicaOptions {
             .setListenAddress(listenAddress)
             .setSingleHost(singleHost)
             .setMaxViewDelay(Duration.ofMillis(maxViewDelayMillis));
+    if (standbyMillis != null) {
+      builder.setStandbyDuration(Duration.ofMillis(standbyMillis));
+    }
     if (commitIntervalMillis != null) {
       builder.setCommitInterval(Duration.ofMillis(commitIntervalMillis));
     }

@@ -260,7 +260,9 @@ class OrgledgerClientTest {
     View newView =
         new View(
             List.of(
-                draining.member.withState(Member.State.DRAINING), lagging.member, joined.member));
+                draining.member.withState(Member.State.LEAVING),
+                lagging.member,
+                joined.member.withState(Member.State.JOINING)));
     joined.view = newView;
     String key =
         IntStream.range(0, 1_000)
@@ -268,14 +270,14 @@ class OrgledgerClientTest {
             .filter(
                 name ->
                     findOwnerId(name) == 1
-                        && joined.member.equals(
-                            newView.getPlacement().findPreferredOwner(Text.computeHash(name))))
+                        && newView.findTarget(Text.computeHash(name)).logId()
+                            == joined.member.logId())
             .findFirst()
             .orElseThrow();
     String laggingKey = findKey(lagging);
     draining.view = newView;
 
-    // First attempts go to the owner without the recent joiner, and retries to the joiner.
+    // First attempts go to the owner without the joiner, and retries to the joiner.
     waitUntilRoutedTo(client, key, lagging);
     Response unavailable = Messages.createError(STATUS_UNAVAILABLE, "unavailable", "");
     lagging.handler =

@@ -49,6 +49,7 @@ public final class InMemoryCluster implements AutoCloseable {
   public synchronized Replica addReplica(Consumer<ReplicaBuilder> configuration) {
     ReplicaBuilder builder =
         new ReplicaBuilder()
+            .setStandbyDuration(Duration.ZERO)
             .setName("replica-" + startedCount++)
             .setPageCacheBytes(PAGE_CACHE_BYTES);
     configuration.accept(builder);

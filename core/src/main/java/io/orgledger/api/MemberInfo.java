@@ -12,10 +12,16 @@ package io.orgledger.api;
 public record MemberInfo(String name, long generation, String address, String logId, State state) {
   /** A log only advances in this order. */
   public enum State {
-    /** Keys are placed on it. */
+    /** It has just started, and forwards requests while it compiles and connects. */
+    STANDBY,
+    /** Keys move to it, but their requests still go to their previous holders first. */
+    JOINING,
+    /** It holds the keys that are placed on it. */
     JOINED,
-    /** It is handing off its keys. */
+    /** It hands off its keys, and still gets their requests. */
     DRAINING,
+    /** It gets no keys and no requests: its drain is complete, or its log is damaged. */
+    LEAVING,
     /** It can save no more writes. */
     SEALED,
     /** All its keys have other holders. */

@@ -8,6 +8,7 @@ import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.execution.ExecutionSettings;
 import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.log.LogSettings;
+import io.orgledger.internal.membership.MembershipSettings;
 import io.orgledger.internal.state.StateSettings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,6 +43,7 @@ public final class ReplicaBuilder {
   private @Nullable Consumer<OrgledgerException> fatalErrorHandler;
   private Duration startTimeout = Duration.ofSeconds(60);
   private Duration requestTimeout = Duration.ofSeconds(10);
+  private Duration standbyDuration = Duration.ofNanos(MembershipSettings.DEFAULT_STANDBY_NANOS);
   private Duration maxViewDelay = Duration.ZERO;
   private long slowCommandNanos = ExecutionSettings.DEFAULT.slowCommandNanos();
   private int maxConcurrentDeliveries = ExecutionSettings.DEFAULT.maxConcurrentDeliveries();
@@ -222,6 +224,16 @@ public final class ReplicaBuilder {
   }
 
   /**
+   * Sets for how long a replica that joins a running fleet only forwards requests, while it
+   * compiles and connects. It is ready meanwhile. With zero it gets its keys' requests at once.
+   * Default: 4 seconds.
+   */
+  public ReplicaBuilder setStandbyDuration(Duration standbyDuration) {
+    this.standbyDuration = Arguments.checkNotNegative("standbyDuration", standbyDuration);
+    return this;
+  }
+
+  /**
    * Delays membership news by a random time up to {@code maxViewDelay}, to test an application or a
    * deploy under differing views. Default: zero.
    */
@@ -261,6 +273,7 @@ public final class ReplicaBuilder {
         fatalErrorHandler,
         startTimeout,
         requestTimeout,
+        standbyDuration,
         maxViewDelay,
         new ExecutionSettings(slowCommandNanos, maxConcurrentDeliveries),
         new EngineSettings(

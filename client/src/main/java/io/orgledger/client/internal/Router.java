@@ -7,7 +7,6 @@ import io.orgledger.internal.base.Backoff;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.placement.FleetThresholds;
 import io.orgledger.internal.placement.Member;
-import io.orgledger.internal.placement.RecentJoins;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.Response;
@@ -22,9 +21,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the replica for each attempt, and retries failed attempts. Event loop only.
  *
- * <p>The choice is the rendezvous winner among the members that answer. If the preferred owner is
- * silent, that is the key's next owner, whose own forward then starts the failure detection. Any
- * replica accepts any request, so a wrong choice costs a hop and nothing else.
+ * <p>A first attempt goes to {@link View#findRoute}. Otherwise the choice is the rendezvous winner
+ * among the members that answer. If the preferred owner is silent, that is the key's next owner,
+ * whose own forward then starts the failure detection. Any replica accepts any request, so a wrong
+ * choice costs a hop and nothing else.
  */
 final class Router {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(50);
@@ -43,9 +43,9 @@ final class Router {
   private final CallTable calls;
   private final List<String> seeds;
   private final MemberCache memberCache;
-  private final RecentJoins recentJoins;
+
   private final Map<String, ReplicaLink> linksByAddress = new HashMap<>();
-  private Set<String> joinedAddresses = Set.of();
+  private Set<String> liveAddresses = Set.of();
   private Set<String> sealedAddresses = Set.of();
   private View view = View.EMPTY;
   private @Nullable View routingView;
@@ -67,7 +67,6 @@ final class Router {
     this.calls = calls;
     this.seeds = List.copyOf(seeds);
     memberCache = new MemberCache(thresholds);
-    recentJoins = new RecentJoins(loop);
   }
 
   void dispatchCalls(List<Call> newCalls) {
@@ -156,15 +155,14 @@ final class Router {
 
   void mergeView(List<Member> members) {
     view = memberCache.mergeMembers(members, loop.getNanos());
-    recentJoins.onViewChanged(view, 0);
 
-    joinedAddresses = new HashSet<>();
-    view.getCandidates().forEach(member -> joinedAddresses.add(member.address()));
-    sealedAddresses = new HashSet<>();
-    view.getMembers().forEach(member -> sealedAddresses.add(member.address()));
+    liveAddresses = new HashSet<>();
     view.getMembers().stream()
         .filter(Member::isLive)
-        .forEach(member -> sealedAddresses.remove(member.address()));
+        .forEach(member -> liveAddresses.add(member.address()));
+    sealedAddresses = new HashSet<>();
+    view.getMembers().forEach(member -> sealedAddresses.add(member.address()));
+    sealedAddresses.removeAll(liveAddresses);
     invalidateRoutes();
   }
 
@@ -208,7 +206,7 @@ final class Router {
         .forEach(
             (address, link) -> {
               boolean isNeeded =
-                  joinedAddresses.contains(address) || (needsSeeds && seeds.contains(address));
+                  liveAddresses.contains(address) || (needsSeeds && seeds.contains(address));
               if (!isNeeded && link.isIdle()) {
                 linksByAddress.remove(address);
                 link.close();
@@ -236,17 +234,16 @@ final class Router {
   }
 
   private @Nullable ReplicaLink selectLink(Call call) {
+    Member route = call.failureCount == 0 ? view.findRoute(call.keyHash) : null;
+    if (route != null && !isSuspect(route.address())) {
+      return getLink(route.address());
+    }
     // Every second failure tries a random replica, since the owner may be the one that is cut off.
     boolean useOwner = call.failureCount == 0 || call.failureCount % 2 == 1;
     Member member =
         getRoutingView().getPlacement().findPreferredOwner(selectRoutingHash(call, useOwner));
     if (member != null) {
-      Member previousOwner =
-          call.failureCount == 0 ? recentJoins.findPreviousOwner(call.keyHash, member) : null;
-      return getLink(
-          previousOwner != null && !isSuspect(previousOwner.address())
-              ? previousOwner.address()
-              : member.address());
+      return getLink(member.address());
     }
     for (int offset = 0; offset < seeds.size(); offset++) {
       ReplicaLink link = getLink(seeds.get((call.failureCount + offset) % seeds.size()));

@@ -25,6 +25,11 @@ public interface Scheduler {
 
   RandomGenerator getRandom();
 
+  /** Returns the busy fraction of the CPU since the previous call; 0 if it is not measured. */
+  default double sampleCpuLoad() {
+    return 0;
+  }
+
   /** Runs {@code task} after the current event and the I/O that is ready, in submission order. */
   void execute(Runnable task);
 

@@ -33,6 +33,11 @@ public final class ScopedScheduler implements Scheduler {
   }
 
   @Override
+  public double sampleCpuLoad() {
+    return delegate.sampleCpuLoad();
+  }
+
+  @Override
   public void execute(Runnable task) {
     delegate.execute(lifetime.bindTask(task));
   }

@@ -90,7 +90,7 @@ final class RunningReplica implements Engine.Listener {
           new EngineFactory(adapters.scheduler(), adapters.store(), adapters.network(), metrics);
       MembershipSettings membership =
           MembershipSettings.of(settings.name(), adapters.address())
-              .withMaxViewDelayNanos(settings.maxViewDelay().toNanos());
+              .withDelays(settings.standbyDuration().toNanos(), settings.maxViewDelay().toNanos());
       LongSupplier firstRound = adapters.firstRound();
       engine =
           factory.createEngine(

@@ -26,8 +26,7 @@ import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreScheduler;
 import io.orgledger.internal.store.StoreScheduler.Priority;
-import io.orgledger.internal.transfer.Owner;
-import io.orgledger.internal.transfer.ReplicaContext;
+import io.orgledger.internal.transfer.KeyMover;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +55,8 @@ public final class LogEngine implements Engine {
   /** Bounds each step that follows the handoffs of a drain. */
   private static final long DRAIN_STEP_NANOS = MILLISECONDS.toNanos(1000);
 
+  private static final long IDLE_NANOS = MILLISECONDS.toNanos(100);
+
   private enum State {
     RUNNING,
     DRAINING,
@@ -69,7 +70,9 @@ public final class LogEngine implements Engine {
   private final PagedStateStore stateStore;
   private final RoundHistory history;
   private final KeyTable.Factory keyTables;
-  private final ReplicaContext context;
+  private final KeyMover.Factory movers;
+  private final StoreScheduler stores;
+  private final Metrics metrics;
   private final List<Runnable> stopCallbacks = new ArrayList<>();
   private @Nullable Listener listener;
   private @Nullable OpenLog current;
@@ -77,11 +80,12 @@ public final class LogEngine implements Engine {
   private State state = State.RUNNING;
   private LongSupplier firstRound = () -> 0;
   private double memoryScale = 1;
+  private long drainDeadlineNanos;
   private boolean serving;
   private boolean hasServed;
   private boolean leaving;
 
-  private record OpenLog(LogWriter writer, KeyTable keys, Owner owner) {}
+  private record OpenLog(LogWriter writer, KeyTable keys, KeyMover mover) {}
 
   /** Creates the engine; {@code membership} uses the store directly, so a seal never waits. */
   public LogEngine(
@@ -94,7 +98,8 @@ public final class LogEngine implements Engine {
     this.scheduler = scheduler;
     this.membership = membership;
     this.settings = settings;
-    StoreScheduler stores = new StoreScheduler(store, scheduler, metrics);
+    this.metrics = metrics;
+    stores = new StoreScheduler(store, scheduler, metrics);
     BooleanSupplier isRunning = () -> state != State.STOPPED;
     router = new Router(scheduler, membership, settings.ownership().maxPendingRequests(), metrics);
     stateStore =
@@ -121,8 +126,8 @@ public final class LogEngine implements Engine {
             settings.ownership(),
             () -> memoryScale,
             metrics);
-    context =
-        new ReplicaContext(
+    movers =
+        new KeyMover.Factory(
             scheduler,
             stores,
             membership,
@@ -158,12 +163,19 @@ public final class LogEngine implements Engine {
   public void handOffKeys(long timeoutNanos, Runnable onDone) {
     if (state == State.RUNNING) {
       state = State.DRAINING;
+      drainDeadlineNanos = scheduler.getNanos() + timeoutNanos;
       membership.startDrain();
       if (current != null) {
-        current.owner().startDrain();
+        current.mover().startDrain(timeoutNanos);
       }
     }
-    waitUntil(() -> current == null || current.owner().isDrained(), timeoutNanos, onDone);
+    waitUntil(
+        () -> current == null || current.mover().isDrained(),
+        timeoutNanos,
+        () -> {
+          membership.finishDrain();
+          onDone.run();
+        });
   }
 
   @Override
@@ -174,7 +186,10 @@ public final class LogEngine implements Engine {
     }
     stopCallbacks.add(onDrained);
     if (stopCallbacks.size() == 1) {
-      handOffKeys(timeoutNanos, this::closeRouter);
+      // Peers and clients send requests here first until they learn that the keys have left.
+      handOffKeys(
+          timeoutNanos,
+          () -> waitUntil(() -> router.isIdleFor(IDLE_NANOS), DRAIN_STEP_NANOS, this::closeRouter));
     }
   }
 
@@ -241,8 +256,8 @@ public final class LogEngine implements Engine {
     if (current != null) {
       LOGGER.warn(
           "log {} is sealed: this replica is fenced, and discards its keys and unsaved writes",
-          ObjectNames.formatLogId(current.owner().getLogId()));
-      context.metrics().getCounter("fences_total").increment();
+          ObjectNames.formatLogId(current.mover().getLogId()));
+      metrics.getCounter("fences_total").increment();
       closeLog();
       membership.reportFenced();
       router.setLocalKeys(null);
@@ -257,7 +272,10 @@ public final class LogEngine implements Engine {
 
   @Override
   public boolean isReady() {
-    return serving && state == State.RUNNING && membership.getConnectivity() == Connectivity.NORMAL;
+    return serving
+        && hasServed
+        && state == State.RUNNING
+        && membership.getConnectivity() == Connectivity.NORMAL;
   }
 
   @Override
@@ -283,31 +301,35 @@ public final class LogEngine implements Engine {
       }
       closeLog();
       LogWriter writer =
-          new LogWriter(
-              self.logId(), scheduler, context.stores(), settings.log(), context.metrics(), this);
+          new LogWriter(self.logId(), scheduler, stores, settings.log(), metrics, this);
       writer.setReachability(reachability);
       KeyTable keys = keyTables.createTable(writer, self.name(), membership::getView);
-      Owner owner = new Owner(context, self, writer, keys);
-      current = new OpenLog(writer, keys, owner);
+      KeyMover mover = movers.createMover(self, writer, keys);
+      current = new OpenLog(writer, keys, mover);
       writer.commitRoot(
           () -> {
             onOpen.run();
-            if (current != null && current.owner() == owner) {
-              startServing(owner);
+            if (current != null && current.mover() == mover) {
+              startServing(mover);
             }
           });
     }
 
-    private void startServing(Owner owner) {
+    private void startServing(KeyMover mover) {
       serving = true;
       if (state == State.DRAINING) {
-        owner.startDrain();
+        mover.startDrain(drainDeadlineNanos - scheduler.getNanos());
       }
-      owner.start();
-      router.setLocalKeys(owner);
+      mover.start();
+      router.setLocalKeys(mover);
+    }
+
+    @Override
+    public void onViewLoaded() {
       if (!hasServed) {
         hasServed = true;
-        requireNonNull(listener).onReady();
+        // The log starts serving after membership has been told that it is open.
+        scheduler.execute(requireNonNull(listener)::onReady);
       }
     }
 
@@ -331,7 +353,7 @@ public final class LogEngine implements Engine {
 
     @Override
     public long getStoreResponseCount() {
-      return context.stores().getResponseCount();
+      return stores.getResponseCount();
     }
 
     @Override
@@ -350,11 +372,11 @@ public final class LogEngine implements Engine {
     @Override
     public void onViewChanged(View view) {
       if (current != null) {
-        Member self = membership.getView().findMember(current.owner().getLogId());
+        Member self = membership.getView().findMember(current.mover().getLogId());
         if (self != null && !self.isLive()) {
           handleFence();
         } else if (serving) {
-          current.owner().onViewChanged();
+          current.mover().onViewChanged();
         }
       }
       router.onViewChanged();

@@ -2,18 +2,13 @@ package io.orgledger.internal.head;
 
 import io.orgledger.internal.log.LogImage;
 import io.orgledger.internal.log.LogReader;
-import io.orgledger.internal.log.RecordQuery;
-import io.orgledger.internal.log.RecordReads;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.Offer;
-import io.orgledger.internal.proto.RecordLocations;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.StateStore;
 import io.orgledger.internal.store.CorruptObjectException;
-import io.orgledger.internal.store.StoreClient;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,28 +86,6 @@ public final class EndedRound {
     return offer.getHasRecords() && stored.matchesOffer(offer)
         ? new EndedRound(stored, offer.getDeltasList(), sealed ? Cause.SEALED : Cause.RELEASED)
         : null;
-  }
-
-  /**
-   * Reads the records at {@code locations}, which a recoverer sends only after it has read the seal
-   * of the log of {@code stored}. Runs {@code onFailure} if a run is absent or damaged.
-   */
-  public static void readLocations(
-      StoredHead stored,
-      RecordLocations locations,
-      StoreClient store,
-      Consumer<EndedRound> onEnded,
-      Runnable onFailure) {
-    RecordQuery query = stored.getRecordQuery();
-    RecordReads reads = new RecordReads(stored.head().getLogId(), store);
-    reads.addQuery(query, locations);
-    reads.start(
-        deltasByKey ->
-            onEnded.accept(
-                new EndedRound(
-                    stored, deltasByKey.getOrDefault(query.key(), List.of()), Cause.SEALED)),
-        runName -> onFailure.run(),
-        reason -> onFailure.run());
   }
 
   public Cause getCause() {

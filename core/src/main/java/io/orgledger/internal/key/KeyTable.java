@@ -45,6 +45,7 @@ public final class KeyTable {
   private final LogWriter log;
   private final Router router;
   private final RoundHistory history;
+  private final StateStore stateStore;
   private final HeldKeyIndex keys;
   private final StateEvictor evictor;
   private final Checkpointer checkpointer;
@@ -98,6 +99,7 @@ public final class KeyTable {
     scheduler = factory.scheduler;
     router = factory.router;
     history = factory.history;
+    stateStore = factory.stateStore;
     OperationRunner runner = factory.runner;
     OwnershipSettings settings = factory.settings;
     Metrics metrics = factory.metrics;
@@ -115,7 +117,7 @@ public final class KeyTable {
     eraser = new Eraser(lifetime, checkpointer, purger, metrics);
     var committer = new OutcomeCommitter(scheduler, log, router, this::onWrite);
     var loader =
-        new StateLoader(scheduler, log, headReads, factory.stateStore, router, evictor, corruption);
+        new StateLoader(scheduler, log, headReads, stateStore, router, evictor, corruption);
     timers =
         new TimerQueue(
             scheduler, lifetime, runner, committer, loader, checkpointer, corruption, metrics);
@@ -208,8 +210,8 @@ public final class KeyTable {
   }
 
   /** Answers a read of a key that has no head. */
-  public Response readAbsentKey(Request request, KeyState emptyState) {
-    return executor.readAbsentKey(request, emptyState);
+  public Response readAbsentKey(Request request) {
+    return executor.readAbsentKey(request, stateStore.openEmptyState(request.getKey()));
   }
 
   public void prefetchStates(List<Call> calls) {

@@ -2,7 +2,6 @@ package io.orgledger.internal.key;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
  * Limits and rates of one replica's keys.
@@ -12,11 +11,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param maxLogBytes size of all logged writes above which the largest keys are checkpointed
  * @param maxMemoryBytes heap of all keys' states above which the least recently used are unloaded
  * @param maxPendingRequests number of unanswered requests above which new ones are refused
- * @param settleNanos time without a join after which keys move in the background
- * @param recoveryKeysPerSecond rate at which a recoverer offers the keys that are not due soon
  * @param maxOfferBytes size of records above which a successor reads them from the store
- * @param maxDirectlyReadLogs number of sealed logs above which a successor asks their recoverers
- *     for byte ranges, and reads no indexes
+ * @param maxDirectlyReadLogs number of sealed logs above which a successor waits for their
+ *     recoverers to send the records
  * @param maxHeldKeys number of held keys at which keys that have never had a holder are refused
  * @param scanPauseNanosPerKey pause between two scans for due checkpoints and excess memory, for
  *     each held key
@@ -27,8 +24,6 @@ public record OwnershipSettings(
     long maxLogBytes,
     long maxMemoryBytes,
     int maxPendingRequests,
-    long settleNanos,
-    int recoveryKeysPerSecond,
     int maxOfferBytes,
     int maxDirectlyReadLogs,
     int maxHeldKeys,
@@ -45,8 +40,6 @@ public record OwnershipSettings(
         Math.min(heapBytes / 8, 128 << 20),
         heapBytes / 3,
         (int) Math.min(heapBytes >> 14, 200_000),
-        SECONDS.toNanos(1),
-        500,
         4 << 20,
         8,
         (int) Math.min(heapBytes >> 12, Integer.MAX_VALUE),
@@ -60,8 +53,6 @@ public record OwnershipSettings(
         maxLogBytes,
         maxMemoryBytes,
         maxPendingRequests,
-        settleNanos,
-        recoveryKeysPerSecond,
         maxOfferBytes,
         maxDirectlyReadLogs,
         maxHeldKeys,
@@ -75,8 +66,6 @@ public record OwnershipSettings(
         maxLogBytes,
         maxMemoryBytes,
         maxPendingRequests,
-        settleNanos,
-        recoveryKeysPerSecond,
         maxOfferBytes,
         maxDirectlyReadLogs,
         maxHeldKeys,

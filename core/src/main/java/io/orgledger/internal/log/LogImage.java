@@ -39,9 +39,17 @@ public final class LogImage {
   private final List<RunDirectory> runs;
   private final Map<String, List<RecordFragment>> rootFragments = new HashMap<>();
 
-  /** The highest round of a key that the log has a record of. */
+  /**
+   * The highest round of a key that the log has a record of, and the size of the key's records in
+   * runs.
+   */
   public record KeyListing(
-      String key, long round, Listing listing, long lastVersion, long nextDueMillis) {}
+      String key,
+      long round,
+      Listing listing,
+      long lastVersion,
+      long nextDueMillis,
+      long runBytes) {}
 
   LogImage(Root root, String etag, List<RunDirectory> runs) throws CorruptObjectException {
     this.root = root;
@@ -96,12 +104,18 @@ public final class LogImage {
   }
 
   public @Nullable KeyListing findListing(String key) {
-    return getFragments(key).stream()
+    List<RecordFragment> fragments = getFragments(key);
+    return fragments.stream()
         .max(PROGRESS_ORDER)
         .map(
             last ->
                 new KeyListing(
-                    key, last.round(), last.listing(), last.lastVersion(), last.nextDueMillis()))
+                    key,
+                    last.round(),
+                    last.listing(),
+                    last.lastVersion(),
+                    last.nextDueMillis(),
+                    fragments.stream().mapToLong(RecordFragment::length).sum()))
         .orElse(null);
   }
 

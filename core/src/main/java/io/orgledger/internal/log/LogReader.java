@@ -59,8 +59,8 @@ public final class LogReader {
     return refreshing;
   }
 
-  boolean hasSealedImage() {
-    return image != null && !image.isOpen();
+  boolean hasImage() {
+    return image != null;
   }
 
   /** Reads the log as of a time after this call; {@code queries} has each key at most once. */

@@ -30,9 +30,9 @@ public final class LogReaderCache {
     return reader;
   }
 
-  public boolean hasSealedImage(long logId) {
+  public boolean hasImage(long logId) {
     LogReader reader = readers.get(logId);
-    return reader != null && reader.hasSealedImage();
+    return reader != null && reader.hasImage();
   }
 
   public long countLoadingLogs() {

@@ -42,6 +42,7 @@ final class Gossip {
   private long lastChangeTick = NEVER;
   private long lastMatchTick = NEVER;
   private long lastSyncTick = NEVER;
+  private boolean hasStatesOfFleet;
 
   Gossip(
       Scheduler scheduler,
@@ -67,6 +68,12 @@ final class Gossip {
     lastChangeTick = NEVER;
     lastSyncTick = NEVER;
     lastMatchTick = NEVER;
+    hasStatesOfFleet = false;
+  }
+
+  /** Returns whether a peer past its standby has shown its table since {@link #announceSelf}. */
+  boolean hasStatesOfFleet() {
+    return hasStatesOfFleet;
   }
 
   void flushChanges() {
@@ -96,6 +103,7 @@ final class Gossip {
     }
     if (digest == table.getDigest()) {
       lastMatchTick = clock.getTick();
+      hasStatesOfFleet |= peer.state() != Member.State.STANDBY;
     } else if (clock.getTicksSince(lastSyncTick) >= MIN_SYNC_INTERVAL_TICKS
         && (clock.getTicksSince(lastChangeTick) >= QUIET_TICKS
             || clock.getTicksSince(lastMatchTick) >= MAX_MISMATCH_TICKS)) {
@@ -106,15 +114,20 @@ final class Gossip {
   }
 
   void onUpdates(Member sender, MemberUpdates updates) {
+    boolean isFirstTable =
+        updates.getKind() == MemberUpdates.Kind.SYNC_RESPONSE && !hasStatesOfFleet;
     List<Member> facts = new ArrayList<>(updates.getMembersCount());
     for (MemberRecord record : updates.getMembersList()) {
       Member fact = MemberCodec.fromRecord(record);
       facts.add(fact);
-      table.merge(fact, MemberTable.Source.PEER);
+      table.merge(fact, isFirstTable ? MemberTable.Source.FIRST_TABLE : MemberTable.Source.PEER);
       if (updates.getKind() == MemberUpdates.Kind.GOSSIP
           && unannouncedLogIds.contains(fact.logId())) {
         spreadChange(fact);
       }
+    }
+    if (updates.getKind() != MemberUpdates.Kind.GOSSIP) {
+      hasStatesOfFleet |= sender.state() != Member.State.STANDBY;
     }
     if (updates.getKind() == MemberUpdates.Kind.SYNC_REQUEST) {
       answerSyncRequest(sender, facts);
@@ -136,16 +149,17 @@ final class Gossip {
         missing.add(known);
       }
     }
-    if (!missing.isEmpty()) {
-      sendUpdates(sender, buildUpdates(MemberUpdates.Kind.SYNC_RESPONSE, missing));
-    }
+    sendUpdates(sender, buildUpdates(MemberUpdates.Kind.SYNC_RESPONSE, missing));
   }
 
   private void onMemberChanged(Member member, MemberTable.Source source) {
     lastChangeTick = clock.getTick();
-    if (source != MemberTable.Source.LISTING) {
+    if (source == MemberTable.Source.FIRST_TABLE) {
+      // The fleet has these states already.
+      unannouncedLogIds.remove(member.logId());
+    } else if (source != MemberTable.Source.LISTING) {
       spreadChange(member);
-    } else if (member.state() == Member.State.JOINED) {
+    } else if (member.state() == Member.State.STANDBY) {
       unannouncedLogIds.add(member.logId());
     }
   }

@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>{@code Joining} to {@code Serving}: the host has opened the log.
- *   <li>{@code Serving} to {@code SelfSealing}: it loses a partition or withdraws, or peers cannot
- *       read its root.
+ *   <li>{@code Serving} to {@code SelfSealing}: it loses a partition, or peers cannot read its
+ *       root.
  *   <li>{@code Joining}, {@code Serving} or {@code SelfSealing} to {@code Fenced}: the log is
  *       sealed.
  *   <li>{@code Fenced} to {@code Joining}: the {@link RejoinGate} opens, unless draining.
@@ -40,7 +40,7 @@ public final class GossipMembership implements Membership {
   private static final Logger LOGGER = LoggerFactory.getLogger(GossipMembership.class);
 
   private static final Backoff REJOIN_TICKS = new Backoff(2, 32);
-  private static final int MAX_RECOVERY_WAIT_TICKS = 200;
+
   private static final int BACKOFF_RESET_TICKS = 300;
 
   private sealed interface Phase {}
@@ -49,7 +49,8 @@ public final class GossipMembership implements Membership {
 
   private record Joining(long logId) implements Phase {}
 
-  private record Serving(StoreHealth health, FailureDetector detector, PartitionRule partitionRule)
+  private record Serving(
+      StoreHealth health, FailureDetector detector, PartitionRule partitionRule, Standby standby)
       implements Phase {}
 
   private record SelfSealing(LogSealer.Reason reason, long winnerLogId) implements Phase {}
@@ -81,6 +82,7 @@ public final class GossipMembership implements Membership {
   private Phase phase = new Inactive();
   private Connectivity connectivity = Connectivity.NORMAL;
   private boolean hasOpenedLog;
+  private boolean viewLoaded;
   private boolean draining;
 
   private int repeatedFenceCount;
@@ -214,9 +216,16 @@ public final class GossipMembership implements Membership {
   }
 
   @Override
-  public void withdraw() {
-    if (phase instanceof Serving && !draining) {
-      sealOwnLog(LogSealer.Reason.WITHDRAWN, 0);
+  public void finishJoin() {
+    if (localMember.getMember().state() == Member.State.JOINING) {
+      recordState(localMember.getMember().logId(), Member.State.JOINED);
+    }
+  }
+
+  @Override
+  public void finishDrain() {
+    if (draining && localMember.getMember().isLive()) {
+      recordState(localMember.getMember().logId(), Member.State.LEAVING);
     }
   }
 
@@ -329,7 +338,9 @@ public final class GossipMembership implements Membership {
             health,
             detector,
             new PartitionRule(
-                clock, localMember, table, overlay, links, getHost(), detector, localHealth)));
+                clock, localMember, table, overlay, links, getHost(), detector, localHealth),
+            new Standby(clock, localMember, table, gossip, links, settings.standbyNanos())));
+    viewLoaded = false;
     hasOpenedLog = true;
     LOGGER.info(
         "replica {} joined: log={} generation={} liveMemberCount={}",
@@ -345,6 +356,23 @@ public final class GossipMembership implements Membership {
           notifyViewChange();
           receiver.onLogOpened(logId);
         });
+    advanceOwnState();
+  }
+
+  private void advanceOwnState() {
+    if (!(phase instanceof Serving serving)) {
+      return;
+    }
+    Member self = localMember.getMember();
+    Member.State next =
+        self.state().compareTo(Member.State.JOINED) < 0 ? serving.standby().findNextState() : null;
+    if (next != null) {
+      recordState(self.logId(), next);
+    }
+    if (!viewLoaded && serving.standby().knowsStates()) {
+      viewLoaded = true;
+      getHost().onViewLoaded();
+    }
   }
 
   private void runTick() {
@@ -363,6 +391,10 @@ public final class GossipMembership implements Membership {
         sealOwnLog(LogSealer.Reason.PARTITION, winner.logId);
       } else {
         serving.health().endTick();
+        if (localMember.getMember().state() == Member.State.STANDBY && viewLoaded) {
+          serving.standby().connectToMembers();
+        }
+        advanceOwnState();
       }
     } else if (phase instanceof Fenced fenced && fenced.gate().pollReadiness()) {
       join();
@@ -404,7 +436,9 @@ public final class GossipMembership implements Membership {
       return;
     }
     if (self.isLive()) {
-      if (self.state() == Member.State.DRAINING && !draining && !(phase instanceof SelfSealing)) {
+      if (self.state().compareTo(Member.State.JOINED) > 0
+          && !draining
+          && !(phase instanceof SelfSealing)) {
         sealOwnLog(LogSealer.Reason.UNREADABLE_ROOT, 0);
       }
       return;
@@ -415,10 +449,6 @@ public final class GossipMembership implements Membership {
     lastFenceTick = clock.getTick();
     long winnerLogId = phase instanceof SelfSealing sealing ? sealing.winnerLogId() : 0;
     long delayTicks = REJOIN_TICKS.sampleDelay(repeatedFenceCount, scheduler.getRandom()) + 1;
-    // A large fleet recovers the keys in parallel and hands them back at a pace. A replica that was
-    // sealed for being slow and rejoined at once would have to take them all on demand.
-    delayTicks =
-        Math.max(delayTicks, Math.min(MAX_RECOVERY_WAIT_TICKS, table.getRing().size() / 2));
     setPhase(
         draining
             ? new Inactive()
@@ -427,7 +457,6 @@ public final class GossipMembership implements Membership {
                     scheduler,
                     clock,
                     table,
-                    publisher,
                     overlay,
                     links,
                     sealer,
@@ -483,6 +512,9 @@ public final class GossipMembership implements Membership {
 
   private void notifyViewChange() {
     if (hasOpenedLog) {
+      if (!viewLoaded) {
+        advanceOwnState();
+      }
       getHost().onViewChanged(publisher.getView());
     }
   }

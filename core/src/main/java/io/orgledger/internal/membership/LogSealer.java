@@ -39,8 +39,7 @@ final class LogSealer {
     STORE_UNREACHABLE("store_unreachable"),
     /** This replica is on the losing side of a peer partition. */
     PARTITION("partition"),
-    /** This replica has just joined, and cannot keep up with a mass recovery. */
-    WITHDRAWN("withdrawn"),
+
     /** A later generation has the log's replica name. */
     SUPERSEDED("superseded"),
     /** Another replica could not decode this replica's root, and took it out of placement. */
@@ -167,7 +166,7 @@ final class LogSealer {
       LOGGER.error(
           "cannot seal log {}; its keys are unavailable: {}", formatLogId(logId), e.getMessage());
       // Keys in other logs must not be placed on a member that can never be sealed.
-      table.advanceState(logId, Member.State.DRAINING);
+      table.advanceState(logId, Member.State.LEAVING);
       return new Unreadable();
     }
     if (root.getState() == LogState.LOG_STATE_OPEN) {

@@ -6,11 +6,9 @@ import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.MemberRecord;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
-import java.util.List;
 
 /** The encodings of a member: a protobuf record, and the name of its member object. */
 public final class MemberCodec {
-  private static final List<Member.State> STATES = List.of(Member.State.values());
 
   private MemberCodec() {}
 
@@ -20,11 +18,11 @@ public final class MemberCodec {
         .setName(member.name())
         .setGeneration(member.generation())
         .setAddress(member.address())
-        .setStateValue(STATES.indexOf(member.state()))
+        .setState(MemberRecord.State.valueOf(member.state().name()))
         .build();
   }
 
-  /** An unknown state becomes JOINED, which advances no member that a table already has. */
+  /** An unknown state becomes STANDBY, which advances no member that a table already has. */
   static Member fromRecord(MemberRecord record) {
     boolean isKnownState = record.getState() != MemberRecord.State.UNRECOGNIZED;
     return new Member(
@@ -32,7 +30,7 @@ public final class MemberCodec {
         record.getName(),
         record.getGeneration(),
         record.getAddress(),
-        isKnownState ? STATES.get(record.getStateValue()) : Member.State.JOINED);
+        isKnownState ? Member.State.valueOf(record.getState().name()) : Member.State.STANDBY);
   }
 
   /** Returns a name that holds the whole identity, so that one LIST replaces a GET per member. */
@@ -47,7 +45,7 @@ public final class MemberCodec {
     return ObjectNames.MEMBER_PREFIX + ObjectNames.splitIntoSegments(fields);
   }
 
-  /** Returns the member that a member object names. The name has no state, so that is JOINED. */
+  /** Returns the member that a member object names. The name has no state, so it gets the first. */
   public static Member parseObjectName(String objectName) throws CorruptObjectException {
     String[] fields =
         ObjectNames.joinSegments(objectName.substring(ObjectNames.MEMBER_PREFIX.length()))
@@ -61,7 +59,7 @@ public final class MemberCodec {
           ObjectNames.decodeBase64(fields[2]),
           Long.parseLong(fields[1]),
           ObjectNames.decodeBase64(fields[3]),
-          Member.State.JOINED);
+          Member.State.STANDBY);
     } catch (IllegalArgumentException e) {
       throw new CorruptObjectException(objectName, "malformed name: " + e.getMessage());
     }

@@ -84,7 +84,7 @@ final class MemberDirectory {
   private void swapGeneration(
       long logId, long generation, @Nullable String etag, Consumer<Member> callback) {
     Member member =
-        new Member(logId, settings.name(), generation, settings.address(), Member.State.JOINED);
+        new Member(logId, settings.name(), generation, settings.address(), Member.State.STANDBY);
     storeClient.compareAndSwap(
         ObjectNames.getGenerationName(settings.name()),
         ObjectFormat.GENERATION.encode(MemberCodec.toRecord(member)),
@@ -192,8 +192,8 @@ final class MemberDirectory {
   private void finishLookup(long logId) {
     lookupLogIds.remove(logId);
     if (table.findMember(logId) == null) {
-      // The member object is missing. As a draining member the log gets monitors, which seal it.
-      table.advanceState(logId, Member.State.DRAINING);
+      // The member object is missing. As a live member the log gets monitors, which seal it.
+      table.advanceState(logId, Member.State.LEAVING);
     }
   }
 

@@ -22,6 +22,8 @@ final class MemberTable {
     /** This replica's own action, or a root that it read. */
     LOCAL,
     PEER,
+    /** The peer's table from which a new log learns the states of the listed members. */
+    FIRST_TABLE,
     /** A member object, which proves that the log exists and says nothing about its state. */
     LISTING
   }

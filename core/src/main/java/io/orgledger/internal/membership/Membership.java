@@ -50,11 +50,14 @@ public interface Membership {
   /** Reports that this replica's own log is sealed; it rejoins with a new log unless draining. */
   void reportFenced();
 
-  /** Seals this replica's open log, unless it is draining. It rejoins as after any fence. */
-  void withdraw();
+  /** Marks this replica as JOINED if it is JOINING, once its keys have arrived. */
+  void finishJoin();
 
   /** Marks this replica as draining, at once in its own view. */
   void startDrain();
+
+  /** Marks this draining replica as LEAVING, so that requests no longer come to it first. */
+  void finishDrain();
 
   /** Seals this replica's log, announces that, stops all activity, and runs {@code onLeft}. */
   void leave(Runnable onLeft);
@@ -63,6 +66,9 @@ public interface Membership {
   interface Host {
     /** Creates the root of the log {@code self}. Calls {@link #reportFenced} if it is sealed. */
     void openLog(Member self, Runnable onOpen);
+
+    /** The view has the states of the open log's peers, or they have not answered. */
+    void onViewLoaded();
 
     /**
      * Advances the root soon, even with no writes. {@code onSaved} runs when a root put that began

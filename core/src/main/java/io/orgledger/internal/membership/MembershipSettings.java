@@ -14,6 +14,7 @@ import java.util.List;
  * @param suspicionTimeoutNanos age of an unanswered ping at which a member is suspected
  * @param sealWaitNanos time for which a suspect's root must stay unchanged before it is sealed
  * @param listIntervalNanos mean time between two listings of the member objects
+ * @param standbyNanos time for which a new log gets no keys; 0 also skips the state JOINING
  * @param maxViewDelayNanos upper bound of a random delay of second-hand facts, for tests and
  *     benchmarks of differing views; 0 for none
  */
@@ -24,8 +25,11 @@ public record MembershipSettings(
     long suspicionTimeoutNanos,
     long sealWaitNanos,
     long listIntervalNanos,
+    long standbyNanos,
     long maxViewDelayNanos,
     FleetThresholds thresholds) {
+  public static final long DEFAULT_STANDBY_NANOS = SECONDS.toNanos(4);
+
   public MembershipSettings {
     if (name.isEmpty() || address.isEmpty()) {
       throw new IllegalArgumentException(
@@ -57,11 +61,12 @@ public record MembershipSettings(
         MILLISECONDS.toNanos(300),
         MILLISECONDS.toNanos(800),
         SECONDS.toNanos(60),
+        DEFAULT_STANDBY_NANOS,
         0,
         FleetThresholds.DEFAULT);
   }
 
-  public MembershipSettings withMaxViewDelayNanos(long delayNanos) {
+  public MembershipSettings withDelays(long standbyNanos, long viewDelayNanos) {
     return new MembershipSettings(
         name,
         address,
@@ -69,7 +74,8 @@ public record MembershipSettings(
         suspicionTimeoutNanos,
         sealWaitNanos,
         listIntervalNanos,
-        delayNanos,
+        standbyNanos,
+        viewDelayNanos,
         thresholds);
   }
 }

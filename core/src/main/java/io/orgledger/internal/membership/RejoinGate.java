@@ -14,12 +14,10 @@ import java.util.List;
  */
 final class RejoinGate {
 
-  private static final int MAX_MASS_RECOVERY_TICKS = 1200;
-
   private final Scheduler scheduler;
   private final TickClock clock;
   private final MemberTable table;
-  private final ViewPublisher publisher;
+
   private final Overlay overlay;
   private final PeerLinks links;
   private final LogSealer sealer;
@@ -42,7 +40,6 @@ final class RejoinGate {
       Scheduler scheduler,
       TickClock clock,
       MemberTable table,
-      ViewPublisher publisher,
       Overlay overlay,
       PeerLinks links,
       LogSealer sealer,
@@ -53,7 +50,7 @@ final class RejoinGate {
     this.scheduler = scheduler;
     this.clock = clock;
     this.table = table;
-    this.publisher = publisher;
+
     this.overlay = overlay;
     this.links = links;
     this.sealer = sealer;
@@ -85,7 +82,7 @@ final class RejoinGate {
               && clock.getTicksSince(link.lastAckTick) <= PeerLinks.RECENT_ACK_TICKS;
     }
 
-    if (clock.getTick() < earliestTick || (reached && shouldAwaitRecovery())) {
+    if (clock.getTick() < earliestTick) {
       return false;
     }
     if (reached || othersAreDead) {
@@ -96,15 +93,6 @@ final class RejoinGate {
       directory.listMembers(() -> readBaselines(selectTargets().iterator(), new ArrayList<>()));
     }
     return false;
-  }
-
-  /**
-   * During a mass recovery the members have no capacity to hand keys back, so a replica that
-   * rejoined would take them on demand while it connects to the whole fleet.
-   */
-  private boolean shouldAwaitRecovery() {
-    return clock.getTicksSince(earliestTick) <= MAX_MASS_RECOVERY_TICKS
-        && publisher.getView().isInMassRecovery();
   }
 
   private List<Member> selectTargets() {

@@ -7,12 +7,10 @@ package io.orgledger.internal.placement;
  * @param largeFleetSize number of members above which one replica cannot answer all others at once
  * @param membersPerSealedLog a large fleet with more than one sealed log for this many joined
  *     members is in a mass recovery
- * @param membersPerJoin a large fleet with more than one recent join for this many joined members
- *     is in a cold start
  */
-public record FleetThresholds(int largeFleetSize, int membersPerSealedLog, int membersPerJoin) {
+public record FleetThresholds(int largeFleetSize, int membersPerSealedLog) {
   public static final int LARGE_FLEET_SIZE = 64;
-  public static final FleetThresholds DEFAULT = new FleetThresholds(LARGE_FLEET_SIZE, 16, 8);
+  public static final FleetThresholds DEFAULT = new FleetThresholds(LARGE_FLEET_SIZE, 16);
 
   public boolean isLargeFleet(int memberCount) {
     return memberCount > largeFleetSize;

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable set of members, as one replica or client knows them. */
@@ -20,6 +21,7 @@ public final class View {
   private final List<Member> members;
   private final Map<Long, Member> membersByLogId = new HashMap<>();
   private final Placement placement;
+  private final Placement routes;
   private final FleetThresholds thresholds;
   private final long sealedCount;
   private final long fingerprint;
@@ -32,11 +34,43 @@ public final class View {
     this.thresholds = thresholds;
     this.members = members.stream().sorted(MEMBER_ORDER).toList();
     members.forEach(member -> membersByLogId.put(member.logId(), member));
+    Placement targets = placeOn(Member.State.JOINING, Member.State.JOINED);
     placement =
-        new Placement(this.members.stream().filter(m -> m.state() == Member.State.JOINED).toList());
+        targets.getMembers().isEmpty()
+            ? placeOn(Member.State.STANDBY, Member.State.STANDBY)
+            : targets;
+    Placement holders = placeOn(Member.State.JOINED, Member.State.DRAINING);
+    routes =
+        holders.getMembers().isEmpty() || holders.getMembers().equals(placement.getMembers())
+            ? placement
+            : holders;
     sealedCount = members.stream().filter(m -> m.state() == Member.State.SEALED).count();
-    fingerprint =
-        getCandidates().stream().mapToLong(Member::logId).sum() + (isInMassRecovery() ? 1 : 0);
+    fingerprint = sumLogIds(placement) + 31 * sumLogIds(routes) + (isInMassRecovery() ? 1 : 0);
+  }
+
+  private Placement placeOn(Member.State first, Member.State second) {
+    return new Placement(
+        members.stream()
+            .filter(member -> member.state() == first || member.state() == second)
+            .toList());
+  }
+
+  private static long sumLogIds(Placement placement) {
+    return placement.getMembers().stream().mapToLong(Member::logId).sum();
+  }
+
+  /** Returns the member that a key moves to, and that takes it over if it has no holder. */
+  public @Nullable Member findTarget(long keyHash) {
+    return placement.findPreferredOwner(keyHash);
+  }
+
+  /**
+   * Returns the member that gets a request's first attempt: the winner among those that hold their
+   * keys. It forwards the request to the target if the key has moved, so a joiner sees only
+   * requests for the keys that it holds.
+   */
+  public @Nullable Member findRoute(long keyHash) {
+    return routes.findPreferredOwner(keyHash);
   }
 
   public FleetThresholds getThresholds() {
@@ -44,8 +78,8 @@ public final class View {
   }
 
   /**
-   * Returns a value that is equal for two views with the same joined members, unless only one of
-   * them is in a mass recovery.
+   * Returns a value that is equal for two views with the same targets and routes, unless only one
+   * of them is in a mass recovery.
    */
   public long getFingerprint() {
     return fingerprint;
@@ -56,12 +90,15 @@ public final class View {
     return members;
   }
 
-  /** Returns the joined members, which are the ones that keys are placed on. */
+  /**
+   * Returns the members that keys are placed on: the joining and joined ones or, without any, the
+   * standbys.
+   */
   public List<Member> getCandidates() {
     return placement.getMembers();
   }
 
-  /** Returns the placement on the joined members. */
+  /** Returns the placement on {@link #getCandidates}. */
   public Placement getPlacement() {
     return placement;
   }
@@ -70,7 +107,7 @@ public final class View {
     return FleetThresholds.DEFAULT.isLargeFleet(memberCount);
   }
 
-  /** Returns whether the joined members are a large fleet. */
+  /** Returns whether the candidates are a large fleet. */
   public boolean isLarge() {
     return thresholds.isLargeFleet(getCandidates().size());
   }
@@ -95,14 +132,13 @@ public final class View {
    * {@code earlier} still does.
    */
   public Placement selectContenders(View earlier, long logId) {
-    Member member = findMember(logId);
-    if (member == null || member.state() != Member.State.JOINED || !earlier.hasMember(member)) {
+    Map<Long, String> earlierNames = new HashMap<>();
+    earlier.getCandidates().forEach(member -> earlierNames.put(member.logId(), member.name()));
+    Predicate<Member> isNew = member -> !member.name().equals(earlierNames.get(member.logId()));
+    if (getCandidates().stream()
+        .noneMatch(member -> member.logId() == logId && !isNew.test(member))) {
       return placement;
     }
-    return placement.selectMembers(other -> other.logId() == logId || !earlier.hasMember(other));
-  }
-
-  private boolean hasMember(Member member) {
-    return member.equals(findMember(member.logId()));
+    return placement.selectMembers(isNew.or(member -> member.logId() == logId));
   }
 }

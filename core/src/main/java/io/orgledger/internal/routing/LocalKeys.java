@@ -1,10 +1,8 @@
 package io.orgledger.internal.routing;
 
-import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.PrefetchHint;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** What the router needs from the keys of this replica's open log. */
 public interface LocalKeys {
@@ -30,7 +28,4 @@ public interface LocalKeys {
    * Notes that {@code logId} refused a call; returns whether a takeover now looks for the holder.
    */
   boolean onHolderRefusal(String key, long logId);
-
-  /** Returns the likely holder if {@code preferred} has just joined, and otherwise null. */
-  @Nullable Member findPreviousOwner(long keyHash, Member preferred);
 }

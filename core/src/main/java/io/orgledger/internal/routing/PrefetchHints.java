@@ -3,22 +3,19 @@ package io.orgledger.internal.routing;
 import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.Placement;
-import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.routing.Call.Location;
 import java.util.HashSet;
 import java.util.Set;
 
 /** Tells successors which keys have calls waiting at a suspect, so that they read ahead. */
-public final class PrefetchHints {
+final class PrefetchHints {
   /**
    * More pending calls indicate overload, where most suspicions are false and their reads halve the
    * goodput (journal/throughput.md). Below the backlog that the HTTP server of a 512 MB heap
    * admits.
    */
   private static final int MAX_PENDING_CALL_COUNT = 3000;
-
-  private static final int LARGE_FLEET_MAX_LOG_COUNT = 4;
 
   private final Membership membership;
   private final PendingCalls pending;
@@ -30,19 +27,9 @@ public final class PrefetchHints {
     this.outbox = outbox;
   }
 
-  /**
-   * In a large fleet hundreds of successors read each suspect's indexes, for a few keys each. Many
-   * suspects there indicate overload, which those reads would prolong.
-   */
-  public static boolean isWithinPrefetchLimit(View view, int suspectCount) {
-    return !view.isLarge()
-        || (!view.isInMassRecovery() && suspectCount <= LARGE_FLEET_MAX_LOG_COUNT);
-  }
-
   /** Sends one hint for each call that waits at a suspect among {@code unresponsiveLogIds}. */
   void sendHints(Set<Long> unresponsiveLogIds) {
-    if (pending.getCount() > MAX_PENDING_CALL_COUNT
-        || !isWithinPrefetchLimit(membership.getView(), unresponsiveLogIds.size())) {
+    if (pending.getCount() > MAX_PENDING_CALL_COUNT) {
       return;
     }
     Set<Long> suspectLogIds = new HashSet<>(unresponsiveLogIds);

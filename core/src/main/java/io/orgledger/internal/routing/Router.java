@@ -9,6 +9,7 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.membership.Connectivity;
 import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.Answer;
 import io.orgledger.internal.proto.Forward;
 import io.orgledger.internal.proto.OwnershipMessage;
@@ -58,6 +59,7 @@ public final class Router {
 
   private boolean accepting = true;
   private boolean hasAdmittedCall;
+  private long lastAdmissionNanos;
 
   public Router(Scheduler scheduler, Membership membership, int maxPendingCount, Metrics metrics) {
     this.scheduler = scheduler;
@@ -152,6 +154,11 @@ public final class Router {
     return hasAdmittedCall;
   }
 
+  /** Returns whether no call has arrived for {@code durationNanos}. */
+  public boolean isIdleFor(long durationNanos) {
+    return !hasAdmittedCall || scheduler.getNanos() - lastAdmissionNanos >= durationNanos;
+  }
+
   /** Refuses all later calls; peers try another replica. */
   public void stopAccepting() {
     accepting = false;
@@ -182,6 +189,7 @@ public final class Router {
       responder.sendAnswer(call, Refusals.OVERLOADED, false);
     } else {
       hasAdmittedCall = true;
+      lastAdmissionNanos = scheduler.getEventNanos();
       sweeper.watchDeadline(call);
       arrivedCalls.add(call);
       if (arrivedCalls.size() == Prefetcher.GROUP_SIZE) {
@@ -216,17 +224,14 @@ public final class Router {
     if (current != null && current.acceptIfHolding(call)) {
       return;
     }
-    Member preferred = membership.getView().getPlacement().findPreferredOwner(call.keyHash);
-    Member previousOwner =
-        current != null && preferred != null && call.attempt == 0 && call.hopCount == 0
-            ? current.findPreviousOwner(call.keyHash, preferred)
-            : null;
+    View view = membership.getView();
+    // A retry skips the route, which may be the member that did not answer.
+    Member route = call.attempt == 0 && call.hopCount == 0 ? view.findRoute(call.keyHash) : null;
+    boolean usesRoute = route != null && (current == null || route.logId() != current.getLogId());
+    Member preferred = usesRoute ? route : view.findTarget(call.keyHash);
     if (call.toHolder) {
       postponeCall(call);
-    } else if (current != null
-        && previousOwner != null
-        && previousOwner.logId() != current.getLogId()) {
-      forwardCall(call, previousOwner.logId(), false);
+
     } else if (current != null
         && !current.isDraining()
         && (preferred == null

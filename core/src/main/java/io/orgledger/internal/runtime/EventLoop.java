@@ -20,6 +20,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The protocol thread of one replica, reader or client, and the threads that do its I/O.
@@ -42,6 +43,10 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
   private final ContextInternal networkContext;
   private final Consumer<Throwable> onFatalError;
   private final RandomGenerator random;
+
+  /** Created by the first move of a key, since its classes would lengthen the start. */
+  private @Nullable CpuLoadSampler cpuLoad;
+
   private final Runnable runQueuedTasks = this::runQueuedTasks;
   private final Object queueLock = new Object();
 
@@ -125,6 +130,14 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
   }
 
   /** Uses the store thread if there is one, since it is the least busy. */
+  @Override
+  public double sampleCpuLoad() {
+    if (cpuLoad == null) {
+      cpuLoad = new CpuLoadSampler();
+    }
+    return cpuLoad.sampleLoad();
+  }
+
   @Override
   public <T> void computeAsync(Supplier<T> computation, Consumer<T> callback) {
     if (storeContext.nettyEventLoop().inEventLoop()) {

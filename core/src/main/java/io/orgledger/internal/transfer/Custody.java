@@ -3,9 +3,13 @@ package io.orgledger.internal.transfer;
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.key.HeldKey;
 import io.orgledger.internal.log.ListedKey;
+import io.orgledger.internal.log.LogWriter;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.Offer;
+import io.orgledger.internal.routing.PeerOutbox;
 import io.orgledger.internal.state.KeyState;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -18,7 +22,12 @@ import org.jspecify.annotations.Nullable;
 final class Custody {
   private static final long OFFER_INTERVAL_NANOS = SECONDS.toNanos(1);
 
-  private final Owner owner;
+  private final Scheduler scheduler;
+  private final LocalPlacement placement;
+  private final LogWriter log;
+  private final PeerOutbox outbox;
+  private final int maxOfferBytes;
+
   private final Map<String, Entry> entries = new LinkedHashMap<>();
 
   private static final class Entry {
@@ -31,8 +40,17 @@ final class Custody {
     }
   }
 
-  Custody(Owner owner) {
-    this.owner = owner;
+  Custody(
+      Scheduler scheduler,
+      LocalPlacement placement,
+      LogWriter log,
+      PeerOutbox outbox,
+      int maxOfferBytes) {
+    this.scheduler = scheduler;
+    this.placement = placement;
+    this.log = log;
+    this.outbox = outbox;
+    this.maxOfferBytes = maxOfferBytes;
   }
 
   int getKeyCount() {
@@ -48,13 +66,13 @@ final class Custody {
   /** Adds a round whose release is saved. */
   void addKey(ListedKey listing) {
     onAcquired(listing.getKey(), listing.getRound());
-    entries.put(listing.getKey(), new Entry(listing, owner.getNanos()));
+    entries.put(listing.getKey(), new Entry(listing, scheduler.getNanos()));
   }
 
   /** Lists and releases the round of {@code head}, which has never served. */
   void releaseRound(Head head, KeyState state, Runnable onSaved) {
-    ListedKey listing = owner.log.acquireKey(head, state);
-    owner.log.releaseKey(
+    ListedKey listing = log.acquireKey(head, state);
+    log.releaseKey(
         listing,
         () -> {
           addKey(listing);
@@ -67,8 +85,25 @@ final class Custody {
     Entry entry = entries.get(key);
     if (entry != null && round > entry.listing.getRound()) {
       entries.remove(key);
-      owner.log.dropKey(entry.listing, round);
+      log.dropKey(entry.listing, round);
     }
+  }
+
+  /** Returns the first offer of a released key. If its state is small, it has the final head. */
+  Offer createPlannedOffer(HeldKey held) {
+    Offer.Builder builder = createOffer(held.getListing()).setUrgent(true).setPlanned(true);
+    KeyState state = held.getListing().getState();
+    if (state == null) {
+      builder.setHasRecords(true);
+    } else if (state.getLogBytes() <= maxOfferBytes) {
+      builder
+          .setHead(held.getHead().createHead(state.encodeSnapshot()))
+          .setHeadEtag(held.getHead().getEtag());
+    }
+    Offer offer = builder.build();
+    return offer.getSerializedSize() <= 2L * maxOfferBytes
+        ? offer
+        : builder.clearHead().clearHeadEtag().build();
   }
 
   Offer.Builder createOffer(ListedKey listing) {
@@ -80,12 +115,12 @@ final class Custody {
     return Offer.newBuilder()
         .setKey(listing.getKey())
         .setRound(listing.getRound())
-        .setLogId(owner.getLogId())
-        .setCustodianLogId(owner.getLogId());
+        .setLogId(placement.getLogId())
+        .setCustodianLogId(placement.getLogId());
   }
 
   void runTick() {
-    long nowNanos = owner.getNanos();
+    long nowNanos = scheduler.getNanos();
     for (Entry entry : entries.values()) {
       if (nowNanos - entry.offeredNanos >= OFFER_INTERVAL_NANOS) {
         entry.offeredNanos = nowNanos;
@@ -95,16 +130,16 @@ final class Custody {
   }
 
   private void offerAgain(ListedKey listing) {
-    long successorLogId = owner.getPreferredLogId(listing.getKeyHash());
+    long successorLogId = placement.findTargetLogId(listing.getKeyHash());
     if (successorLogId == 0) {
       return;
     }
     Offer.Builder builder = createOffer(listing).setUrgent(true);
     KeyState state = listing.getState();
-    if (state == null || state.getLogBytes() <= owner.context.settings().maxOfferBytes()) {
+    if (state == null || state.getLogBytes() <= maxOfferBytes) {
       builder.setHasRecords(true).addDeltas(listing.encodeLoggedWrites());
     }
     Offer offer = builder.build();
-    owner.outbox.getMessage(successorLogId, offer.getSerializedSize()).addOffers(offer);
+    outbox.getMessage(successorLogId, offer.getSerializedSize()).addOffers(offer);
   }
 }

@@ -1,173 +1,233 @@
 package io.orgledger.internal.transfer;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Backoff;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.key.HeldKey;
+import io.orgledger.internal.key.KeyTable;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.Placement;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.proto.Proposal;
+import io.orgledger.internal.proto.WarmHint;
+import io.orgledger.internal.routing.PeerOutbox;
 import io.orgledger.internal.state.KeyState;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
- * The holder's side of a planned handoff. It proposes each key that its view places elsewhere, and
- * serves the key until that successor grants a credit. Then it commits the release and sends the
+ * The holder's side of a planned handoff. It proposes the keys that its view places elsewhere, in
+ * batches, and serves each until its successor grants it. Then it commits the release and sends the
  * state, so the successor needs one head put and no read.
  */
 final class HandoffSender {
-  private static final int MAX_PROPOSED_KEYS = 4096;
+  /** Two of 400 replicas exchange about 12 keys, which then share each of their messages. */
+  static final int MAX_BATCH_KEY_COUNT = 32;
+
+  /** The successor queues proposals, so repeating one only covers its loss and differing views. */
   private static final Backoff PROPOSAL_NANOS = new Backoff(SECONDS.toNanos(1), SECONDS.toNanos(8));
-  private static final Backoff DRAIN_PROPOSAL_NANOS =
-      new Backoff(SECONDS.toNanos(1), SECONDS.toNanos(2));
 
-  /** With N members a holder waits up to N times this long, so a joiner meets 50 a second. */
-  private static final long JOIN_SPREAD_NANOS = MILLISECONDS.toNanos(20);
+  /** The rest of a drain's timeout is for lost messages, and successors that fail. */
+  private static final double DRAIN_TIMEOUT_FRACTION = 0.6;
 
-  /** Allows the full pace of a drain while a move takes 230 ms from its proposal to its end. */
-  private static final int MAX_RUNNING_DRAIN_MOVES = 384;
-
-  private final Owner owner;
-  private final DrainSchedule<Move> drainSchedule;
+  private final Scheduler scheduler;
+  private final TransferScheduler transfers;
+  private final LocalPlacement placement;
+  private final KeyTable keys;
+  private final Custody custody;
+  private final PeerOutbox outbox;
+  private final Metrics.Counter releaseCount;
   private final Map<String, Move> moves = new LinkedHashMap<>();
+
+  /** The moves to propose. Successors take turns, so that all of them work in parallel. */
+  private final Map<Long, Set<Move>> waitingMovesBySuccessor = new LinkedHashMap<>();
+
+  private int waitingCount;
   private View previousView = View.EMPTY;
+  private long drainDeadlineNanos;
+
+  /** Identifies the one task in the scheduler that counts; 0 if there is none. */
+  private long currentTaskNumber;
+
+  private long taskCount;
 
   private static final class Move {
     final HeldKey held;
     final long successorLogId;
-    long nextProposalNanos;
-    int proposalCount;
-    boolean awaitsDrainTurn;
 
-    Move(HeldKey held, long successorLogId, long firstProposalNanos) {
+    Move(HeldKey held, long successorLogId) {
       this.held = held;
       this.successorLogId = successorLogId;
-      nextProposalNanos = firstProposalNanos;
     }
   }
 
-  HandoffSender(Owner owner) {
-    this.owner = owner;
-    drainSchedule =
-        new DrainSchedule<>(
-            owner::getNanos, owner::schedule, this::isDrainCongested, this::startDrainMove);
+  HandoffSender(
+      Scheduler scheduler,
+      TransferScheduler transfers,
+      LocalPlacement placement,
+      KeyTable keys,
+      Custody custody,
+      PeerOutbox outbox,
+      Metrics metrics) {
+    this.scheduler = scheduler;
+    this.transfers = transfers;
+    this.placement = placement;
+    this.keys = keys;
+    this.custody = custody;
+    this.outbox = outbox;
+    releaseCount = metrics.getCounter("releases_total");
   }
 
-  /** Proposes every key, at an even pace and with the priority of a drain. */
-  void startDrain() {
+  /** Proposes every key, early enough to finish within {@code timeoutNanos}. */
+  void startDrain(long timeoutNanos) {
+    drainDeadlineNanos = scheduler.getNanos() + (long) (timeoutNanos * DRAIN_TIMEOUT_FRACTION);
     moves.clear();
-    owner.getHeldKeys().forEach(this::considerKey);
-    moves.values().forEach(move -> move.awaitsDrainTurn = true);
-    drainSchedule.start(moves.values(), move -> move.successorLogId);
-  }
-
-  /**
-   * In a large fleet, moves accumulate only if this replica is saturated, and writes then wait for
-   * each of them. In a small one a single slow successor would block all others.
-   */
-  private boolean isDrainCongested(int waitingCount) {
-    int runningCount = owner.getHeldKeys().size() + owner.custody.getKeyCount() - waitingCount;
-    return owner.getView().isLarge() && runningCount > MAX_RUNNING_DRAIN_MOVES;
-  }
-
-  private void startDrainMove(Move move) {
-    move.awaitsDrainTurn = false;
-    if (moves.get(move.held.getKey()) == move) {
-      proposeMove(move, owner.getNanos());
-    }
+    waitingMovesBySuccessor.clear();
+    waitingCount = 0;
+    keys.getKeys().forEach(this::considerKey);
+    submitTask();
   }
 
   void onViewChanged() {
     // Ranking all members for every key takes milliseconds in a large fleet.
-    Placement contenders = owner.getView().selectContenders(previousView, owner.getLogId());
-    previousView = owner.getView();
-    for (HeldKey held : owner.getHeldKeys()) {
+    View view = placement.getView();
+    Placement contenders = view.selectContenders(previousView, placement.getLogId());
+    previousView = view;
+    for (HeldKey held : keys.getKeys()) {
       Member winner = contenders.findPreferredOwner(held.getListing().getKeyHash());
       if (winner == null
-          || winner.logId() != owner.getLogId()
+          || winner.logId() != placement.getLogId()
           || moves.containsKey(held.getKey())) {
         considerKey(held);
       }
     }
-    runTick();
   }
 
+  /** Brings the move of {@code held} in line with the view. */
   void considerKey(HeldKey held) {
-    long preferredLogId = owner.getPreferredLogId(held.getListing().getKeyHash());
-    if (preferredLogId == 0 || preferredLogId == owner.getLogId() || held.isReleaseRequested()) {
-      moves.remove(held.getKey());
+    long targetLogId =
+        held.isReleaseRequested() ? 0 : placement.findTargetLogId(held.getListing().getKeyHash());
+    Move previous = moves.get(held.getKey());
+    if (previous != null && previous.successorLogId == targetLogId) {
       return;
     }
-    Move move = moves.get(held.getKey());
-    if (move == null || move.successorLogId != preferredLogId) {
-      moves.put(
-          held.getKey(), new Move(held, preferredLogId, getFirstProposalNanos(preferredLogId)));
+    if (previous != null) {
+      removeMove(previous);
+    }
+    if (targetLogId != 0 && targetLogId != placement.getLogId()) {
+      Move move = new Move(held, targetLogId);
+      moves.put(held.getKey(), move);
+      waitingMovesBySuccessor.computeIfAbsent(targetLogId, id -> new LinkedHashSet<>()).add(move);
+      waitingCount++;
+      if (currentTaskNumber == 0) {
+        submitTask();
+      }
     }
   }
 
-  /** The delay is the same for all keys of one successor, which then share a message. */
-  private long getFirstProposalNanos(long successorLogId) {
-    int position =
-        Math.floorMod(owner.getLogId() ^ successorLogId, owner.getView().getCandidates().size());
-    return owner.getNanos() + (owner.isDraining() ? 0 : position * JOIN_SPREAD_NANOS);
+  private void removeMove(Move move) {
+    moves.remove(move.held.getKey());
+    Set<Move> waitingMoves = waitingMovesBySuccessor.get(move.successorLogId);
+    if (waitingMoves != null && waitingMoves.remove(move)) {
+      waitingCount--;
+      if (waitingMoves.isEmpty()) {
+        waitingMovesBySuccessor.remove(move.successorLogId);
+      }
+    }
   }
 
-  void runTick() {
-    if (!owner.isDraining() && !owner.stability.isSettled()) {
+  /** A drain gives the next batch its share of the remaining time. */
+  private void submitTask() {
+    if (waitingCount == 0) {
+      currentTaskNumber = 0;
       return;
     }
-    long nowNanos = owner.getNanos();
-    moves.values().stream()
-        .limit(MAX_PROPOSED_KEYS)
-        .filter(move -> !move.awaitsDrainTurn && nowNanos - move.nextProposalNanos >= 0)
-        .forEach(move -> proposeMove(move, nowNanos));
+    long taskNumber = ++taskCount;
+    currentTaskNumber = taskNumber;
+    TransferScheduler.Task task = () -> currentTaskNumber == taskNumber ? proposeNextBatch() : 0;
+    if (placement.isDraining()) {
+      int nextSize = waitingMovesBySuccessor.values().iterator().next().size();
+      double share = (double) Math.min(nextSize, MAX_BATCH_KEY_COUNT) / waitingCount;
+      transfers.submitWithDeadline((long) (getRemainingDrainNanos() * share), task);
+    } else {
+      transfers.submitInBackground(task);
+    }
   }
 
-  private void proposeMove(Move move, long nowNanos) {
-    // The successor queues proposals, so repeating them only covers loss and differing views.
-    Backoff backoff = owner.isDraining() ? DRAIN_PROPOSAL_NANOS : PROPOSAL_NANOS;
-    move.nextProposalNanos = nowNanos + backoff.getDelay(move.proposalCount++);
-    Proposal.Builder builder =
-        Proposal.newBuilder().setKey(move.held.getKey()).setDraining(owner.isDraining());
-    KeyState state = move.held.getListing().getState();
-    if (state != null) {
-      builder.setWarmHint(state.getWarmHint());
+  private long getRemainingDrainNanos() {
+    return Math.max(0, drainDeadlineNanos - scheduler.getNanos());
+  }
+
+  private int proposeNextBatch() {
+    List<Move> batch = new ArrayList<>();
+    if (waitingCount > 0) {
+      long successorLogId = waitingMovesBySuccessor.keySet().iterator().next();
+      Set<Move> waitingMoves = requireNonNull(waitingMovesBySuccessor.remove(successorLogId));
+      for (Iterator<Move> iterator = waitingMoves.iterator();
+          iterator.hasNext() && batch.size() < MAX_BATCH_KEY_COUNT; ) {
+        batch.add(iterator.next());
+        iterator.remove();
+      }
+      if (!waitingMoves.isEmpty()) {
+        waitingMovesBySuccessor.put(successorLogId, waitingMoves);
+      }
+      waitingCount -= batch.size();
+      sendProposal(batch, 0);
+    }
+    submitTask();
+    return batch.size();
+  }
+
+  /** Proposes the moves of {@code batch} that are still current, until none is. */
+  private void sendProposal(List<Move> batch, int retryCount) {
+    batch.removeIf(move -> moves.get(move.held.getKey()) != move);
+    if (batch.isEmpty()) {
+      return;
+    }
+    Proposal.Builder builder = Proposal.newBuilder();
+    if (placement.isDraining()) {
+      // The keys that are already proposed get their share of the remaining time.
+      double proposedShare = (double) (moves.size() - waitingCount) / moves.size();
+      builder.setDeadlineMillis(
+          NANOSECONDS.toMillis((long) (getRemainingDrainNanos() * proposedShare)));
+    }
+    for (Move move : batch) {
+      KeyState state = move.held.getListing().getState();
+      builder
+          .addKeys(move.held.getKey())
+          .addWarmHints(state == null ? WarmHint.getDefaultInstance() : state.getWarmHint());
     }
     Proposal proposal = builder.build();
-    owner
-        .outbox
-        .getMessage(move.successorLogId, proposal.getSerializedSize())
+    outbox
+        .getMessage(batch.get(0).successorLogId, proposal.getSerializedSize())
         .addProposals(proposal);
+    scheduler.schedule(
+        PROPOSAL_NANOS.getDelay(placement.isDraining() ? 0 : retryCount),
+        () -> sendProposal(batch, retryCount + 1));
   }
 
-  void receiveCredit(long senderLogId, String key) {
+  void receiveGrant(long senderLogId, String key) {
     Move move = moves.get(key);
     if (move != null && move.successorLogId == senderLogId) {
-      moves.remove(key);
-      owner.keys.releaseKey(move.held, () -> sendKey(move.held, senderLogId));
+      removeMove(move);
+      keys.releaseKey(move.held, () -> sendKey(move.held, senderLogId));
     }
   }
 
   private void sendKey(HeldKey held, long successorLogId) {
-    owner.custody.addKey(held.getListing());
-    owner.context.metrics().getCounter("releases_total").increment();
-    Offer.Builder builder = owner.custody.createOffer(held.getListing()).setUrgent(true);
-    KeyState state = held.getListing().getState();
-    if (state == null) {
-      builder.setHasRecords(true);
-    } else if (state.getLogBytes() <= owner.context.settings().maxOfferBytes()) {
-      builder
-          .setHead(held.getHead().createHead(state.encodeSnapshot()))
-          .setHeadEtag(held.getHead().getEtag());
-    }
-    Offer offer = builder.setPlanned(true).build();
-    if (offer.getSerializedSize() > 2L * owner.context.settings().maxOfferBytes()) {
-      offer = builder.clearHead().clearHeadEtag().build();
-    }
-    owner.outbox.getMessage(successorLogId, offer.getSerializedSize()).addOffers(offer);
+    custody.addKey(held.getListing());
+    releaseCount.increment();
+    Offer offer = custody.createPlannedOffer(held);
+    outbox.getMessage(successorLogId, offer.getSerializedSize()).addOffers(offer);
   }
 }

@@ -2,10 +2,10 @@ package io.orgledger.internal.transfer;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Acquired;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.LongFunction;
 
 /**
  * Chooses the sealed logs that this replica recovers: those whose id it wins by rendezvous hashing,
@@ -21,44 +21,43 @@ final class Recoverer {
   /** The delay grows by one step per this many sealed logs, which all recover more slowly. */
   private static final int LOGS_PER_DELAY_STEP = 16;
 
-  private final Owner owner;
+  private final LocalPlacement placement;
+  private final SealedLogs sealedLogs;
+  private final LongFunction<LogRecovery> recoveryFactory;
   private final Map<Long, LogRecovery> recoveries = new LinkedHashMap<>();
-  private Map<Long, Long> sealedNanosByLogId = new LinkedHashMap<>();
 
-  Recoverer(Owner owner) {
-    this.owner = owner;
+  Recoverer(
+      LocalPlacement placement, SealedLogs sealedLogs, LongFunction<LogRecovery> recoveryFactory) {
+    this.placement = placement;
+    this.sealedLogs = sealedLogs;
+    this.recoveryFactory = recoveryFactory;
   }
 
-  void onViewChanged() {
-    Map<Long, Long> sealed = new LinkedHashMap<>();
-    for (Member member : owner.getView().getMembers()) {
-      if (member.state() == Member.State.SEALED) {
-        sealed.put(
-            member.logId(), sealedNanosByLogId.getOrDefault(member.logId(), owner.getNanos()));
+  /** Starts and ends recoveries by the current view, and lets each of them proceed. */
+  void updateRecoveries() {
+    recoveries.keySet().removeIf(logId -> !isRecoverer(logId));
+    long delayNanos = RANK_DELAY_NANOS * (1 + sealedLogs.getLogIds().size() / LOGS_PER_DELAY_STEP);
+    for (long logId : sealedLogs.getLogIds()) {
+      if (!recoveries.containsKey(logId)
+          && isRecoverer(logId)
+          && sealedLogs.getSealAgeNanos(logId) >= placement.getRecovererRank(logId) * delayNanos) {
+        recoveries.put(logId, recoveryFactory.apply(logId));
       }
     }
-    sealedNanosByLogId = sealed;
-    recoveries.keySet().retainAll(sealed.keySet());
-    if (sealed.isEmpty()) {
-      owner.logReaders.clear();
+    // The window bounds the records in flight, and is as large as a successor's queue.
+    int freeCount =
+        OfferQueue.MAX_OFFER_COUNT
+            - recoveries.values().stream().mapToInt(LogRecovery::getOutstandingCount).sum();
+    for (LogRecovery recovery : recoveries.values()) {
+      freeCount -= recovery.proceed(freeCount);
     }
-    startRecoveries();
   }
 
-  /** Returns whether more logs are sealed than each successor should read for itself. */
-  boolean exceedsDirectReadLimit() {
-    return sealedNanosByLogId.size() > owner.context.settings().maxDirectlyReadLogs();
-  }
-
-  /** Returns for how long the view has had the log as sealed; 0 if it does not. */
-  long getSealAgeNanos(long logId) {
-    long nowNanos = owner.getNanos();
-    return nowNanos - sealedNanosByLogId.getOrDefault(logId, nowNanos);
-  }
-
-  void runTick() {
-    startRecoveries();
-    recoveries.values().forEach(LogRecovery::runTick);
+  /** The first replica of a fleet that starts cold wins every log, but only until others join. */
+  private boolean isRecoverer(long logId) {
+    return !placement.isDraining()
+        && sealedLogs.getLogIds().contains(logId)
+        && placement.getRecovererRank(logId) <= MAX_RANK;
   }
 
   void onAcquired(Acquired acquired) {
@@ -66,23 +65,5 @@ final class Recoverer {
     if (recovery != null) {
       recovery.onAcquired(acquired.getKey(), acquired.getRound());
     }
-  }
-
-  private void startRecoveries() {
-    if (owner.isDraining()) {
-      return;
-    }
-    long delayNanos = RANK_DELAY_NANOS * (1 + sealedNanosByLogId.size() / LOGS_PER_DELAY_STEP);
-    sealedNanosByLogId.forEach(
-        (logId, sealedNanos) -> {
-          if (!recoveries.containsKey(logId)) {
-            int rank = owner.getView().getPlacement().getRank(logId, owner.getName());
-            if (rank <= MAX_RANK && owner.getNanos() - sealedNanos >= rank * delayNanos) {
-              LogRecovery recovery = new LogRecovery(owner, logId);
-              recoveries.put(logId, recovery);
-              recovery.runTick();
-            }
-          }
-        });
   }
 }

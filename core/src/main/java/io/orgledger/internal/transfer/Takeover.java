@@ -4,71 +4,92 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.orgledger.internal.base.Backoff;
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.head.EndedRound;
-import io.orgledger.internal.head.EndedRound.Cause;
-import io.orgledger.internal.head.HeadStore;
 import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.key.HeldKey;
 import io.orgledger.internal.log.LogReader;
-import io.orgledger.internal.placement.Member;
-import io.orgledger.internal.proto.HandoffEvent;
-import io.orgledger.internal.proto.Head;
+import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.proto.Offer;
+import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.routing.Call;
 import io.orgledger.internal.routing.Router;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
-import io.orgledger.internal.store.ObjectStore.Found;
-import io.orgledger.internal.store.ObjectStore.GetRequest;
-import io.orgledger.internal.store.StoreClient;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the holder of one key, and starts the next round if the current one has ended (safety rule
  * 3). It never seals: a round that has not ended has a holder, and calls go there.
- *
- * <ul>
- *   <li>IDLE to READING: a call or an offer arrives.
- *   <li>READING to WRITING_HEAD: the round has ended and its records are read.
- *   <li>READING to FORWARDING: the round continues in a live log.
- *   <li>FORWARDING to READING: that log is sealed, refuses a call, or offers the key.
- *   <li>Any but WRITING_HEAD to WRITING_HEAD: the holder hands over its head and state.
- *   <li>WRITING_HEAD to READING: the put lost.
- *   <li>To FINISHED: the put won, nothing waits any more, or the stored state is corrupt.
- * </ul>
  */
 final class Takeover {
   private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(10);
-  private static final long BACKOFF_STEP_NANOS = MILLISECONDS.toNanos(20);
-  private static final int MAX_BACKOFF_STEPS = 10;
+  private static final Backoff RETRY_NANOS =
+      new Backoff(MILLISECONDS.toNanos(10), MILLISECONDS.toNanos(200));
 
   /** After forwarding for this long, a call that is sent again has the holder's log read first. */
   private static final long RECHECK_NANOS = SECONDS.toNanos(2);
 
-  /** After a crash only a put that seems lost is hedged, since the store is at its busiest. */
-  private static final int CRASH_HEDGE_FACTOR = 5;
+  /** A recoverer normally sends all its offers within this time. */
+  private static final long OFFER_WAIT_NANOS = SECONDS.toNanos(3);
+
+  private static final long OFFER_POLL_NANOS = MILLISECONDS.toNanos(250);
 
   private enum State {
+    /** Nothing waits. A call leads to QUEUED, and an offer to READING. */
     IDLE,
+    /** Waits for a slot. */
+    QUEUED,
+    /** Reads the head, and then its log unless the offer or the view says enough. */
     READING,
+    /** Has read the head of a sealed log, whose recoverer is about to send the records. */
+    AWAITING_OFFER,
+    /** The round continues in a live log, until that log is sealed, refuses a call or offers. */
     FORWARDING,
+    /** The holder has refused a call or is unknown. Leads to IDLE, and the calls start over. */
+    BACKING_OFF,
+    /** The round has ended. A put that loses leads to READING. */
     WRITING_HEAD,
-    FINISHED
+    /** The put won, nothing waits any more, or the stored state is corrupt. */
+    FINISHED;
+
+    boolean hasSlot() {
+      return this == READING || this == AWAITING_OFFER || this == WRITING_HEAD;
+    }
   }
 
-  private final Owner owner;
+  /** What a takeover needs from its table. */
+  interface Host {
+    /** Removes and returns the queued offer of {@code key}. */
+    @Nullable Offer takeQueuedOffer(String key);
+
+    /** Answers a read of a key that has no head. */
+    Response readAbsentKey(Request request);
+
+    Response reportCorruption(String reason);
+
+    /** The takeover of {@code key} has ended; {@code held} is null unless it started a round. */
+    void onFinished(String key, @Nullable HeldKey held);
+  }
+
   private final String key;
-  private final String headName;
+  private final Host host;
+  private final Scheduler scheduler;
+  private final TransferScheduler transfers;
+  private final LocalPlacement placement;
+  private final Membership membership;
   private final Router router;
+  private final RoundReader reader;
+  private final RoundStarter starter;
+  private final OfferAcknowledger acknowledger;
   private final List<Offer> offers = new ArrayList<>(1);
   private List<Call> calls = new ArrayList<>(1);
-  private List<Runnable> settleCallbacks = new ArrayList<>(1);
   private State state = State.IDLE;
 
   /** Changes with the state, which discards the results of the reads of the previous one. */
@@ -79,33 +100,49 @@ final class Takeover {
   private long activityNanos;
   private long forwardingStartNanos;
   private @Nullable String unusableEtag;
-  private RecordLookups.@Nullable Lookup lookup;
 
-  /** The head put of a planned handoff. */
-  private StoreClient.@Nullable PendingSwap handoffSwap;
+  /** The head that was read, in AWAITING_OFFER. */
+  private @Nullable StoredHead awaitingHead;
 
-  private boolean expedited;
+  /** The head put, in WRITING_HEAD. */
+  private RoundStarter.@Nullable Attempt attempt;
 
-  Takeover(Owner owner, String key) {
-    this.owner = owner;
+  Takeover(
+      String key,
+      Host host,
+      Scheduler scheduler,
+      TransferScheduler transfers,
+      LocalPlacement placement,
+      Membership membership,
+      Router router,
+      RoundReader reader,
+      RoundStarter starter,
+      OfferAcknowledger acknowledger) {
     this.key = key;
-    headName = ObjectNames.getHeadName(key);
-    router = owner.context.router();
-    activityNanos = owner.getNanos();
+    this.host = host;
+    this.scheduler = scheduler;
+    this.transfers = transfers;
+    this.placement = placement;
+    this.membership = membership;
+    this.router = router;
+    this.reader = reader;
+    this.starter = starter;
+    this.acknowledger = acknowledger;
+    activityNanos = scheduler.getNanos();
   }
 
   boolean isWritingHead() {
     return state == State.WRITING_HEAD;
   }
 
-  /** Returns whether the takeover is waiting for the store. */
+  /** Returns whether the takeover will go on without a further call or offer. */
   boolean isRunning() {
-    return state == State.READING || state == State.WRITING_HEAD;
+    return state != State.IDLE && state != State.FORWARDING;
   }
 
   void addCall(Call call) {
-    if (state == State.FORWARDING && owner.getView().isLive(holderLogId)) {
-      activityNanos = owner.getNanos();
+    if (state == State.FORWARDING && placement.getView().isLive(holderLogId)) {
+      activityNanos = scheduler.getNanos();
       if (!call.wasForwarded() || activityNanos - forwardingStartNanos < RECHECK_NANOS) {
         router.forwardCall(call, holderLogId, true);
         return;
@@ -114,58 +151,45 @@ final class Takeover {
       holderRefusalCount++;
     }
     calls.add(call);
-    expediteHandoff();
-    if (!isRunning()) {
-      activityNanos = owner.getNanos();
-      transitionTo(State.READING);
+    if (attempt != null) {
+      attempt.onCallWaiting();
+    } else if (!isRunning()) {
+      activityNanos = scheduler.getNanos();
+      transitionTo(State.QUEUED);
       int queuedStepNumber = stepNumber;
-      owner.takeoverSlots.acquireSlot(() -> startInSlot(queuedStepNumber));
+      transfers.submitForRequest(() -> stepNumber == queuedStepNumber ? leaveQueue() : 0);
     }
   }
 
-  /** A call that meets a handoff waits for three puts, so the last two are hedged at once. */
-  private void expediteHandoff() {
-    if (handoffSwap != null
-        && !expedited
-        && !calls.isEmpty()
-        && owner.headHedging.tryExpedite(owner.getNanos())) {
-      expedited = true;
-      handoffSwap.sendAttempt();
-    }
-  }
-
-  private void startInSlot(int queuedStepNumber) {
-    if (stepNumber != queuedStepNumber || !owner.isActive()) {
-      // A planned handoff or a fence has overtaken the wait.
-      owner.takeoverSlots.releaseSlot();
-      return;
-    }
-    settleCallbacks.add(owner.takeoverSlots::releaseSlot);
-    Offer queued = owner.offers.removeOffer(key);
+  private int leaveQueue() {
+    Offer queued = host.takeQueuedOffer(key);
     if (queued != null) {
       offers.add(queued);
     }
     if (offers.isEmpty() && calls.stream().allMatch(Call::isAnswered)) {
-      finish(router::route);
-    } else {
-      readHead();
+      finish(null, router::route);
+      return 0;
     }
+    readHead();
+    return 1;
   }
 
-  /** Takes the key for {@code offer}; {@code onSettled} runs when no store request remains. */
-  void addOffer(Offer offer, Runnable onSettled) {
-    offers.removeIf(older -> older.getCustodianLogId() == offer.getCustodianLogId());
-    offers.add(offer);
-    settleCallbacks.add(onSettled);
+  /** Takes the key for {@code offer}, which the scheduler has admitted or a request waits for. */
+  void addOffer(Offer offer) {
+    // A repeated offer may lack the records that the first one has.
+    if (offers.stream().noneMatch(older -> OfferQueue.isRepeat(older, offer))) {
+      offers.removeIf(older -> older.getCustodianLogId() == offer.getCustodianLogId());
+      offers.add(offer);
+    }
     if (!isRunning()) {
-      activityNanos = owner.getNanos();
+      activityNanos = scheduler.getNanos();
     }
     EndedRound ended = EndedRound.findInOffer(offer);
     if (ended != null && state != State.WRITING_HEAD) {
       takeOver(ended);
-    } else if (lookup != null) {
-      owner.lookups.applyOffer(lookup, offer);
-    } else if (!isRunning()) {
+    } else if (awaitingHead != null) {
+      inspectHead(awaitingHead);
+    } else if (!isRunning() || state == State.BACKING_OFF) {
       readHead();
     }
   }
@@ -179,19 +203,24 @@ final class Takeover {
   }
 
   void expireIfIdle() {
-    if (state == State.FORWARDING && owner.getNanos() - activityNanos > IDLE_TIMEOUT_NANOS) {
-      finish(router::route);
+    if (!isRunning() && scheduler.getNanos() - activityNanos > IDLE_TIMEOUT_NANOS) {
+      finish(null, router::route);
     }
   }
 
   private void transitionTo(State newState) {
+    if (newState.hasSlot() && !state.hasSlot()) {
+      transfers.acquireSlot();
+    } else if (state.hasSlot() && !newState.hasSlot()) {
+      transfers.releaseSlot();
+    }
     state = newState;
     stepNumber++;
-    lookup = null;
-    handoffSwap = null;
+    awaitingHead = null;
+    attempt = null;
   }
 
-  private <T> Consumer<T> inThisStep(Consumer<T> callback) {
+  private <T> Consumer<T> bindToStep(Consumer<T> callback) {
     int expectedStepNumber = stepNumber;
     return result -> {
       if (stepNumber == expectedStepNumber) {
@@ -200,118 +229,87 @@ final class Takeover {
     };
   }
 
-  private StoreClient getStore() {
-    return isUrgent() ? owner.takeoverStore : owner.backgroundStore;
-  }
-
-  private boolean isUrgent() {
-    return !calls.isEmpty() || offers.stream().anyMatch(Offer::getUrgent);
+  private void scheduleInStep(long delayNanos, Runnable task) {
+    Consumer<Runnable> runInStep = bindToStep(Runnable::run);
+    scheduler.schedule(delayNanos, () -> runInStep.accept(task));
   }
 
   private void retryAfterBackoff() {
-    transitionTo(State.READING);
-    Consumer<Runnable> runInThisStep = inThisStep(Runnable::run);
-    owner.schedule(
-        BACKOFF_STEP_NANOS * Math.min(holderRefusalCount++, MAX_BACKOFF_STEPS),
-        () ->
-            runInThisStep.accept(
-                () -> {
-                  // The view may prefer another replica by now, so the calls start over.
-                  transitionTo(State.FORWARDING);
-                  holderLogId = 0;
-                  settle(router::route);
-                }));
+    transitionTo(State.BACKING_OFF);
+    int retryCount = holderRefusalCount++;
+    scheduleInStep(
+        retryCount == 0 ? 0 : RETRY_NANOS.getDelay(retryCount),
+        () -> {
+          // The view may prefer another replica by now.
+          transitionTo(State.IDLE);
+          removeCalls().forEach(router::route);
+        });
   }
 
   private void readHead() {
     transitionTo(State.READING);
-    StoredHead prefetched = owner.prefetches.takeHead(key);
-    if (prefetched != null) {
-      inspectHead(prefetched);
-      return;
-    }
     int earlierCallCount = calls.size();
     boolean wasOffered = !offers.isEmpty();
-    long startNanos = owner.getNanos();
-    getStore()
-        .get(
-            GetRequest.of(headName),
-            inThisStep(
-                result -> {
-                  owner.takeoverSlots.recordHeadRead(owner.getNanos() - startNanos);
-                  if (result instanceof Found found) {
-                    decodeHead(found);
-                  } else if (wasOffered) {
-                    fail("object " + headName + ": absent, but a log lists its key");
-                  } else if (!offers.isEmpty()) {
-                    // The key may have been created and offered while the response was on its way.
-                    readHead();
-                  } else {
-                    handleAbsentHead(earlierCallCount);
-                  }
-                }));
+    reader.readHead(
+        key,
+        bindToStep(
+            result -> {
+              if (result instanceof RoundReader.Present present) {
+                inspectHead(present.stored());
+              } else if (result instanceof RoundReader.Damaged damaged) {
+                fail(damaged.reason());
+              } else if (wasOffered) {
+                fail(
+                    "object " + ObjectNames.getHeadName(key) + ": absent, but a log lists its key");
+              } else if (!offers.isEmpty()) {
+                // The key may have been created and offered while the response was on its way.
+                readHead();
+              } else {
+                handleAbsentHead(earlierCallCount);
+              }
+            }));
   }
 
   private void handleAbsentHead(int earlierCallCount) {
-
     if (calls.stream().anyMatch(call -> call.isWrite() && !call.isAnswered())) {
       takeOver(EndedRound.ofAbsentHead(key));
       return;
     }
-    KeyState emptyState = owner.context.stateStore().openEmptyState(key);
     // A read creates no key. Only the reads that arrived before the get may use its result.
     for (Call call : List.copyOf(calls.subList(0, earlierCallCount))) {
       if (!call.isAnswered()) {
-        router.completeCall(call, owner.keys.readAbsentKey(call.request, emptyState));
+        router.completeCall(call, host.readAbsentKey(call.request));
       }
     }
-    finish(router::route);
-  }
-
-  private void decodeHead(Found found) {
-    StoredHead stored;
-    try {
-      stored = StoredHead.decode(key, found);
-    } catch (CorruptObjectException e) {
-      fail(String.valueOf(e.getMessage()));
-      return;
-    }
-    inspectHead(stored);
+    finish(null, router::route);
   }
 
   private void inspectHead(StoredHead stored) {
-    Head head = stored.head();
+    long logId = stored.head().getLogId();
+    boolean isLive = placement.getView().isLive(logId);
     Offer offer = offers.stream().filter(stored::matchesOffer).findFirst().orElse(null);
     EndedRound ended = EndedRound.findInHead(stored);
     if (ended == null && offer != null) {
-      ended = EndedRound.findInOffer(stored, offer, !owner.getView().isLive(head.getLogId()));
+      ended = EndedRound.findInOffer(stored, offer, !isLive);
     }
-    if (owner.isDraining() && offer == null) {
-      finish(router::route);
+    boolean isOfferLate = offer != null || scheduler.getNanos() - activityNanos >= OFFER_WAIT_NANOS;
+    if (placement.isDraining() && offer == null) {
+      finish(null, router::route);
     } else if (ended != null) {
       takeOver(ended);
     } else if (offer == null
         && holderRefusalCount == 0
-        && head.getLogId() != owner.getLogId()
-        && owner.getView().isLive(head.getLogId())) {
-      forwardCalls(head.getLogId());
-    } else if (owner.lookups.shouldAskRecoverer(head.getLogId())) {
-      lookup =
-          owner.lookups.readRecords(
-              stored,
-              /* isOffered= */ offer != null,
-              inThisStep(this::takeOver),
-              inThisStep(this::readLog));
+        && logId != placement.getLogId()
+        && isLive) {
+      forwardCalls(logId);
+    } else if (reader.mayReadLog(logId, isOfferLate)) {
+      transitionTo(State.READING);
+      reader.readLog(stored, bindToStep(log -> inspectLog(stored, log)));
     } else {
-      readLog(stored);
+      transitionTo(State.AWAITING_OFFER);
+      awaitingHead = stored;
+      scheduleInStep(OFFER_POLL_NANOS, () -> inspectHead(stored));
     }
-  }
-
-  private void readLog(StoredHead stored) {
-    owner
-        .logReaders
-        .getReader(stored.head().getLogId())
-        .readRecords(List.of(stored.getRecordQuery()), inThisStep(log -> inspectLog(stored, log)));
   }
 
   private void inspectLog(StoredHead stored, LogReader.Result result) {
@@ -322,16 +320,16 @@ final class Takeover {
     long logId = stored.head().getLogId();
     EndedRound ended = EndedRound.findInLog(stored, records);
     if (ended != null) {
-      if (ended.getCause() == Cause.SEALED) {
-        owner.context.membership().reportSealed(logId);
+      if (ended.getCause() == EndedRound.Cause.SEALED) {
+        membership.reportSealed(logId);
       }
       takeOver(ended);
-    } else if (logId == owner.getLogId()) {
+    } else if (logId == placement.getLogId()) {
       releaseAbandonedRound(stored, records);
-    } else if (owner.getView().findMember(logId) != null) {
+    } else if (placement.getView().findMember(logId) != null) {
       forwardCalls(logId);
     } else {
-      owner.context.membership().reportUnresponsive(logId);
+      membership.reportUnresponsive(logId);
       retryAfterBackoff();
     }
   }
@@ -344,10 +342,10 @@ final class Takeover {
       readHead();
       return;
     }
+    transitionTo(State.WRITING_HEAD);
     try {
-      KeyState keyState = stored.replayDeltas(owner.context.stateStore(), records.getDeltas(key));
-      transitionTo(State.WRITING_HEAD);
-      owner.custody.releaseRound(stored.head(), keyState, () -> finish(router::route));
+      starter.releaseAbandonedRound(
+          stored, records.getDeltas(key), () -> finish(null, router::route));
     } catch (CorruptObjectException e) {
       fail(String.valueOf(e.getMessage()));
     }
@@ -356,84 +354,42 @@ final class Takeover {
   private void forwardCalls(long logId) {
     transitionTo(State.FORWARDING);
     holderLogId = logId;
-    forwardingStartNanos = owner.getNanos();
+    forwardingStartNanos = scheduler.getNanos();
     // The holder has a higher round than the offers, and can acknowledge them itself.
-    offers.forEach(offer -> owner.offers.passOffer(offer, logId));
+    offers.forEach(offer -> acknowledger.passOffer(offer, logId));
     offers.clear();
-    settle(call -> router.forwardCall(call, logId, true));
+    removeCalls().forEach(call -> router.forwardCall(call, logId, true));
   }
 
   private void takeOver(EndedRound ended) {
+    KeyState finalState;
     try {
-      writeHead(ended, ended.replayRecords(owner.context.stateStore()));
+      finalState = starter.replayRecords(ended);
     } catch (CorruptObjectException e) {
       failIfRepeated(requireNonNull(ended.getEtag()), String.valueOf(e.getMessage()));
+      return;
     }
-  }
-
-  private void writeHead(EndedRound ended, KeyState finalState) {
-    // An import always leaves an entry, so a head without one is from the holder of a vacant key.
-    boolean hadHolder =
-        ended.getLogId() != 0 || (ended.getRound() > 0 && finalState.getStateBytes() == 0);
     // An offer is never refused, since the key's timers and its log's retirement depend on it.
-    Response refusal = offers.isEmpty() ? owner.keys.findRoundRefusal(hadHolder) : null;
+    Response refusal = offers.isEmpty() ? starter.findRefusal(ended, finalState) : null;
     if (refusal != null) {
-      finish(call -> router.refuseCall(call, refusal));
+      finish(null, call -> router.refuseCall(call, refusal));
       return;
     }
     transitionTo(State.WRITING_HEAD);
-    long startNanos = owner.getNanos();
-    long previousLogId = ended.getLogId();
-    Cause cause = ended.getCause();
-    long hedgeDelayNanos =
-        owner.headHedging.startPut() * (cause == Cause.SEALED ? CRASH_HEDGE_FACTOR : 1);
-    StoreClient.PendingSwap swap =
-        new HeadStore(getStore(), owner.context.scheduler().getRandom())
-            .startRound(
-                ended,
-                finalState,
-                owner.getLogId(),
-                cause == Cause.CREATED ? owner.context.firstRound().getAsLong() : 0,
-                isUrgent() ? hedgeDelayNanos : 0,
-                stored -> {
-                  owner.headHedging.finishPut(owner.getNanos() - startNanos);
-                  if (stored != null) {
-                    startRound(stored, previousLogId, cause);
-                  } else {
-                    owner.context.metrics().getCounter("takeover_conflicts_total").increment();
-                    readHead();
-                  }
-                });
-    if (cause == Cause.RELEASED) {
-      handoffSwap = swap;
-      expediteHandoff();
+    boolean isUrgent = !calls.isEmpty() || offers.stream().anyMatch(Offer::getUrgent);
+    attempt = starter.startRound(ended, finalState, isUrgent, activityNanos, this::onHeadPut);
+    if (!calls.isEmpty()) {
+      attempt.onCallWaiting();
     }
   }
 
-  private void startRound(StoredHead stored, long previousLogId, Cause cause) {
-    KeyState keyState;
-    try {
-      // Opening the new head makes its version the base of the round.
-      keyState = stored.replayDeltas(owner.context.stateStore(), List.of());
-    } catch (CorruptObjectException e) {
-      throw new IllegalStateException("key=" + key + ": the new head is invalid", e);
+  private void onHeadPut(@Nullable HeldKey held) {
+    if (held == null) {
+      readHead();
+      return;
     }
-    Member previousHolder = owner.getView().findMember(previousLogId);
-    HandoffEvent event =
-        HandoffEvent.newBuilder()
-            .setKey(key)
-            .setRound(stored.head().getRound())
-            .setTimeMillis(owner.context.scheduler().getWallMillis())
-            .setCause(cause.name().toLowerCase(Locale.ROOT))
-            .setPreviousHolder(previousHolder == null ? "" : previousHolder.name())
-            .setDurationNanos(owner.getNanos() - activityNanos)
-            .build();
-    HeldKey held = owner.addHeldKey(stored, keyState, event);
-    offers.forEach(offer -> owner.offers.acknowledgeOffer(offer, held.getListing()));
-    if (expedited) {
-      owner.log.expediteCommit();
-    }
-    finish(router::route);
+    offers.forEach(offer -> acknowledger.acknowledgeOffer(offer, held.getListing()));
+    finish(held, router::route);
   }
 
   /**
@@ -449,22 +405,19 @@ final class Takeover {
   }
 
   private void fail(String reason) {
-    Response response = owner.reportCorruption(reason);
-    finish(call -> router.completeCall(call, response));
+    Response response = host.reportCorruption(reason);
+    finish(null, call -> router.completeCall(call, response));
   }
 
-  private void finish(Consumer<Call> callHandler) {
+  private void finish(@Nullable HeldKey held, Consumer<Call> callHandler) {
     transitionTo(State.FINISHED);
-    owner.removeTakeover(key);
-    settle(callHandler);
+    host.onFinished(key, held);
+    removeCalls().forEach(callHandler);
   }
 
-  private void settle(Consumer<Call> callHandler) {
-    List<Call> settledCalls = calls;
-    List<Runnable> callbacks = settleCallbacks;
+  private List<Call> removeCalls() {
+    List<Call> removedCalls = calls;
     calls = new ArrayList<>(1);
-    settleCallbacks = new ArrayList<>(1);
-    settledCalls.forEach(callHandler);
-    callbacks.forEach(Runnable::run);
+    return removedCalls;
   }
 }

@@ -3,21 +3,23 @@ package io.orgledger.internal.transfer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.head.StoredHead;
+import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.log.LogReader;
-import io.orgledger.internal.placement.View;
+import io.orgledger.internal.log.LogReaderCache;
 import io.orgledger.internal.proto.Answer;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.Response.Status;
-import io.orgledger.internal.routing.PrefetchHints;
 import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.state.StateStore;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.GetResult;
-import java.util.ArrayDeque;
+import io.orgledger.internal.store.StoreClient;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the heads and records of keys whose requests wait at a suspected holder, while that holder
- * has its seal wait. journal/takeover-prefetch.md has the measurements.
+ * has its seal wait. The reads use only the CPU that is free, since an overloaded fleet has many
+ * false suspicions. journal/takeover-prefetch.md has the measurements.
  *
  * <p>A prefetched head has the stored head's ETag, and a snapshot that includes the records saved
  * so far. A takeover still reads the rest from the sealed log (safety rule 3), and its put fails if
@@ -34,9 +37,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class TakeoverPrefetches {
   private static final int MAX_KEY_COUNT = 1024;
-  private static final int MAX_RUNNING_COUNT = 64;
-
-  private static final int LARGE_FLEET_MAX_KEY_COUNT = 32;
 
   /** The heads may use this fraction of the size limit of the log. */
   private static final int LOG_BYTES_DIVISOR = 8;
@@ -44,16 +44,22 @@ final class TakeoverPrefetches {
   /** Covers a seal wait. A suspicion that lasts longer gets new hints. */
   private static final long RETENTION_NANOS = SECONDS.toNanos(3);
 
-  private final Owner owner;
+  private final Scheduler scheduler;
+  private final TransferScheduler transfers;
+  private final LocalPlacement placement;
+  private final StoreClient store;
+  private final LogReaderCache logReaders;
+  private final StateStore stateStore;
+  private final OwnershipSettings settings;
+
   private final Metrics.Counter startCount;
   private final Metrics.Counter hitCount;
 
   /** In order of creation. */
   private final Map<String, Entry> entriesByKey = new LinkedHashMap<>();
 
-  private final ArrayDeque<Entry> waitingEntries = new ArrayDeque<>();
   private final Map<Long, SuspectLog> logsById = new LinkedHashMap<>();
-  private int runningCount;
+
   private long retainedBytes;
 
   private static final class Entry {
@@ -78,57 +84,53 @@ final class TakeoverPrefetches {
     boolean loaded;
   }
 
-  TakeoverPrefetches(Owner owner) {
-    this.owner = owner;
-    startCount = owner.context.metrics().getCounter("takeover_prefetches_total");
-    hitCount = owner.context.metrics().getCounter("takeover_prefetch_hits_total");
+  TakeoverPrefetches(
+      Scheduler scheduler,
+      TransferScheduler transfers,
+      LocalPlacement placement,
+      StoreClient store,
+      LogReaderCache logReaders,
+      StateStore stateStore,
+      OwnershipSettings settings,
+      Metrics metrics) {
+    this.scheduler = scheduler;
+    this.transfers = transfers;
+    this.placement = placement;
+    this.store = store;
+    this.logReaders = logReaders;
+    this.stateStore = stateStore;
+    this.settings = settings;
+    startCount = metrics.getCounter("takeover_prefetches_total");
+    hitCount = metrics.getCounter("takeover_prefetch_hits_total");
   }
 
   void receiveHint(PrefetchHint hint) {
-    String key = hint.getKey();
-    View view = owner.getView();
-    int maxKeyCount = view.isLarge() ? LARGE_FLEET_MAX_KEY_COUNT : MAX_KEY_COUNT;
-    if (owner.isDraining()
-        || !PrefetchHints.isWithinPrefetchLimit(
-            view, logsById.size() + (hasIndexes(hint.getLogId()) ? 0 : 1))
-        || !view.isLive(hint.getLogId())
-        || hint.getLogId() == owner.getLogId()
-        || owner.findHeldKey(key) != null
-        || entriesByKey.containsKey(key)
-        || entriesByKey.size() >= maxKeyCount
-        || waitingEntries.size() >= maxKeyCount) {
+    if (placement.isDraining()
+        || !placement.getView().isLive(hint.getLogId())
+        || hint.getLogId() == placement.getLogId()
+        || entriesByKey.containsKey(hint.getKey())
+        || entriesByKey.size() >= MAX_KEY_COUNT) {
       return;
     }
-    loadIndexes(hint.getLogId());
-    Entry entry = new Entry(key, hint.getLogId(), owner.getNanos());
-    entriesByKey.put(key, entry);
-    waitingEntries.add(entry);
-    startReads();
+    Entry entry = new Entry(hint.getKey(), hint.getLogId(), scheduler.getNanos());
+    entriesByKey.put(entry.key, entry);
+    submitRead(entry);
   }
 
-  /**
-   * Cancels the remaining reads for a suspect that saves writes again. An overloaded member is
-   * suspected for a moment, and reading its keys would add seconds of work to the overload.
-   */
+  /** Cancels the remaining reads for a suspect that saves writes again. */
   void receiveAnswers(long senderLogId, List<Answer> answers) {
-    if (runningCount > 0
-        && logsById.containsKey(senderLogId)
+    if (logsById.containsKey(senderLogId)
+        && !entriesByKey.isEmpty()
         && answers.stream()
             .anyMatch(answer -> answer.getResponse().getStatus() == Status.STATUS_SAVED)) {
-      waitingEntries.removeIf(entry -> entry.logId == senderLogId);
       entriesByKey.values().removeIf(entry -> entry.logId == senderLogId && entry.stored == null);
     }
-  }
-
-  /** Returns whether the indexes of the log are in memory, or are being read. */
-  boolean hasIndexes(long logId) {
-    return logsById.containsKey(logId);
   }
 
   /** Returns the prefetched head of {@code key} at most once, and only if its log is sealed. */
   @Nullable StoredHead takeHead(String key) {
     Entry entry = entriesByKey.get(key);
-    if (entry == null || owner.getView().isLive(entry.logId)) {
+    if (entry == null || placement.getView().isLive(entry.logId)) {
       return null;
     }
     entriesByKey.remove(key);
@@ -138,7 +140,7 @@ final class TakeoverPrefetches {
   }
 
   void expireEntries() {
-    long nowNanos = owner.getNanos();
+    long nowNanos = scheduler.getNanos();
     for (Iterator<Entry> iterator = entriesByKey.values().iterator(); iterator.hasNext(); ) {
       Entry oldest = iterator.next();
       if (nowNanos - oldest.creationNanos < RETENTION_NANOS) {
@@ -155,13 +157,12 @@ final class TakeoverPrefetches {
   private void loadIndexes(long logId) {
     SuspectLog known = logsById.get(logId);
     if (known != null) {
-      known.lastHintNanos = owner.getNanos();
-    } else if (logsById.size() < owner.context.settings().maxDirectlyReadLogs()) {
+      known.lastHintNanos = scheduler.getNanos();
+    } else if (logsById.size() < settings.maxDirectlyReadLogs()) {
       SuspectLog log = new SuspectLog();
-      log.lastHintNanos = owner.getNanos();
+      log.lastHintNanos = scheduler.getNanos();
       logsById.put(logId, log);
-      owner
-          .logReaders
+      logReaders
           .getReader(logId)
           .readRecords(
               List.of(),
@@ -169,37 +170,35 @@ final class TakeoverPrefetches {
                 log.loaded = true;
                 entriesByKey.values().stream()
                     .filter(entry -> entry.logId == logId && entry.stored != null)
-                    .forEach(waitingEntries::add);
-                startReads();
+                    .forEach(this::submitRead);
               });
     }
   }
 
-  private void startReads() {
-    while (runningCount < MAX_RUNNING_COUNT && !waitingEntries.isEmpty()) {
-      Entry entry = waitingEntries.remove();
-      if (!isPending(entry)) {
-        continue;
-      }
-      runningCount++;
-      if (entry.stored == null) {
-        startCount.increment();
-        owner.backgroundStore.get(
-            GetRequest.of(ObjectNames.getHeadName(entry.key)), result -> onHead(entry, result));
-      } else {
-        readRecords(entry, entry.stored);
-      }
-    }
+  /** The task precedes background work, and has nothing left to do at its deadline. */
+  private void submitRead(Entry entry) {
+    transfers.submitWithDeadline(RETENTION_NANOS, () -> startRead(entry));
   }
 
-  /** The head alone saves a read, so it does not keep its slot while the indexes load. */
+  private int startRead(Entry entry) {
+    if (!isPending(entry) || scheduler.getNanos() - entry.creationNanos >= RETENTION_NANOS) {
+      return 0;
+    }
+    if (entry.stored == null) {
+      loadIndexes(entry.logId);
+      startCount.increment();
+      store.get(GetRequest.of(ObjectNames.getHeadName(entry.key)), result -> onHead(entry, result));
+    } else {
+      readRecords(entry, entry.stored);
+    }
+    return 1;
+  }
+
   private void onHead(Entry entry, GetResult result) {
     StoredHead stored = decodeHead(entry, result);
     SuspectLog log = logsById.get(entry.logId);
     if (stored != null && tryRetainHead(entry, stored) && log != null && log.loaded) {
       readRecords(entry, stored);
-    } else {
-      finishRead();
     }
   }
 
@@ -215,8 +214,7 @@ final class TakeoverPrefetches {
   }
 
   private void readRecords(Entry entry, StoredHead stored) {
-    owner
-        .logReaders
+    logReaders
         .getReader(entry.logId)
         .readEarlierRecords(
             List.of(stored.getRecordQuery()),
@@ -224,14 +222,12 @@ final class TakeoverPrefetches {
               if (result instanceof LogReader.Records records && isPending(entry)) {
                 foldRecords(entry, stored, records);
               }
-              finishRead();
             });
   }
 
   private void foldRecords(Entry entry, StoredHead stored, LogReader.Records records) {
     try {
-      KeyState state =
-          stored.replayDeltas(owner.context.stateStore(), records.getDeltas(entry.key));
+      KeyState state = stored.replayDeltas(stateStore, records.getDeltas(entry.key));
       Head head = stored.head().toBuilder().setSnapshot(state.encodeSnapshot()).build();
       tryRetainHead(entry, new StoredHead(head, stored.etag()));
     } catch (CorruptObjectException e) {
@@ -243,8 +239,7 @@ final class TakeoverPrefetches {
 
   private boolean tryRetainHead(Entry entry, StoredHead stored) {
     long totalBytes = retainedBytes - entry.getSizeBytes() + stored.head().getSerializedSize();
-    if (!isPending(entry)
-        || totalBytes > owner.context.settings().maxLogBytes() / LOG_BYTES_DIVISOR) {
+    if (!isPending(entry) || totalBytes > settings.maxLogBytes() / LOG_BYTES_DIVISOR) {
       return false;
     }
     retainedBytes = totalBytes;
@@ -255,11 +250,5 @@ final class TakeoverPrefetches {
   /** Returns whether {@code entry} has neither expired nor been taken. */
   private boolean isPending(Entry entry) {
     return entriesByKey.get(entry.key) == entry;
-  }
-
-  private void finishRead() {
-    runningCount--;
-    // A separate event, since a read that needs no request finishes inside startReads.
-    owner.schedule(0, this::startReads);
   }
 }

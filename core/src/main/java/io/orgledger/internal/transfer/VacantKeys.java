@@ -3,10 +3,12 @@ package io.orgledger.internal.transfer;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.head.EndedRound;
 import io.orgledger.internal.head.HeadStore;
 import io.orgledger.internal.head.VacantState;
 import io.orgledger.internal.key.HeldKey;
+import io.orgledger.internal.key.KeyTable;
 import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.PageMissException;
@@ -22,13 +24,22 @@ import java.util.List;
 final class VacantKeys {
   private static final long IDLE_NANOS = SECONDS.toNanos(2);
 
-  private final Owner owner;
+  private final Scheduler scheduler;
+  private final KeyTable keys;
+  private final Custody custody;
+  private final HandoffSender sender;
+  private final HeadStore heads;
 
   /** Held keys that had no entry at their takeover, and have had none since. */
   private List<HeldKey> candidates = new ArrayList<>();
 
-  VacantKeys(Owner owner) {
-    this.owner = owner;
+  VacantKeys(
+      Scheduler scheduler, KeyTable keys, Custody custody, HandoffSender sender, HeadStore heads) {
+    this.scheduler = scheduler;
+    this.keys = keys;
+    this.custody = custody;
+    this.sender = sender;
+    this.heads = heads;
   }
 
   void considerKey(HeldKey held) {
@@ -42,11 +53,11 @@ final class VacantKeys {
     List<HeldKey> previous = candidates;
     candidates = new ArrayList<>();
     for (HeldKey held : previous) {
-      if (owner.getNanos() - held.getLastUseNanos() < IDLE_NANOS) {
+      if (scheduler.getNanos() - held.getLastUseNanos() < IDLE_NANOS) {
         considerKey(held);
       } else if (!held.isReleaseRequested() && isVacant(held)) {
-        owner.keys.releaseKey(held, () -> putHeadWithoutHolder(held));
-        owner.handoffs.considerKey(held);
+        keys.releaseKey(held, () -> putHeadWithoutHolder(held));
+        sender.considerKey(held);
       }
     }
   }
@@ -63,31 +74,29 @@ final class VacantKeys {
   }
 
   private void putHeadWithoutHolder(HeldKey held) {
-    owner.custody.addKey(held.getListing());
+    custody.addKey(held.getListing());
     KeyState state = held.getListing().getState();
     // The key served until its release. One that got a write meanwhile needs a holder, by an offer.
     if (state == null || !isVacant(held)) {
       return;
     }
     Offer offer =
-        owner
-            .custody
+        custody
             .createOffer(held.getListing())
             .setHead(held.getHead().createHead(state.encodeSnapshot()))
             .setHeadEtag(held.getHead().getEtag())
             .build();
-    new HeadStore(owner.backgroundStore, owner.context.scheduler().getRandom())
-        .startRound(
-            requireNonNull(EndedRound.findInOffer(offer)),
-            state,
-            /* logId= */ 0,
-            /* minRound= */ 0,
-            /* hedgeDelayNanos= */ 0,
-            stored -> {
-              // Otherwise another put came first, and the custody's offers find its outcome.
-              if (stored != null) {
-                owner.custody.onAcquired(held.getKey(), stored.head().getRound());
-              }
-            });
+    heads.startRound(
+        requireNonNull(EndedRound.findInOffer(offer)),
+        state,
+        /* logId= */ 0,
+        /* minRound= */ 0,
+        /* hedgeDelayNanos= */ 0,
+        stored -> {
+          // Otherwise another put came first, and the custody's offers find its outcome.
+          if (stored != null) {
+            custody.onAcquired(held.getKey(), stored.head().getRound());
+          }
+        });
   }
 }

@@ -2,18 +2,16 @@ package io.orgledger.internal.base;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayDeque;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
-import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 class ConcurrencyLimiterTest {
-  private final Queue<Runnable> events = new ArrayDeque<>();
+  private final ManualScheduler scheduler = new ManualScheduler();
   private final List<String> startedTasks = new ArrayList<>();
   private final ConcurrencyLimiter<String> limiter =
-      new ConcurrencyLimiter<>(new QueueScheduler(), 2, startedTasks::add);
+      new ConcurrencyLimiter<>(scheduler, 2, startedTasks::add);
 
   @Test
   void startsWaitingTasksOnceAndInOrder() {
@@ -25,7 +23,7 @@ class ConcurrencyLimiterTest {
     limiter.submitTask("f");
     assertThat(startedTasks).as("before the next event").containsExactly("a", "b");
     limiter.finishTask();
-    events.forEach(Runnable::run);
+    scheduler.runFor(Duration.ZERO);
 
     assertThat(startedTasks).containsExactly("a", "b", "c", "e");
     assertThat(limiter.hasWaitingTasks()).isTrue();
@@ -38,38 +36,11 @@ class ConcurrencyLimiterTest {
     limiter.submitUrgentTask("d", 3);
     limiter.submitUrgentTask("e", 3);
     limiter.finishTask();
-    events.remove().run();
+    scheduler.runFor(Duration.ZERO);
     assertThat(startedTasks).containsExactly("a", "b", "d");
 
     limiter.finishTask();
-    events.remove().run();
+    scheduler.runFor(Duration.ZERO);
     assertThat(startedTasks).containsExactly("a", "b", "d", "c");
-  }
-
-  private final class QueueScheduler implements Scheduler {
-    @Override
-    public void execute(Runnable task) {
-      events.add(task);
-    }
-
-    @Override
-    public long getNanos() {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public long getWallMillis() {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public RandomGenerator getRandom() {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public Cancellable schedule(long delayNanos, Runnable task) {
-      throw new UnsupportedOperationException();
-    }
   }
 }

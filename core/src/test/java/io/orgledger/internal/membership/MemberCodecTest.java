@@ -23,7 +23,7 @@ class MemberCodecTest {
   void parsesObjectNamesOfAnyLengthWithShortSegments() throws CorruptObjectException {
     for (int length = 0; length < 300; length++) {
       Member member =
-          new Member(-1, "../é " + "n".repeat(length), 12, "[::1]:7000", Member.State.JOINED);
+          new Member(-1, "../é " + "n".repeat(length), 12, "[::1]:7000", Member.State.STANDBY);
       String objectName = MemberCodec.getObjectName(member);
 
       assertThat(MemberCodec.parseObjectName(objectName)).isEqualTo(member);

@@ -98,6 +98,34 @@ class ViewTest {
     assertThat(View.EMPTY.getPlacement().findPreferredOwner(7)).isNull();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "STANDBY, JOINED, 1, 1",
+    "JOINING, JOINED, 0, 1",
+    "JOINED, JOINED, 0, 0",
+    "DRAINING, JOINED, 1, 0",
+    "LEAVING, JOINED, 1, 1",
+    "SEALED, JOINED, 1, 1",
+    "STANDBY, STANDBY, 0, 0",
+    "STANDBY, DRAINING, 0, 1",
+    "JOINING, JOINING, 0, 0",
+    "DRAINING, JOINING, 1, 0"
+  })
+  void findsTargetAndRouteFromStates(
+      Member.State winnerState, Member.State otherState, int targetRank, int routeRank) {
+    List<Member> members = createMembers(2);
+    long keyHash = 7;
+    Member winner = new View(members).findTarget(keyHash);
+    members.remove(winner);
+    List<Member> ranked =
+        List.of(winner.withState(winnerState), members.get(0).withState(otherState));
+
+    View view = new View(ranked);
+
+    assertThat(view.findTarget(keyHash)).isEqualTo(ranked.get(targetRank));
+    assertThat(view.findRoute(keyHash)).isEqualTo(ranked.get(routeRank));
+  }
+
   private static String findOwnerName(View view, String key) {
     return findOwnerName(view.getPlacement(), key);
   }

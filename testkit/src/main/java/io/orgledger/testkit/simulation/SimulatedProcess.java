@@ -39,6 +39,8 @@ public final class SimulatedProcess implements Scheduler {
   private final Set<ConnectionEnd<?>> connectionEnds = new LinkedHashSet<>();
   private State state = State.RUNNING;
   private @Nullable SimulatedCpu cpu;
+  private long loadSampleNanos;
+  private long loadSampleBusyNanos;
   private long wallOffsetMillis;
   private long lastTaskNanos;
 
@@ -178,6 +180,15 @@ public final class SimulatedProcess implements Scheduler {
   @Override
   public RandomGenerator getRandom() {
     return random;
+  }
+
+  @Override
+  public double sampleCpuLoad() {
+    long elapsedNanos = world.getNanos() - loadSampleNanos;
+    long busyNanos = getBusyNanos() - loadSampleBusyNanos;
+    loadSampleNanos += elapsedNanos;
+    loadSampleBusyNanos += busyNanos;
+    return (double) busyNanos / (elapsedNanos + 1);
   }
 
   @Override

@@ -42,8 +42,6 @@ class MemoryBoundTest {
                       1 << 20,
                       64 << 20,
                       CAPACITY,
-                      SECONDS.toNanos(1),
-                      500,
                       4 << 20,
                       /* maxDirectlyReadLogs= */ 6,
                       /* maxHeldKeys= */ Integer.MAX_VALUE,

@@ -259,7 +259,7 @@ class FailureDetectionTest {
     fleet.runForMillis(30_000);
 
     assertThat(fleet.world.getStore().getObjects().get(rootName)).isEqualTo(damaged);
-    assertThat(fleet.get(1).findState(dead.getLogId())).isEqualTo(Member.State.DRAINING);
+    assertThat(fleet.get(1).findState(dead.getLogId())).isEqualTo(Member.State.LEAVING);
     assertThat(fleet.sumMetrics("unreadable_roots_total")).isPositive();
   }
 }

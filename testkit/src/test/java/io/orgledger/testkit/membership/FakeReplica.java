@@ -91,6 +91,9 @@ final class FakeReplica implements Membership.Host {
   }
 
   @Override
+  public void onViewLoaded() {}
+
+  @Override
   public void closeLog() {
     if (!log.fenced) {
       log.fenced = true;

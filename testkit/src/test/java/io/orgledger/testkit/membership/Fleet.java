@@ -76,7 +76,7 @@ final class Fleet {
 
   FakeReplica startReplica(String name, String address) {
     MembershipSettings settings =
-        MembershipSettings.of(name, address).withMaxViewDelayNanos(maxViewDelayNanos);
+        MembershipSettings.of(name, address).withDelays(/* standbyNanos= */ 0, maxViewDelayNanos);
     SimulatedProcess process = world.startProcess(address);
     FakeReplica replica =
         new FakeReplica(process, new FirewalledNetwork(process), settings, loaded);

@@ -16,6 +16,7 @@ public record ClusterSettings(
     EngineSettings engine,
     Duration listInterval,
     Duration maxViewDelay,
+    Duration standby,
     FleetThresholds thresholds) {
   /** The production defaults for a heap of 512 MB. */
   public static final ClusterSettings DEFAULT =
@@ -36,8 +37,6 @@ public record ClusterSettings(
                   1 << 20,
                   1 << 20,
                   1000,
-                  SECONDS.toNanos(1),
-                  500,
                   4 << 20,
                   /* maxDirectlyReadLogs= */ 6,
                   /* maxHeldKeys= */ Integer.MAX_VALUE,
@@ -46,12 +45,22 @@ public record ClusterSettings(
           DEFAULT.listInterval,
           Duration.ZERO);
 
+  /** Creates settings without a standby, so that a scripted replica gets its keys at once. */
   public ClusterSettings(EngineSettings engine, Duration listInterval, Duration maxViewDelay) {
-    this(engine, listInterval, maxViewDelay, FleetThresholds.DEFAULT);
+    this(engine, listInterval, maxViewDelay, Duration.ZERO, FleetThresholds.DEFAULT);
   }
 
   public ClusterSettings withMaxViewDelay(Duration delay) {
-    return new ClusterSettings(engine, listInterval, delay, thresholds);
+    return new ClusterSettings(engine, listInterval, delay, standby, thresholds);
+  }
+
+  public ClusterSettings withDefaultStandby() {
+    return new ClusterSettings(
+        engine,
+        listInterval,
+        maxViewDelay,
+        Duration.ofNanos(MembershipSettings.DEFAULT_STANDBY_NANOS),
+        thresholds);
   }
 
   MembershipSettings createMembershipSettings(String name, String address) {
@@ -63,6 +72,7 @@ public record ClusterSettings(
         defaults.suspicionTimeoutNanos(),
         defaults.sealWaitNanos(),
         listInterval.toNanos(),
+        standby.toNanos(),
         maxViewDelay.toNanos(),
         thresholds);
   }

@@ -102,8 +102,13 @@ final class FalsifiedMembership implements Membership {
   }
 
   @Override
-  public void withdraw() {
-    delegate.withdraw();
+  public void finishJoin() {
+    delegate.finishJoin();
+  }
+
+  @Override
+  public void finishDrain() {
+    delegate.finishDrain();
   }
 
   @Override
@@ -140,6 +145,11 @@ final class FalsifiedMembership implements Membership {
     @Override
     public void commitRoot(Runnable onSaved) {
       engine.commitRoot(onSaved);
+    }
+
+    @Override
+    public void onViewLoaded() {
+      engine.onViewLoaded();
     }
 
     @Override

@@ -48,12 +48,13 @@ final class Fleet {
     EngineSettings engine = ClusterSettings.DEFAULT.engine();
     settings =
         new ClusterSettings(
-            new EngineSettings(
-                engine.log(),
-                engine.ownership().withScanPauseNanosPerKey(SCAN_PAUSE_NANOS_PER_KEY),
-                engine.state()),
-            ClusterSettings.DEFAULT.listInterval(),
-            fleetSettings.maxViewDelay());
+                new EngineSettings(
+                    engine.log(),
+                    engine.ownership().withScanPauseNanosPerKey(SCAN_PAUSE_NANOS_PER_KEY),
+                    engine.state()),
+                ClusterSettings.DEFAULT.listInterval(),
+                fleetSettings.maxViewDelay())
+            .withDefaultStandby();
     holders = new SimulatedReplica[fleetSettings.getKeyCount()];
     holderLogIds = new long[holders.length];
     moveCauses = new MoveCause[holders.length];

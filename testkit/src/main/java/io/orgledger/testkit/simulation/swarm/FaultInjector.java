@@ -281,8 +281,8 @@ final class FaultInjector {
   private static @Nullable Member falsifyMember(Member member, long salt) {
     return switch (new SplittableRandom(member.logId() ^ salt).nextInt(6)) {
       case 0, 1 -> null;
-      case 2 -> member.withState(Member.State.JOINED);
-      case 3 -> member.withState(Member.State.DRAINING);
+      case 2 -> member.withState(salt % 2 == 0 ? Member.State.JOINED : Member.State.JOINING);
+      case 3 -> member.withState(salt % 3 == 0 ? Member.State.STANDBY : Member.State.DRAINING);
       case 4 -> renameMember(member, salt);
       default -> member;
     };

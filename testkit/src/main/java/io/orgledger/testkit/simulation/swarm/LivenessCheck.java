@@ -78,7 +78,7 @@ final class LivenessCheck {
     // A write would wake a key whose timer is orphaned, so keys with jobs get theirs afterwards.
     List<String> keysWithJobs = keys.stream().filter(this::hasJobs).toList();
     checkWrites(keys.stream().filter(key -> !keysWithJobs.contains(key)).toList());
-    waitUntilResolved(this::findReplicaAwaitingRecovery, CLEANUP_TIMEOUT);
+
     // An idle replica finds a seal that nobody has announced only at its next commit.
     waitUntilResolved(() -> findReplica(replica -> !replica.isReady(), "not ready"), WRITE_TIMEOUT);
     waitForJobs();
@@ -122,14 +122,6 @@ final class LivenessCheck {
       names.add(replica.getName());
     }
     return null;
-  }
-
-  /** A fenced replica of a large fleet rejoins only after a mass recovery has ended. */
-  private @Nullable String findReplicaAwaitingRecovery() {
-    return cluster.getLiveReplicas().stream()
-            .anyMatch(replica -> replica.getEngine().getView().isInMassRecovery())
-        ? findReplica(replica -> !replica.isReady(), "awaiting the end of a mass recovery")
-        : null;
   }
 
   private @Nullable String findReplica(Predicate<SimulatedReplica> filter, String problem) {

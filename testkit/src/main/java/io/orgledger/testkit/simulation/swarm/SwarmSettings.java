@@ -56,6 +56,9 @@ final class SwarmSettings {
                 ? ClusterSettings.DEFAULT.listInterval()
                 : sampler.sampleMillis(1000, 10_000),
             sampler.sampleBoolean(0.7) ? Duration.ZERO : sampler.sampleMillis(100, 5000),
+            /* standby= */ sampler.sampleBoolean(0.3)
+                ? Duration.ZERO
+                : sampler.sampleMillis(200, 4000),
             sampler.sampleBoolean(0.6) ? FleetThresholds.DEFAULT : sampleThresholds(sampler));
     world.traceEvent(() -> settings + " " + latency);
     SimulatedCluster cluster = new SimulatedCluster(world, settings);
@@ -74,8 +77,7 @@ final class SwarmSettings {
   private static FleetThresholds sampleThresholds(Sampler sampler) {
     return new FleetThresholds(
         /* largeFleetSize= */ sampler.random().nextInt(4),
-        /* membersPerSealedLog= */ sampler.sampleElement(List.of(1, 4, 16)),
-        /* membersPerJoin= */ sampler.sampleElement(List.of(1, 2, 8)));
+        /* membersPerSealedLog= */ sampler.sampleElement(List.of(1, 4, 16)));
   }
 
   private static LogSettings sampleLog(Sampler sampler) {
@@ -95,8 +97,6 @@ final class SwarmSettings {
         /* maxLogBytes= */ sampler.sampleMagnitude(200, 1 << 20),
         /* maxMemoryBytes= */ sampler.sampleMagnitude(1000, 1 << 22),
         /* maxPendingRequests= */ sampler.sampleMagnitude(100, 2000),
-        /* settleNanos= */ sampler.sampleMillis(10, 1000).toNanos(),
-        /* recoveryKeysPerSecond= */ sampler.sampleMagnitude(5, 500),
         /* maxOfferBytes= */ sampler.sampleElement(MAX_OFFER_SIZES),
         /* maxDirectlyReadLogs= */ sampler.sampleElement(List.of(0, 1, 6)),
         /* maxHeldKeys= */ mayRefuseKeys && sampler.sampleBoolean(0.2)

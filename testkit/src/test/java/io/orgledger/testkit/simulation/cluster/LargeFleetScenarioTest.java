@@ -29,9 +29,7 @@ class LargeFleetScenarioTest {
   private static final int CRASH_COUNT = 7;
 
   /** More than the logs that a successor reads itself. */
-  private static final int LOOKUP_CRASH_COUNT = 9;
-
-  private static final String WITHDRAWAL_COUNTER = "seals_total{reason=\"withdrawn\"}";
+  private static final int MASS_CRASH_COUNT = 9;
 
   private final Scenario scenario = new Scenario(ClusterSettings.DEFAULT);
   private final List<SimulatedReplica> replicas =
@@ -50,32 +48,34 @@ class LargeFleetScenarioTest {
     List<SimulatedReplica> crashed = replicas.subList(0, CRASH_COUNT);
     List<String> keys = findKeys(crashed, 700 * CRASH_COUNT);
     writeKeys(keys);
+    IntSummaryStatistics offerCounts = countItemsPerMessage(OwnershipMessage::getOffersCount);
 
     crashed.forEach(replica -> replica.getProcess().crash());
-    // Paced offers would need 1.4 s after the seals.
     scenario.world.runFor(Duration.ofSeconds(1));
-    writeKeys(keys);
+    // A recoverer's offers to itself are not counted.
+    assertThat(offerCounts.getSum()).isGreaterThan(keys.size() * 97L / 100);
 
-    assertThat(countLookups(CRASH_COUNT)).isLessThan(keys.size() / 100);
+    writeKeys(keys);
     assertThat(scenario.readStoredVersion(keys.get(0))).isEqualTo(2);
   }
 
   @Test
   void awaitsOffersThatArriveAfterTheirRequests() {
-    List<SimulatedReplica> crashed = replicas.subList(0, LOOKUP_CRASH_COUNT);
+    List<SimulatedReplica> crashed = replicas.subList(0, MASS_CRASH_COUNT);
     List<String> keys = findKeys(crashed, 2_000);
     writeKeys(keys);
 
     crashed.forEach(replica -> replica.getProcess().crash());
+
     writeKeys(keys);
 
-    assertThat(countLookups(crashed.size())).isLessThan(keys.size() / 100);
+    assertThat(countLateOffers(crashed.size())).isZero();
     assertThat(keys).allMatch(key -> scenario.readStoredVersion(key) == 2);
   }
 
   @Test
-  void looksUpRecordsWhoseOffersAreLost() {
-    List<SimulatedReplica> crashed = replicas.subList(0, LOOKUP_CRASH_COUNT);
+  void readsRecordsWhoseOffersAreLost() {
+    List<SimulatedReplica> crashed = replicas.subList(0, MASS_CRASH_COUNT);
     List<String> keys = findKeys(crashed, 200);
     writeKeys(keys);
     scenario
@@ -87,12 +87,12 @@ class LargeFleetScenarioTest {
     scenario.world.runFor(Duration.ofMillis(700));
     writeKeys(keys);
 
-    assertThat(countLookups(crashed.size())).isGreaterThan(keys.size() / 2);
+    assertThat(countLateOffers(crashed.size())).isPositive();
     assertThat(keys).allMatch(key -> scenario.readStoredVersion(key) == 2);
   }
 
-  private long countLookups(int crashCount) {
-    return sumMetric(crashCount, "record_lookups_total");
+  private long countLateOffers(int crashCount) {
+    return sumMetric(crashCount, "late_offers_total");
   }
 
   private long sumMetric(int firstReplicaIndex, String name) {
@@ -108,9 +108,9 @@ class LargeFleetScenarioTest {
   }
 
   @Test
-  void prefetchesNothingWhileManyReplicasAreSilent() {
+  void prefetchesEachKeyOnceWhileManyReplicasAreSilent() {
     writeKeysOfPausedReplicas(CRASH_COUNT);
-    assertThat(sumMetric(CRASH_COUNT, "takeover_prefetches_total")).isZero();
+    assertThat(sumMetric(CRASH_COUNT, "takeover_prefetches_total")).isBetween(50L, 100L);
   }
 
   private void writeKeysOfPausedReplicas(int pauseCount) {
@@ -123,18 +123,18 @@ class LargeFleetScenarioTest {
   }
 
   @Test
-  void grantsCreditsInGroups() {
+  void grantsKeysInBatches() {
     SimulatedReplica draining = replicas.get(0);
     List<String> keys = findKeys(List.of(draining), 800);
     writeKeys(keys);
-    IntSummaryStatistics creditCounts = countItemsPerMessage(OwnershipMessage::getReadyKeysCount);
+    IntSummaryStatistics grantCounts = countItemsPerMessage(OwnershipMessage::getGrantsCount);
 
     draining.drain(TIMEOUT);
     scenario.waitUntil(() -> keys.stream().noneMatch(draining::holdsKey));
 
     // Each successor gets about 11 keys.
-    assertThat(creditCounts.getAverage()).isGreaterThan(7);
-    assertThat(creditCounts.getSum()).isEqualTo(keys.size());
+    assertThat(grantCounts.getAverage()).isGreaterThan(7);
+    assertThat(grantCounts.getSum()).isEqualTo(keys.size());
   }
 
   @Test
@@ -198,23 +198,14 @@ class LargeFleetScenarioTest {
   }
 
   @Test
-  void withdrawsSlowJoinerDuringMassRecovery() {
-    scenario.world.runFor(Duration.ofSeconds(61));
+  void keepsSlowJoinerDuringMassRecovery() {
     SimulatedReplica joiner = scenario.startReplica("joiner");
+
+    long logId = joiner.getLogId();
 
     writeKeysDuringMassRecovery(joiner);
 
-    assertThat(joiner.getMetric(WITHDRAWAL_COUNTER)).isEqualTo(1);
-  }
-
-  @Test
-  void keepsSlowOlderMemberDuringMassRecovery() {
-    scenario.world.runFor(Duration.ofSeconds(61));
-    SimulatedReplica slowReplica = replicas.get(CRASH_COUNT);
-
-    writeKeysDuringMassRecovery(slowReplica);
-
-    assertThat(slowReplica.getMetric(WITHDRAWAL_COUNTER)).isZero();
+    assertThat(joiner.getLogId()).isEqualTo(logId);
   }
 
   /** For 6 s the takeovers of {@code owner} stall, and no sealed log is retired. */

@@ -20,11 +20,10 @@ class MassFailureScenarioTest {
   private final List<SimulatedReplica> survivors = replicas.subList(0, SURVIVOR_COUNT);
 
   @Test
-  void locatesRecordsThroughRecoverers() {
+  void getsRecordsFromRecoverers() {
     crashUnderLoad();
 
-    assertThat(sumMetric("record_lookups_total")).isPositive();
-    assertThat(sumMetric("record_lookup_failures_total")).isZero();
+    assertThat(sumMetric("late_offers_total")).isZero();
   }
 
   @Test
@@ -32,14 +31,11 @@ class MassFailureScenarioTest {
     scenario
         .world
         .getNetwork()
-        .setDropFilter(
-            (source, target, message) ->
-                message.getOwnership().getLocationsCount() > 0
-                    || message.getOwnership().getOffersCount() > 0);
+        .setDropFilter((source, target, message) -> message.getOwnership().getOffersCount() > 0);
 
     crashUnderLoad();
 
-    assertThat(sumMetric("record_lookup_failures_total")).isPositive();
+    assertThat(sumMetric("late_offers_total")).isPositive();
   }
 
   private void crashUnderLoad() {

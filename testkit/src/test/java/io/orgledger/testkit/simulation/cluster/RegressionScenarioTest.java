@@ -214,8 +214,6 @@ class RegressionScenarioTest {
             limits.maxLogBytes(),
             maxMemoryBytes,
             limits.maxPendingRequests(),
-            limits.settleNanos(),
-            limits.recoveryKeysPerSecond(),
             limits.maxOfferBytes(),
             limits.maxDirectlyReadLogs(),
             maxHeldKeys,

@@ -1,0 +1,87 @@
+package io.orgledger.internal.membership;
+
+import io.orgledger.internal.placement.Member;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a new log stops being a standby. Until then no key is placed on it, so its JVM
+ * compiles and it connects to every member while no write waits for either.
+ */
+final class Standby {
+  /** Without an answer in this time, the listed members are dead or are starting too. */
+  private static final int MAX_ANSWER_TICKS = 10;
+
+  /** The last quarter of the standby is for the handshakes that the last pings start. */
+  private static final double CONNECT_FRACTION = 0.75;
+
+  private final TickClock clock;
+  private final LocalMember localMember;
+  private final MemberTable table;
+  private final Gossip gossip;
+  private final PeerLinks links;
+  private final long standbyTicks;
+  private final long startTick;
+  private final Queue<Long> unconnectedLogIds;
+  private final long pingsPerTick;
+
+  Standby(
+      TickClock clock,
+      LocalMember localMember,
+      MemberTable table,
+      Gossip gossip,
+      PeerLinks links,
+      long standbyNanos) {
+    this.clock = clock;
+    this.localMember = localMember;
+    this.table = table;
+    this.gossip = gossip;
+    this.links = links;
+    standbyTicks = clock.toTicks(standbyNanos);
+    startTick = clock.getTick();
+    // Starting after its own position keeps the replicas of one deploy from meeting the same peers.
+    long logId = localMember.getMember().logId();
+    unconnectedLogIds = new ArrayDeque<>(table.getRing().tailMap(logId, false).keySet());
+    unconnectedLogIds.addAll(table.getRing().headMap(logId).keySet());
+    pingsPerTick = 1 + (long) (unconnectedLogIds.size() / (1 + standbyTicks * CONNECT_FRACTION));
+  }
+
+  /** Returns whether the table has the members' states, which a listing does not give. */
+  boolean knowsStates() {
+    return gossip.hasStatesOfFleet()
+        || table.getRing().size() == 1
+        || clock.getTicksSince(startTick) >= MAX_ANSWER_TICKS;
+  }
+
+  /** Returns the state that this log should advance to now, or null if it stays. */
+  Member.@Nullable State findNextState() {
+    if (!knowsStates()) {
+      return null;
+    }
+    if (standbyTicks == 0 || isColdStart()) {
+      return Member.State.JOINED;
+    }
+    return clock.getTicksSince(startTick) >= standbyTicks ? Member.State.JOINING : null;
+  }
+
+  /** Too few members have joined to serve the fleet's requests, or to forward them. */
+  private boolean isColdStart() {
+    int balance = 0;
+    for (Member member : table.getRing().values()) {
+      balance += member.state().compareTo(Member.State.JOINED) < 0 ? 1 : 0;
+      balance -= member.state() == Member.State.JOINED ? 1 : 0;
+    }
+    return balance >= 0;
+  }
+
+  /** Opens this tick's share of the connections. */
+  void connectToMembers() {
+    for (int count = 0; count < pingsPerTick && !unconnectedLogIds.isEmpty(); count++) {
+      Member member = table.getRing().get(unconnectedLogIds.remove());
+      if (member != null) {
+        links.pingOnce(links.getLink(member), /* reportsPartition= */ false);
+      }
+    }
+  }
+}

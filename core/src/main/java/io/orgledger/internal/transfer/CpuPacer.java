@@ -1,0 +1,76 @@
+package io.orgledger.internal.transfer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.base.Scheduler;
+
+/**
+ * A token bucket of key moves, whose rate follows the CPU that is free. Few writes are slow while a
+ * core is under 70% busy, and many above 80% (journal/transfer-scheduler.md).
+ */
+final class CpuPacer {
+  static final long TICK_NANOS = MILLISECONDS.toNanos(10);
+
+  private static final double TARGET_LOAD = 0.6;
+  private static final double INITIAL_KEYS_PER_SECOND = 100;
+
+  /** Keys also move on a machine that its requests alone keep above the target. */
+  private static final double MIN_KEYS_PER_SECOND = 40;
+
+  private static final double MAX_INCREASE_FACTOR = 1.25;
+  private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(100);
+
+  /** After this long without a move, the last rate says nothing about the present load. */
+  private static final long IDLE_NANOS = SECONDS.toNanos(1);
+
+  private final Scheduler scheduler;
+  private double keysPerSecond = INITIAL_KEYS_PER_SECOND;
+  private double permits;
+  private long refillNanos;
+  private long sampleNanos;
+  private boolean wasExhausted;
+
+  CpuPacer(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    refillNanos = scheduler.getNanos() - IDLE_NANOS;
+  }
+
+  long getKeysPerSecond() {
+    return (long) keysPerSecond;
+  }
+
+  /** Returns whether a batch of any size may start now. */
+  boolean hasPermit() {
+    long nowNanos = scheduler.getNanos();
+    long elapsedNanos = nowNanos - refillNanos;
+    refillNanos = nowNanos;
+    if (elapsedNanos >= IDLE_NANOS) {
+      keysPerSecond = INITIAL_KEYS_PER_SECOND;
+      permits = 0;
+      sampleNanos = nowNanos;
+      scheduler.sampleCpuLoad();
+    } else if (nowNanos - sampleNanos >= SAMPLE_NANOS) {
+      sampleNanos = nowNanos;
+      adjustRate(scheduler.sampleCpuLoad());
+    }
+    // Unused time earns one tick at most, so a stall is not followed by a burst.
+    double tickPermits = keysPerSecond * TICK_NANOS / 1e9;
+    permits = Math.min(tickPermits, permits + keysPerSecond * elapsedNanos / 1e9);
+    wasExhausted |= permits <= 0;
+    return permits > 0;
+  }
+
+  private void adjustRate(double load) {
+    // The root damps the loop: a move uses most of its CPU a few store requests after its start.
+    double factor = Math.min(wasExhausted ? MAX_INCREASE_FACTOR : 1, Math.sqrt(TARGET_LOAD / load));
+    keysPerSecond = Math.max(MIN_KEYS_PER_SECOND, keysPerSecond * factor);
+    wasExhausted = false;
+  }
+
+  /** Delays later batches for {@code keyCount} keys that have started. */
+  void consumePermits(int keyCount) {
+    // Moves that a deadline forces leave a debt of one second at most.
+    permits = Math.max(-keysPerSecond, permits - keyCount);
+  }
+}

@@ -1,0 +1,303 @@
+package io.orgledger.internal.transfer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.orgledger.internal.base.Lifetime;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.base.ScopedScheduler;
+import io.orgledger.internal.head.HeadStore;
+import io.orgledger.internal.key.CorruptionReporter;
+import io.orgledger.internal.key.HeldKey;
+import io.orgledger.internal.key.KeyTable;
+import io.orgledger.internal.key.OwnershipSettings;
+import io.orgledger.internal.log.LogReaderCache;
+import io.orgledger.internal.log.LogWriter;
+import io.orgledger.internal.membership.Membership;
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.proto.Acquired;
+import io.orgledger.internal.proto.Offer;
+import io.orgledger.internal.proto.OwnershipMessage;
+import io.orgledger.internal.proto.PrefetchHint;
+import io.orgledger.internal.routing.Call;
+import io.orgledger.internal.routing.LocalKeys;
+import io.orgledger.internal.routing.PeerOutbox;
+import io.orgledger.internal.routing.Refusals;
+import io.orgledger.internal.routing.Router;
+import io.orgledger.internal.state.StateStore;
+import io.orgledger.internal.store.StoreScheduler;
+import io.orgledger.internal.store.StoreScheduler.Priority;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * Moves keys into and out of the {@link KeyTable} of one log: it assembles this package, and passes
+ * each event to the part that handles it. A key arrives through a {@link Takeover} and leaves
+ * through {@link Custody}. Everything here ends with the log.
+ */
+public final class KeyMover implements LocalKeys {
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
+
+  /**
+   * A join is complete after this many ticks without a proposal. An early guess costs only hops.
+   */
+  private static final int QUIET_JOIN_TICK_COUNT = 20;
+
+  private final Scheduler scheduler;
+  private final Membership membership;
+  private final Router router;
+  private final KeyTable keys;
+  private final LocalPlacement placement;
+
+  private final Custody custody;
+  private final HandoffSender sender;
+  private final HandoffReceiver receiver;
+  private final VacantKeys vacantKeys;
+  private final SealedLogs sealedLogs;
+  private final TakeoverPrefetches prefetches;
+  private final TakeoverTable takeovers;
+  private final Recoverer recoverer;
+  private int quietJoinTickCount;
+
+  /** Assembles the mover of each log that a replica opens. */
+  public static final class Factory {
+    private final Scheduler scheduler;
+    private final StoreScheduler stores;
+    private final Membership membership;
+    private final Router router;
+    private final StateStore stateStore;
+    private final OwnershipSettings settings;
+    private final LongSupplier firstRound;
+    private final Metrics metrics;
+
+    public Factory(
+        Scheduler scheduler,
+        StoreScheduler stores,
+        Membership membership,
+        Router router,
+        StateStore stateStore,
+        OwnershipSettings settings,
+        LongSupplier firstRound,
+        Metrics metrics) {
+      this.scheduler = scheduler;
+      this.stores = stores;
+      this.membership = membership;
+      this.router = router;
+      this.stateStore = stateStore;
+      this.settings = settings;
+      this.firstRound = firstRound;
+      this.metrics = metrics;
+    }
+
+    public KeyMover createMover(Member self, LogWriter log, KeyTable keys) {
+      return new KeyMover(this, self, log, keys);
+    }
+  }
+
+  private KeyMover(Factory factory, Member self, LogWriter log, KeyTable keys) {
+    this.keys = keys;
+    router = factory.router;
+    Lifetime lifetime = log.getLifetime();
+    scheduler = new ScopedScheduler(factory.scheduler, lifetime);
+    membership = factory.membership;
+    StateStore stateStore = factory.stateStore;
+    OwnershipSettings settings = factory.settings;
+    Metrics metrics = factory.metrics;
+    PeerOutbox outbox = router.getOutbox();
+    var store = factory.stores.createClient(Priority.TAKEOVER, lifetime);
+    var backgroundStore = factory.stores.createClient(Priority.BACKGROUND, lifetime);
+    var heads = new HeadStore(store, scheduler.getRandom());
+    var logReaders = new LogReaderCache(store, settings.maxLogBytes());
+    var corruption = new CorruptionReporter(metrics);
+    var transfers = new TransferScheduler(scheduler, metrics);
+    var acknowledger = new OfferAcknowledger(scheduler, outbox);
+    var retirer = new LogRetirer(backgroundStore, membership, corruption, metrics);
+
+    placement = new LocalPlacement(self, membership::getView);
+
+    custody = new Custody(scheduler, placement, log, outbox, settings.maxOfferBytes());
+    sender = new HandoffSender(scheduler, transfers, placement, keys, custody, outbox, metrics);
+    receiver = new HandoffReceiver(scheduler, transfers, placement, keys, stateStore, outbox);
+    vacantKeys = new VacantKeys(scheduler, keys, custody, sender, heads);
+    sealedLogs = new SealedLogs(scheduler, logReaders, settings.maxDirectlyReadLogs());
+    prefetches =
+        new TakeoverPrefetches(
+            scheduler,
+            transfers,
+            placement,
+            backgroundStore,
+            logReaders,
+            stateStore,
+            settings,
+            metrics);
+    var reader = new RoundReader(store, logReaders, sealedLogs, prefetches, metrics);
+    var starter =
+        new RoundStarter(
+            scheduler,
+            placement,
+            log,
+            heads,
+            stateStore,
+            keys,
+            custody,
+            factory.firstRound,
+            metrics);
+    takeovers =
+        new TakeoverTable(
+            transfers,
+            placement,
+            keys,
+            custody,
+            new OfferQueue(settings.maxLogBytes()),
+            acknowledger,
+            corruption,
+            (key, host) ->
+                new Takeover(
+                    key,
+                    host,
+                    scheduler,
+                    transfers,
+                    placement,
+                    membership,
+                    router,
+                    reader,
+                    starter,
+                    acknowledger),
+            this::onKeyAdded);
+    recoverer =
+        new Recoverer(
+            placement,
+            sealedLogs,
+            logId ->
+                new LogRecovery(
+                    logId,
+                    scheduler,
+                    placement,
+                    logReaders.getReader(logId),
+                    retirer,
+                    outbox,
+                    corruption,
+                    settings.maxOfferBytes(),
+                    this::onRecoveryStepDone));
+    metrics.setGauge("custody_keys", () -> lifetime.isActive() ? custody.getKeyCount() : 0);
+  }
+
+  /** Starts the background work, once the log's root exists. */
+  public void start() {
+    onViewChanged();
+    runTick();
+  }
+
+  /** Stops taking keys, and hands off the held ones within {@code timeoutNanos}. */
+  public void startDrain(long timeoutNanos) {
+    placement.startDrain();
+    sender.startDrain(timeoutNanos);
+  }
+
+  /** Returns whether another log lists every key that this one had, or no other log can. */
+  public boolean isDrained() {
+    return (keys.getKeys().isEmpty() && custody.getKeyCount() == 0 && !takeovers.isWritingAnyHead())
+        || placement.getView().getCandidates().isEmpty();
+  }
+
+  public void onViewChanged() {
+
+    sealedLogs.onViewChanged(placement.getView());
+    sender.onViewChanged();
+    recoverer.updateRecoveries();
+  }
+
+  private void runTick() {
+    takeovers.expireIdleTakeovers();
+    keys.runTick();
+    prefetches.expireEntries();
+    custody.runTick();
+    vacantKeys.runTick();
+    recoverer.updateRecoveries();
+    finishJoinIfQuiet();
+    scheduler.schedule(TICK_NANOS, this::runTick);
+  }
+
+  private void finishJoinIfQuiet() {
+    Member self = placement.getView().findMember(getLogId());
+    boolean isQuiet =
+        self != null && self.state() == Member.State.JOINING && !receiver.pollActivity();
+    quietJoinTickCount = isQuiet ? quietJoinTickCount + 1 : 0;
+    if (quietJoinTickCount >= QUIET_JOIN_TICK_COUNT) {
+      membership.finishJoin();
+    }
+  }
+
+  /** The next step does not wait for a tick, which is late on a saturated replica. */
+  private void onRecoveryStepDone() {
+    scheduler.execute(recoverer::updateRecoveries);
+  }
+
+  private void onKeyAdded(HeldKey held) {
+    sender.considerKey(held);
+    vacantKeys.considerKey(held);
+  }
+
+  @Override
+  public long getLogId() {
+    return placement.getLogId();
+  }
+
+  @Override
+  public boolean isDraining() {
+    return placement.isDraining();
+  }
+
+  @Override
+  public void onMessage(long senderLogId, OwnershipMessage message) {
+    keys.onMessage(senderLogId, message);
+    for (Offer offer : message.getOffersList()) {
+      if (offer.getPlanned()) {
+        receiver.onKeyOffered(offer.getKey());
+      }
+      takeovers.receiveOffer(offer);
+    }
+    message.getProposalsList().forEach(proposal -> receiver.receiveProposal(senderLogId, proposal));
+    message.getGrantsList().forEach(key -> sender.receiveGrant(senderLogId, key));
+    message.getPrefetchHintsList().forEach(this::receivePrefetchHint);
+    prefetches.receiveAnswers(senderLogId, message.getAnswersList());
+    for (Acquired acquired : message.getAcquiredList()) {
+      custody.onAcquired(acquired.getKey(), acquired.getRound());
+      recoverer.onAcquired(acquired);
+    }
+  }
+
+  @Override
+  public void receivePrefetchHint(PrefetchHint hint) {
+    if (keys.findKey(hint.getKey()) == null) {
+      prefetches.receiveHint(hint);
+    }
+  }
+
+  @Override
+  public void prefetchStates(List<Call> calls) {
+    keys.prefetchStates(calls);
+  }
+
+  @Override
+  public boolean acceptIfHolding(Call call) {
+    return keys.acceptIfHeld(call)
+        || (!call.isNoTakeoverRead() && takeovers.acceptIfWritingHead(call));
+  }
+
+  @Override
+  public void resolveHolder(Call call) {
+
+    if (call.isNoTakeoverRead()) {
+      keys.readWithoutTakeover(call);
+
+    } else if (!takeovers.tryAddCall(call)) {
+      router.refuseCall(call, Refusals.MEMORY_FULL);
+    }
+  }
+
+  @Override
+  public boolean onHolderRefusal(String key, long logId) {
+    return keys.findKey(key) != null || takeovers.onHolderRefusal(key, logId);
+  }
+}

@@ -1,0 +1,53 @@
+package io.orgledger.internal.transfer;
+
+import io.orgledger.internal.base.Text;
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.placement.View;
+import java.util.function.Supplier;
+
+/** Where keys belong, as one open log sees it. */
+final class LocalPlacement {
+  private final Member self;
+  private final Supplier<View> view;
+  private boolean draining;
+
+  LocalPlacement(Member self, Supplier<View> view) {
+    this.self = self;
+    this.view = view;
+  }
+
+  long getLogId() {
+    return self.logId();
+  }
+
+  View getView() {
+    return view.get();
+  }
+
+  /** Returns the log that the key moves to, or 0 if the view has none. */
+  long findTargetLogId(long keyHash) {
+    Member target = getView().findTarget(keyHash);
+    return target == null ? 0 : target.logId();
+  }
+
+  boolean isTarget(String key) {
+    return findTargetLogId(Text.computeHash(key)) == getLogId();
+  }
+
+  /** Returns the number of members that come before this one as the recoverer of {@code logId}. */
+  int getRecovererRank(long logId) {
+    // A standby would otherwise share the work of the member that it outranks.
+    Member current = getView().findMember(getLogId());
+    return current != null && getView().getCandidates().contains(current)
+        ? getView().getPlacement().getRank(logId, self.name())
+        : Integer.MAX_VALUE;
+  }
+
+  void startDrain() {
+    draining = true;
+  }
+
+  boolean isDraining() {
+    return draining;
+  }
+}

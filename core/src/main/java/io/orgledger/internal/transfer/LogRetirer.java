@@ -1,0 +1,59 @@
+package io.orgledger.internal.transfer;
+
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.key.CorruptionReporter;
+import io.orgledger.internal.log.LogImage;
+import io.orgledger.internal.log.RootRegister;
+import io.orgledger.internal.log.RootRegister.StoredRoot;
+import io.orgledger.internal.membership.Membership;
+import io.orgledger.internal.proto.LogState;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.StoreClient;
+
+/** Replaces a sealed root by a tombstone, and deletes the runs of its log (safety rule 12). */
+final class LogRetirer {
+  private final StoreClient store;
+  private final Membership membership;
+  private final CorruptionReporter corruption;
+  private final Metrics.Counter retiredCount;
+
+  LogRetirer(
+      StoreClient store, Membership membership, CorruptionReporter corruption, Metrics metrics) {
+    this.store = store;
+    this.membership = membership;
+    this.corruption = corruption;
+    retiredCount = metrics.getCounter("retired_logs_total");
+  }
+
+  /** Retires a sealed log of which other logs list every key, or finishes retiring it. */
+  void retireLog(LogImage ended) {
+    long logId = ended.getRoot().getLogId();
+    if (ended.getRoot().getState() == LogState.LOG_STATE_RETIRED) {
+      deleteRuns(logId);
+      return;
+    }
+    new RootRegister(store)
+        .retireRoot(
+            new StoredRoot(ended.getRoot(), ended.getEtag()),
+            result -> {
+              if (result instanceof StoreClient.Swapped) {
+                deleteRuns(logId);
+              } else {
+                corruption.reportCorruption(
+                    "object " + ObjectNames.getRootName(logId) + ": changed after its seal");
+              }
+            });
+  }
+
+  private void deleteRuns(long logId) {
+    store.listAll(
+        ObjectNames.getRunPrefix(logId),
+        names ->
+            store.deleteAll(
+                names,
+                () -> {
+                  retiredCount.increment();
+                  membership.reportRetired(logId);
+                }));
+  }
+}

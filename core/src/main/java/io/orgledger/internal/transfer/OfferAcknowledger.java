@@ -1,0 +1,75 @@
+package io.orgledger.internal.transfer;
+
+import static io.orgledger.internal.base.Invariants.checkInvariant;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.log.ListedKey;
+import io.orgledger.internal.proto.Acquired;
+import io.orgledger.internal.proto.Offer;
+import io.orgledger.internal.routing.PeerOutbox;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Tells a custodian that this log has saved an acquire of a later round (safety rule 9). */
+final class OfferAcknowledger {
+  /** Only a log's retirement waits for an offer that is not urgent, so many share a message. */
+  private static final long DELAY_NANOS = SECONDS.toNanos(1);
+
+  private final Scheduler scheduler;
+  private final PeerOutbox outbox;
+  private final List<Runnable> delayedSends = new ArrayList<>();
+
+  OfferAcknowledger(Scheduler scheduler, PeerOutbox outbox) {
+    this.scheduler = scheduler;
+    this.outbox = outbox;
+  }
+
+  /** Acknowledges {@code offer} once the acquire of {@code laterRound} is saved. */
+  void acknowledgeOffer(Offer offer, ListedKey laterRound) {
+    laterRound.runAfterAcquire(() -> sendAcknowledgement(offer, laterRound));
+  }
+
+  private void sendAcknowledgement(Offer offer, ListedKey laterRound) {
+    checkInvariant(
+        laterRound.isAcquireSaved(),
+        "rule 9: key=%s round=%d is acknowledged before its acquire is saved",
+        laterRound.getKey(),
+        laterRound.getRound());
+    Acquired acquired =
+        Acquired.newBuilder()
+            .setKey(offer.getKey())
+            .setRound(laterRound.getRound())
+            .setOfferedLogId(offer.getLogId())
+            .build();
+    long custodianLogId = offer.getCustodianLogId();
+    Runnable send =
+        () -> outbox.getMessage(custodianLogId, acquired.getKey().length()).addAcquired(acquired);
+    if (offer.getUrgent()) {
+      send.run();
+      return;
+    }
+    if (delayedSends.isEmpty()) {
+      scheduler.schedule(DELAY_NANOS, this::sendDelayed);
+    }
+    delayedSends.add(send);
+  }
+
+  private void sendDelayed() {
+    delayedSends.forEach(Runnable::run);
+    delayedSends.clear();
+  }
+
+  /** Sends {@code offer}, without its state, to the holder of a later round to acknowledge. */
+  void passOffer(Offer offer, long holderLogId) {
+    outbox
+        .getMessage(holderLogId, offer.getKey().length())
+        .addOffers(
+            Offer.newBuilder()
+                .setKey(offer.getKey())
+                .setRound(offer.getRound())
+                .setLogId(offer.getLogId())
+                .setCustodianLogId(offer.getCustodianLogId())
+                .setPassed(true));
+  }
+}

@@ -1,0 +1,173 @@
+package io.orgledger.internal.transfer;
+
+import static io.orgledger.internal.base.Invariants.checkInvariant;
+
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.head.EndedRound;
+import io.orgledger.internal.head.EndedRound.Cause;
+import io.orgledger.internal.head.HeadStore;
+import io.orgledger.internal.head.StoredHead;
+import io.orgledger.internal.key.HeldKey;
+import io.orgledger.internal.key.KeyTable;
+import io.orgledger.internal.log.ListedKey;
+import io.orgledger.internal.log.LogWriter;
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.proto.Delta;
+import io.orgledger.internal.proto.HandoffEvent;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.state.StateStore;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.HedgePolicy;
+import io.orgledger.internal.store.StoreClient;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The end of a takeover: puts the head of the next round, and adds its key to the table. */
+final class RoundStarter {
+  /** After a crash only a put that seems lost is hedged, since the store is at its busiest. */
+  private static final int CRASH_HEDGE_FACTOR = 5;
+
+  private final Scheduler scheduler;
+  private final LocalPlacement placement;
+  private final LogWriter log;
+  private final HeadStore heads;
+  private final StateStore stateStore;
+  private final KeyTable keys;
+  private final Custody custody;
+  private final LongSupplier firstRound;
+  private final HedgePolicy hedging;
+  private final Metrics.Counter conflictCount;
+
+  /** One head put. */
+  final class Attempt {
+    private final Cause cause;
+    private final long previousLogId;
+    private final long takeoverStartNanos;
+    private StoreClient.@Nullable PendingSwap swap;
+    private boolean expedited;
+
+    private Attempt(EndedRound ended, long takeoverStartNanos) {
+      cause = ended.getCause();
+      previousLogId = ended.getLogId();
+      this.takeoverStartNanos = takeoverStartNanos;
+    }
+
+    /** A call that meets a handoff waits for three puts, so the last two are hedged at once. */
+    void onCallWaiting() {
+      if (swap != null
+          && cause == Cause.RELEASED
+          && !expedited
+          && hedging.tryExpedite(scheduler.getNanos())) {
+        expedited = true;
+        swap.sendAttempt();
+      }
+    }
+  }
+
+  RoundStarter(
+      Scheduler scheduler,
+      LocalPlacement placement,
+      LogWriter log,
+      HeadStore heads,
+      StateStore stateStore,
+      KeyTable keys,
+      Custody custody,
+      LongSupplier firstRound,
+      Metrics metrics) {
+    this.scheduler = scheduler;
+    this.placement = placement;
+    this.log = log;
+    this.heads = heads;
+    this.stateStore = stateStore;
+    this.keys = keys;
+    this.custody = custody;
+    this.firstRound = firstRound;
+    hedging = new HedgePolicy(log.getSettings().hedgeFraction());
+    conflictCount = metrics.getCounter("takeover_conflicts_total");
+  }
+
+  KeyState replayRecords(EndedRound ended) throws CorruptObjectException {
+    return ended.replayRecords(stateStore);
+  }
+
+  /** Returns why a request may not start the round after {@code ended}, or null if it may. */
+  @Nullable Response findRefusal(EndedRound ended, KeyState finalState) {
+    // An import always leaves an entry, so a head without one is from the holder of a vacant key.
+    return keys.findRoundRefusal(
+        /* hadHolder= */ ended.getLogId() != 0
+            || (ended.getRound() > 0 && finalState.getStateBytes() == 0));
+  }
+
+  /** Gives {@code callback} the held key, or null if another put replaced the head first. */
+  Attempt startRound(
+      EndedRound ended,
+      KeyState finalState,
+      boolean isUrgent,
+      long takeoverStartNanos,
+      Consumer<@Nullable HeldKey> callback) {
+    Attempt attempt = new Attempt(ended, takeoverStartNanos);
+    long startNanos = scheduler.getNanos();
+    long hedgeDelayNanos =
+        hedging.startPut() * (attempt.cause == Cause.SEALED ? CRASH_HEDGE_FACTOR : 1);
+    attempt.swap =
+        heads.startRound(
+            ended,
+            finalState,
+            log.getLogId(),
+            attempt.cause == Cause.CREATED ? firstRound.getAsLong() : 0,
+            isUrgent ? hedgeDelayNanos : 0,
+            stored -> {
+              hedging.finishPut(scheduler.getNanos() - startNanos);
+              conflictCount.add(stored == null ? 1 : 0);
+              callback.accept(stored == null ? null : addKey(stored, attempt));
+            });
+    return attempt;
+  }
+
+  private HeldKey addKey(StoredHead stored, Attempt attempt) {
+    String key = stored.head().getKey();
+    long round = stored.head().getRound();
+    ListedKey released = custody.findListing(key);
+    long releasedRound = released == null ? 0 : released.getRound();
+    checkInvariant(
+        releasedRound < round,
+        "rule 4: key=%s round=%d starts after this log has released round %d",
+        key,
+        round,
+        releasedRound);
+    KeyState state;
+    try {
+      // Opening the new head makes its version the base of the round.
+      state = stored.replayDeltas(stateStore, List.of());
+    } catch (CorruptObjectException e) {
+      throw new IllegalStateException("key=" + key + ": the new head is invalid", e);
+    }
+    Member previousHolder = placement.getView().findMember(attempt.previousLogId);
+    HandoffEvent event =
+        HandoffEvent.newBuilder()
+            .setKey(key)
+            .setRound(round)
+            .setTimeMillis(scheduler.getWallMillis())
+            .setCause(attempt.cause.name().toLowerCase(Locale.ROOT))
+            .setPreviousHolder(previousHolder == null ? "" : previousHolder.name())
+            .setDurationNanos(scheduler.getNanos() - attempt.takeoverStartNanos)
+            .build();
+    HeldKey held = keys.addKey(stored, state, event);
+    held.getListing().runAfterAcquire(() -> custody.onAcquired(key, round));
+    if (attempt.expedited) {
+      log.expediteCommit();
+    }
+    return held;
+  }
+
+  /** Lists and releases a round that names this log, but has never served (safety rule 4). */
+  void releaseAbandonedRound(StoredHead stored, List<Delta> deltas, Runnable onSaved)
+      throws CorruptObjectException {
+    custody.releaseRound(stored.head(), stored.replayDeltas(stateStore, deltas), onSaved);
+  }
+}

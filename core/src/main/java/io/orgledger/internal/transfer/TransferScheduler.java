@@ -1,0 +1,149 @@
+package io.orgledger.internal.transfer;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
+import java.util.ArrayDeque;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The only place that decides when keys move, for drains, joins and crashes alike. Tasks start in
+ * this order, and only while a slot is free:
+ *
+ * <ol>
+ *   <li>Those that a request waits for, at once.
+ *   <li>Those with a deadline, as the CPU allows, and at the deadline whatever the load.
+ *   <li>The rest, as the CPU allows.
+ * </ol>
+ *
+ * <p>A key has a slot while it needs the store or is promised a head put. Thousands of takeovers at
+ * once would interleave their requests so that all finish late, and a released key would wait in a
+ * queue while no replica serves it.
+ */
+final class TransferScheduler {
+  /** The share of the store scheduler's bound that takeovers may use. */
+  static final int SLOT_COUNT = 192;
+
+  /** Work on a batch of keys. It may find that nothing is left to do. */
+  interface Task {
+    /** Starts the work, and returns the number of keys that it moves. */
+    int start();
+  }
+
+  private record TimedTask(long nanos, long sequence, Task task) {}
+
+  private final Scheduler scheduler;
+  private final CpuPacer pacer;
+  private final Queue<TimedTask> requestTasks = new ArrayDeque<>();
+  private final Queue<TimedTask> deadlineTasks =
+      new PriorityQueue<>(
+          (left, right) ->
+              left.nanos == right.nanos
+                  ? Long.compare(left.sequence, right.sequence)
+                  : Long.signum(left.nanos - right.nanos));
+  private final Queue<Task> backgroundTasks = new ArrayDeque<>();
+  private long nextSequence;
+  private int usedSlotCount;
+  private boolean dispatchScheduled;
+  private boolean tickScheduled;
+
+  TransferScheduler(Scheduler scheduler, Metrics metrics) {
+    this.scheduler = scheduler;
+    pacer = new CpuPacer(scheduler);
+    metrics.setGauge("move_rate_limit", pacer::getKeysPerSecond);
+    metrics.setGauge("takeover_wait_millis", this::getRequestWaitMillis);
+  }
+
+  /** Starts {@code task} inside this call if a slot is free. */
+  void submitForRequest(Task task) {
+    if (usedSlotCount < SLOT_COUNT && requestTasks.isEmpty()) {
+      task.start();
+    } else {
+      requestTasks.add(new TimedTask(scheduler.getNanos(), 0, task));
+    }
+  }
+
+  void submitWithDeadline(long delayNanos, Task task) {
+    deadlineTasks.add(new TimedTask(scheduler.getNanos() + delayNanos, nextSequence++, task));
+    scheduleDispatch();
+  }
+
+  void submitInBackground(Task task) {
+    backgroundTasks.add(task);
+    scheduleDispatch();
+  }
+
+  /** Takes a slot even if none is free, so a batch can exceed the bound by its size. */
+  void acquireSlot() {
+    usedSlotCount++;
+  }
+
+  void releaseSlot() {
+    usedSlotCount--;
+    scheduleDispatch();
+  }
+
+  /** Returns whether enough requests wait to refill every slot. */
+  boolean hasRequestBacklog() {
+    return requestTasks.size() >= SLOT_COUNT;
+  }
+
+  private long getRequestWaitMillis() {
+    TimedTask oldest = requestTasks.peek();
+    return oldest == null ? 0 : NANOSECONDS.toMillis(scheduler.getNanos() - oldest.nanos());
+  }
+
+  private boolean hasPacedTasks() {
+    return !deadlineTasks.isEmpty() || !backgroundTasks.isEmpty();
+  }
+
+  /** A separate event, since tasks submit tasks and release slots. */
+  private void scheduleDispatch() {
+    if (!dispatchScheduled && (!requestTasks.isEmpty() || hasPacedTasks())) {
+      dispatchScheduled = true;
+      scheduler.execute(
+          () -> {
+            startTasks();
+            dispatchScheduled = false;
+          });
+    }
+  }
+
+  private void startTasks() {
+    while (usedSlotCount < SLOT_COUNT) {
+      if (!requestTasks.isEmpty()) {
+        requestTasks.remove().task().start();
+        continue;
+      }
+      Task task = pollPacedTask();
+      if (task == null) {
+        break;
+      }
+      pacer.consumePermits(task.start());
+    }
+    if (!tickScheduled && hasPacedTasks() && usedSlotCount < SLOT_COUNT) {
+      tickScheduled = true;
+      scheduler.schedule(
+          CpuPacer.TICK_NANOS,
+          () -> {
+            tickScheduled = false;
+            startTasks();
+          });
+    }
+  }
+
+  private @Nullable Task pollPacedTask() {
+    if (!hasPacedTasks()) {
+      return null;
+    }
+    boolean hasPermit = pacer.hasPermit();
+    TimedTask earliest = deadlineTasks.peek();
+    if (earliest != null && (hasPermit || scheduler.getNanos() - earliest.nanos() >= 0)) {
+      return deadlineTasks.remove().task();
+    }
+    return hasPermit ? backgroundTasks.poll() : null;
+  }
+}

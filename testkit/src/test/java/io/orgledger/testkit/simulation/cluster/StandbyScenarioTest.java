@@ -1,0 +1,129 @@
+package io.orgledger.testkit.simulation.cluster;
+
+import static io.orgledger.testkit.simulation.cluster.Scenario.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.internal.placement.Member.State;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The states of a member, from its start to its exit. */
+class StandbyScenarioTest {
+  private final Scenario scenario = new Scenario(ClusterSettings.DEFAULT.withDefaultStandby());
+
+  @Test
+  void skipsStandbyUntilHalfOfColdFleetHasJoined() {
+    List<SimulatedReplica> replicas = startReplicas(30);
+
+    scenario.world.runFor(Duration.ofSeconds(2));
+
+    assertThat(replicas).allMatch(SimulatedReplica::isReady);
+    Predicate<SimulatedReplica> isJoined =
+        replica -> getState(replicas.get(0), replica) == State.JOINED;
+    assertThat(replicas).filteredOn(isJoined).hasSizeGreaterThanOrEqualTo(15);
+    scenario.world.runFor(Duration.ofSeconds(5));
+    assertThat(replicas).allMatch(isJoined);
+  }
+
+  @Test
+  void connectsToEveryMemberAndHoldsNoKeyDuringStandby() {
+    List<SimulatedReplica> replicas = startFleet(30);
+    Set<String> targets = new HashSet<>();
+    scenario
+        .world
+        .getNetwork()
+        .setDropFilter(
+            (source, target, message) -> {
+              if (source.equals("joiner")) {
+                targets.add(target);
+              }
+              return false;
+            });
+    List<String> keys = IntStream.range(0, 300).mapToObj(index -> "key-" + index).toList();
+
+    SimulatedReplica joiner = scenario.startReplica("joiner");
+    writeKeys(joiner, keys);
+    scenario.world.runFor(Duration.ofSeconds(2));
+
+    assertThat(getState(replicas.get(0), joiner)).isEqualTo(State.STANDBY);
+    assertThat(keys).noneMatch(joiner::holdsKey);
+    scenario.waitUntil(() -> getState(replicas.get(0), joiner) == State.JOINING);
+    assertThat(targets).hasSize(replicas.size());
+    scenario.waitUntil(() -> getState(replicas.get(0), joiner) == State.JOINED);
+    assertThat(keys).anyMatch(joiner::holdsKey);
+  }
+
+  @Test
+  void sendsJoinerOnlyRequestsForKeysThatItHolds() {
+    List<SimulatedReplica> replicas = startFleet(3);
+    List<String> keys = IntStream.range(0, 2000).mapToObj(index -> "key-" + index).toList();
+    writeKeys(replicas.get(0), keys);
+    SimulatedReplica joiner = scenario.startReplica("joiner");
+    scenario.waitUntil(() -> keys.stream().anyMatch(joiner::holdsKey));
+
+    writeKeys(replicas.get(0), keys);
+
+    assertThat(getState(replicas.get(0), joiner)).isEqualTo(State.JOINING);
+    assertThat(joiner.getMetric("forwards_total")).isZero();
+    scenario.waitUntil(() -> getState(replicas.get(0), joiner) == State.JOINED);
+    assertThat(keys.stream().filter(joiner::holdsKey).count()).isBetween(400L, 600L);
+  }
+
+  @Test
+  void takesKeysAtOnceWhenAllOtherMembersDrain() {
+    List<SimulatedReplica> replicas = startFleet(3);
+    List<String> keys = IntStream.range(0, 100).mapToObj(index -> "key-" + index).toList();
+    writeKeys(replicas.get(0), keys);
+    SimulatedReplica joiner = scenario.startReplica("joiner");
+
+    replicas.forEach(replica -> replica.drain(TIMEOUT));
+    scenario.world.runFor(Duration.ofSeconds(2));
+
+    assertThat(keys).allMatch(joiner::holdsKey);
+  }
+
+  @Test
+  void drainsTenThousandKeysToOneSuccessorWithinTimeout() {
+    List<SimulatedReplica> replicas = startFleet(2);
+    List<String> keys = Scenario.findKeys("r0", "r1").limit(10_000).toList();
+    writeKeys(replicas.get(0), keys);
+
+    replicas.get(0).drain(Duration.ofSeconds(20));
+    scenario.world.waitUntil(() -> !replicas.get(0).getProcess().isAlive(), Duration.ofSeconds(15));
+
+    assertThat(keys).allMatch(replicas.get(1)::holdsKey);
+  }
+
+  private List<SimulatedReplica> startReplicas(int count) {
+    List<SimulatedReplica> replicas = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      replicas.add(scenario.cluster.startReplica("r" + index, "r" + index));
+    }
+    return replicas;
+  }
+
+  private List<SimulatedReplica> startFleet(int count) {
+    List<SimulatedReplica> replicas = startReplicas(count);
+    scenario.world.runFor(Duration.ofSeconds(8));
+    return replicas;
+  }
+
+  private void writeKeys(SimulatedReplica entry, List<String> keys) {
+    List<Call> calls =
+        keys.stream()
+            .map(key -> scenario.cluster.submitWrite(entry, scenario.createWrite(key), TIMEOUT))
+            .toList();
+    calls.forEach(scenario::waitForResponse);
+    assertThat(calls).allMatch(Call::isAcknowledged);
+  }
+
+  private static State getState(SimulatedReplica observer, SimulatedReplica replica) {
+    return observer.getEngine().getView().findMember(replica.getLogId()).state();
+  }
+}
