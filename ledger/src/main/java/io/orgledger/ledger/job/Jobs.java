@@ -180,6 +180,10 @@ public final class Jobs {
 
   /** An event follows an invoice of the same time, whose period ends just before that event. */
   private static Instant getDueTime(Job job) {
+    // A millisecond later, 23:59:59.999 would tie with the invoice that must bill it.
+    if (Math.floorMod(job.getNextRunAtMillis(), 1000) == 999) {
+      return Instant.ofEpochMilli(job.getNextRunAtMillis());
+    }
     return Instant.ofEpochMilli(
         job.getNextRunAtMillis() + (JobRuns.getNextDefinition(job).hasEvent() ? 1 : 0));
   }

@@ -77,6 +77,16 @@ class JobOrderTest {
     assertThat(fixture.listInvoices()).extracting(Invoice::getTotal).containsExactly(400L);
   }
 
+  @Test
+  void invoicesAfterAnEventOfThePeriodsLastMillisecond() {
+    fixture.advanceTo("01-20T12:00");
+    fixture.putJob(eventJob.setRunAtMillis(parseTime("01-21T00:00").toEpochMilli() - 1));
+    fixture.putJob(invoiceJob);
+    fixture.advanceTo("01-21T00:10");
+
+    assertThat(fixture.listInvoices()).extracting(Invoice::getTotal).containsExactly(100L);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void ordersLateJobsOfFormatOne(boolean edited) {
