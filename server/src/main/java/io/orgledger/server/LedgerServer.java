@@ -7,9 +7,9 @@ import io.orgledger.server.http.ConnectionLimit;
 import io.orgledger.server.http.ConnectionTracker;
 import io.orgledger.server.http.EventBudget;
 import io.orgledger.server.http.EventLoops;
+import io.orgledger.server.http.HttpRouter;
 import io.orgledger.server.http.RequestBudget;
 import io.orgledger.server.http.RequestDispatcher;
-import io.orgledger.server.http.Router;
 import io.vertx.core.Context;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
@@ -61,7 +61,7 @@ public final class LedgerServer implements AutoCloseable {
   static LedgerServer start(
       Replica replica, ServerSettings settings, ConnectionLimit connectionLimit) {
     RequestBudget budget = new RequestBudget(settings.maxInFlightBytes());
-    Router router = Endpoints.newRouter(replica, budget);
+    HttpRouter router = Endpoints.newRouter(replica, budget);
     LedgerServer server = new LedgerServer(replica, settings, connectionLimit);
     try {
       EventLoops.waitFor(
@@ -104,7 +104,8 @@ public final class LedgerServer implements AutoCloseable {
     }
   }
 
-  private Future<HttpServer> startListener(Context context, Router router, RequestBudget budget) {
+  private Future<HttpServer> startListener(
+      Context context, HttpRouter router, RequestBudget budget) {
     AccessControl accessControl = new AccessControl(settings.apiToken(), settings.adminToken());
     RequestDispatcher dispatcher =
         new RequestDispatcher(

@@ -45,7 +45,7 @@ public final class DirectStoreReader implements StoreReader {
 
   @Override
   public CompletableFuture<KeyPage> listKeys(@Nullable String cursor, int limit) {
-    KeyListing listing = new KeyListing(cursor, limit);
+    KeyPageReader listing = new KeyPageReader(cursor, limit);
     return workers.submit("list keys", listing::start);
   }
 

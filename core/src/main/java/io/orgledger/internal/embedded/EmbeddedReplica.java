@@ -15,7 +15,7 @@ import io.orgledger.api.StoreReader;
 import io.orgledger.api.Write;
 import io.orgledger.api.WriteListener;
 import io.orgledger.api.WriteResult;
-import io.orgledger.internal.embedded.RequestPump.Submission;
+import io.orgledger.internal.embedded.SubmissionQueue.Submission;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
@@ -286,7 +286,7 @@ public final class EmbeddedReplica implements Replica {
     if (replica == null) {
       submission.refuseAsNotRunning(resultCallbacks);
     } else {
-      replica.pump.submit(submission);
+      replica.submissions.submit(submission);
     }
   }
 

@@ -53,7 +53,7 @@ final class RunningReplica implements Engine.Listener {
   final Metrics metrics = new Metrics();
   final Environment.Adapters adapters;
   final LogEngine engine;
-  final RequestPump pump;
+  final SubmissionQueue submissions;
   private final PausedImportMonitor pausedImports;
   final StoreReader storeReader;
 
@@ -105,7 +105,7 @@ final class RunningReplica implements Engine.Listener {
       loop.close();
       throw e;
     }
-    pump = new RequestPump(loop, engine, resultCallbacks);
+    submissions = new SubmissionQueue(loop, engine, resultCallbacks);
     storeWorker =
         new StoreWorker(adapters.scheduler(), adapters.store(), callbackExecutor, READER_SETTINGS);
     storeReader = new DirectStoreReader(new StoreWorkers(List.of(storeWorker), () -> {}));
@@ -239,7 +239,7 @@ final class RunningReplica implements Engine.Listener {
   }
 
   private void stop(OrgledgerException cause) {
-    pump.stop();
+    submissions.stop();
     storeWorker.stop(cause);
     inspections.stop(cause);
     stopped.complete(null);

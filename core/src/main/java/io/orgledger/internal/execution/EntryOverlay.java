@@ -39,7 +39,7 @@ final class EntryOverlay {
   void prefetch(List<String> names) {
     checkOpen();
     if (!cleared) {
-      state.prefetch(names, pins);
+      state.prefetchPages(names, pins);
     }
   }
 

@@ -172,7 +172,7 @@ final class Checkpointer {
           }
           if (result instanceof KeyState.Checkpoint checkpoint) {
             long version = checkpoint.snapshot().getBuffer().getLastVersion();
-            held.getListing().whenSaved(version, () -> writeHead(held, checkpoint, version));
+            held.getListing().runAfterSave(version, () -> writeHead(held, checkpoint, version));
           } else {
             failCheckpoint(held, ((KeyState.PageFailure) result).reason());
           }

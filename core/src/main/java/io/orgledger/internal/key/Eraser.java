@@ -69,7 +69,7 @@ final class Eraser {
     if (version > entry.startedVersion) {
       entry.startedVersion = version;
       held.getListing()
-          .whenSaved(
+          .runAfterSave(
               version,
               () ->
                   LOGGER.info(

@@ -203,7 +203,7 @@ public final class HeldKey {
   }
 
   /** Reads the cache lines of this object that a request uses. */
-  int prefetchFields() {
+  int touchFields() {
     return (int) (keyHash + logBytes) + (nextInBucket == null ? 0 : 1);
   }
 

@@ -84,7 +84,7 @@ final class HeldKeyIndex {
     }
     int sum = 0;
     for (HeldKey candidate : candidates) {
-      sum += candidate == null ? 0 : candidate.prefetchFields();
+      sum += candidate == null ? 0 : candidate.touchFields();
     }
     KeyState[] states = new KeyState[candidates.length];
     Request[] requests = new Request[candidates.length];
@@ -101,9 +101,9 @@ final class HeldKeyIndex {
         requests[stateCount++] = calls.get(index).request;
       }
     }
-    for (int depth = 0; depth <= KeyState.MAX_PREFETCH_DEPTH; depth++) {
+    for (int depth = 0; depth <= KeyState.MAX_TOUCH_DEPTH; depth++) {
       for (int index = 0; index < stateCount; index++) {
-        sum += states[index].prefetchRequest(requests[index], depth);
+        sum += states[index].touchRequest(requests[index], depth);
       }
     }
     Prefetcher.consumeValue(sum);

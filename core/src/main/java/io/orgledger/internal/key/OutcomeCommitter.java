@@ -58,14 +58,14 @@ final class OutcomeCommitter {
     } else if (status == Status.STATUS_DUPLICATE) {
       // Whether the first answer is erased depends on a later write.
       long erasedVersion = requireNonNull(listing.getState()).getErasure().getVersion();
-      listing.whenSaved(Math.max(response.getVersion(), erasedVersion), answer);
+      listing.runAfterSave(Math.max(response.getVersion(), erasedVersion), answer);
     } else if (status == Status.STATUS_UNAVAILABLE) {
       answer.run();
     } else if (call != null && !router.tryRetainResult(call, response)) {
       router.completeCall(call, Refusals.OVERLOADED);
     } else {
       long version = listing.getVersion();
-      Runnable onOpen = () -> listing.whenSaved(version, answer);
+      Runnable onOpen = () -> listing.runAfterSave(version, answer);
       EarlyConfirmation confirmation = findConfirmation(listing, call);
       if (confirmation != null) {
         confirmation.whenConfirmed(onOpen);

@@ -21,11 +21,11 @@ final class Batch {
   }
 
   /** Adds the record of {@code key}, and returns false if it has none for this commit. */
-  boolean addKey(ListedKey key, int maxRecordBytes, WireBuffer drafts) {
+  boolean addKey(ListedKey key, int maxRecordBytes, WireBuffer recordCache) {
     int previousLength = buffer.getLength();
     int start = buffer.beginField(RecordBatch.RECORDS_FIELD_NUMBER);
     long afterVersion = key.getLoggedVersion();
-    if (!key.writeRootRecord(maxRecordBytes, drafts, buffer)) {
+    if (!key.writeRootRecord(maxRecordBytes, recordCache, buffer)) {
       buffer.truncate(previousLength);
       return false;
     }

@@ -18,7 +18,7 @@ final class CommitPacer {
   private static final long MAX_BUSY_INTERVAL_NANOS = MILLISECONDS.toNanos(35);
 
   /** Below this many writes per put the interval grows, up to twice its setting. */
-  private static final double ECONOMIC_BATCH_WRITES = 14;
+  private static final double TARGET_BATCH_WRITE_COUNT = 14;
 
   /** Batches this small come from a few sequential callers, whom a longer interval only slows. */
   private static final double INTERACTIVE_BATCH_WRITES = 4;
@@ -57,8 +57,8 @@ final class CommitPacer {
     }
     long interval = settings.commitIntervalNanos();
     if (averageWrites >= INTERACTIVE_BATCH_WRITES) {
-      long economicInterval = (long) (ECONOMIC_BATCH_WRITES * averageSpacingNanos / averageWrites);
-      interval = Math.max(interval, Math.min(2 * interval, economicInterval));
+      long targetInterval = (long) (TARGET_BATCH_WRITE_COUNT * averageSpacingNanos / averageWrites);
+      interval = Math.max(interval, Math.min(2 * interval, targetInterval));
     }
     return lastStartNanos + interval - nowNanos;
   }

@@ -21,11 +21,11 @@ import org.jspecify.annotations.Nullable;
  * <= current}: the head holds the base, an accepted root the saved, and a sent root the logged one.
  */
 public final class ListedKey {
-  /** Bounds the size of a draft record, whose encoding may be wasted. */
-  private static final int MAX_DRAFTED_LOG_BYTES = 32 << 10;
+  /** Bounds the size of a cached record, whose encoding may be wasted. */
+  private static final int MAX_CACHED_LOG_BYTES = 32 << 10;
 
-  /** Bounds the drafts of all keys while a commit is stalled. */
-  private static final int MAX_DRAFT_BUFFER_BYTES = 2 << 20;
+  /** Bounds the cached records of all keys while a commit is stalled. */
+  private static final int MAX_RECORD_CACHE_BYTES = 2 << 20;
 
   private final String key;
   private final byte[] keyBytes;
@@ -54,10 +54,10 @@ public final class ListedKey {
   /** The writes whose callbacks the log writer holds. */
   int pendingWriteCount;
 
-  // The position of the draft record in the log writer's buffer; a length of 0 means none.
-  private int draftOffset;
-  private int draftLength;
-  private long draftVersion;
+  // The position of the cached record in the log writer's buffer; a length of 0 means none.
+  private int cachedRecordOffset;
+  private int cachedRecordLength;
+  private long cachedRecordVersion;
 
   /** The position of a record in {@code buffer}, and the fields that a run's index repeats. */
   record EncodedRecord(
@@ -149,7 +149,7 @@ public final class ListedKey {
   }
 
   /** Runs {@code callback} once {@code version} is saved, which may be at once. */
-  public void whenSaved(long version, Runnable callback) {
+  public void runAfterSave(long version, Runnable callback) {
     if (version <= savedVersion) {
       callback.run();
       return;
@@ -194,39 +194,39 @@ public final class ListedKey {
 
   /**
    * Encodes the next root record ahead of its commit, while the write that was just applied has the
-   * state in the CPU cache. Most keys get one write per commit; a second one discards the draft.
+   * state in the CPU cache. Most keys get one write per commit; a second one discards the record.
    */
-  void updateDraft(WireBuffer drafts) {
-    draftLength = 0;
+  void cacheRecord(WireBuffer recordCache) {
+    cachedRecordLength = 0;
     if (!dirty
         && !deferred
-        && drafts.getLength() < MAX_DRAFT_BUFFER_BYTES
-        && requireNonNull(state).getLogBytes() <= MAX_DRAFTED_LOG_BYTES) {
-      draftOffset = drafts.getLength();
-      writeRecord(loggedVersion, drafts);
-      draftLength = drafts.getLength() - draftOffset;
-      draftVersion = getVersion();
+        && recordCache.getLength() < MAX_RECORD_CACHE_BYTES
+        && requireNonNull(state).getLogBytes() <= MAX_CACHED_LOG_BYTES) {
+      cachedRecordOffset = recordCache.getLength();
+      writeRecord(loggedVersion, recordCache);
+      cachedRecordLength = recordCache.getLength() - cachedRecordOffset;
+      cachedRecordVersion = getVersion();
     }
   }
 
   /** Loads what {@link #writeRecord} will use, for the keys that are not null. */
-  static void prefetchRecords(@Nullable ListedKey[] keys) {
+  static void touchRecords(@Nullable ListedKey[] keys) {
     int sum = 0;
     KeyState[] states = new KeyState[keys.length];
     int stateCount = 0;
     for (ListedKey listed : keys) {
       if (listed != null && listed.state != null) {
-        if (listed.draftLength == 0) {
+        if (listed.cachedRecordLength == 0) {
           states[stateCount++] = listed.state;
           sum += listed.keyBytes.length + (int) listed.round;
         } else {
-          sum += listed.state.prefetchDelta(0);
+          sum += listed.state.touchDelta(0);
         }
       }
     }
-    for (int depth = 0; depth <= KeyState.MAX_PREFETCH_DEPTH; depth++) {
+    for (int depth = 0; depth <= KeyState.MAX_TOUCH_DEPTH; depth++) {
       for (int index = 0; index < stateCount; index++) {
-        sum += states[index].prefetchDelta(depth);
+        sum += states[index].touchDelta(depth);
       }
     }
     Prefetcher.consumeValue(sum);
@@ -305,18 +305,18 @@ public final class ListedKey {
    * case the caller truncates {@code output}. A requested release takes effect here, so that the
    * key serves for as long as possible.
    */
-  boolean writeRootRecord(int maxRecordBytes, WireBuffer drafts, WireBuffer output) {
+  boolean writeRootRecord(int maxRecordBytes, WireBuffer recordCache, WireBuffer output) {
     if (onReleased != null && listing == Listing.LISTING_ACQUIRED) {
       listing = Listing.LISTING_RELEASED;
     }
-    int reusedLength = isServing() && draftVersion == getVersion() ? draftLength : 0;
-    draftLength = 0;
+    int reusedLength = isServing() && cachedRecordVersion == getVersion() ? cachedRecordLength : 0;
+    cachedRecordLength = 0;
     if (deferred) {
       return false;
     }
     int start = output.getLength();
     if (reusedLength > 0) {
-      output.writeBytes(drafts.getArray(), draftOffset, reusedLength);
+      output.writeBytes(recordCache.getArray(), cachedRecordOffset, reusedLength);
     } else {
       writeRecord(loggedVersion, output);
     }

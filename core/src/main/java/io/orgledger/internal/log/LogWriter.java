@@ -55,7 +55,7 @@ public final class LogWriter {
   private final Metrics.Counter commitNanos;
   private final Metrics.Counter savedWriteCount;
   private final List<DeferredWrites> storedDeferredWrites = new ArrayList<>();
-  private WireBuffer drafts = new WireBuffer(0);
+  private WireBuffer recordCache = new WireBuffer(0);
   private List<ListedKey> dirtyKeys = new ArrayList<>();
   private List<PendingWrite> pendingWrites = new ArrayList<>();
   private List<Runnable> commitCallbacks = new ArrayList<>();
@@ -148,7 +148,7 @@ public final class LogWriter {
     }
     pendingWrites.add(new PendingWrite(key, key.getVersion(), onSaved));
     key.pendingWriteCount++;
-    key.updateDraft(drafts);
+    key.cacheRecord(recordCache);
     int writeCount = pendingWrites.size();
     if (CommitPacer.isBatchFull(writeCount) && !CommitPacer.isBatchFull(writeCount - 1)) {
       cancelTimer();
@@ -336,19 +336,19 @@ public final class LogWriter {
     keys.forEach(ListedKey::markSaved);
     for (int i = 0; i < writes.size() && lifetime.isActive(); i++) {
       if (i % Prefetcher.GROUP_SIZE == 0) {
-        prefetchWrites(writes.subList(i, Math.min(writes.size(), i + Prefetcher.GROUP_SIZE)));
+        touchWrites(writes.subList(i, Math.min(writes.size(), i + Prefetcher.GROUP_SIZE)));
       }
       PendingWrite write = writes.get(i);
       write.key().pendingWriteCount--;
       // The write of a deferred key goes on waiting, for a run.
-      write.key().whenSaved(write.version(), write.onSaved());
+      write.key().runAfterSave(write.version(), write.onSaved());
     }
     for (int i = 0; i < keys.size() && lifetime.isActive(); i++) {
       keys.get(i).runSavedCallbacks();
     }
   }
 
-  private static void prefetchWrites(List<PendingWrite> writes) {
+  private static void touchWrites(List<PendingWrite> writes) {
     int sum = 0;
     for (PendingWrite write : writes) {
       sum += write.key().pendingWriteCount;
@@ -375,20 +375,20 @@ public final class LogWriter {
     for (int i = 0; i < keys.size(); i++) {
       if (i % Prefetcher.GROUP_SIZE == 0) {
         int end = Math.min(keys.size(), i + Prefetcher.GROUP_SIZE);
-        ListedKey.prefetchRecords(keys.subList(i, end).toArray(ListedKey[]::new));
+        ListedKey.touchRecords(keys.subList(i, end).toArray(ListedKey[]::new));
       }
       ListedKey key = keys.get(i);
       key.dirty = false;
       boolean wasDeferred = key.deferred;
       boolean isRootFull = runSet.getBatchBytes() + batch.getSizeBytes() > MAX_ROOT_BYTES;
-      if (batch.addKey(key, isRootFull ? 0 : settings.maxRootRecordBytes(), drafts)) {
+      if (batch.addKey(key, isRootFull ? 0 : settings.maxRootRecordBytes(), recordCache)) {
         advancedKeys.add(key);
       }
       if (key.deferred && !wasDeferred) {
         runSet.deferKey(key);
       }
     }
-    drafts = new WireBuffer(drafts.getLength());
+    recordCache = new WireBuffer(recordCache.getLength());
     if (batch.getSizeBytes() > 0) {
       runSet.addBatch(batch);
     }

@@ -73,7 +73,7 @@ final class RunBuilder {
     WireBuffer slice = new WireBuffer(Math.min(expectedBytes, SLICE_BYTES / 8 * 9));
     for (; position < end && slice.getLength() < SLICE_BYTES; position++) {
       if (position % Prefetcher.GROUP_SIZE == 0) {
-        prefetchGroup();
+        touchGroup();
       }
       EncodedRecord record = inputs.findReusableRecord(position);
       if (record != null) {
@@ -86,7 +86,7 @@ final class RunBuilder {
     slices.add(slice.toByteString());
   }
 
-  private void prefetchGroup() {
+  private void touchGroup() {
     Segment inputKeys = inputs.getKeys();
     var encodedKeys =
         new ListedKey[Math.min(inputKeys.getKeyCount() - position, Prefetcher.GROUP_SIZE)];
@@ -101,7 +101,7 @@ final class RunBuilder {
       }
     }
     Prefetcher.consumeValue(sum);
-    ListedKey.prefetchRecords(encodedKeys);
+    ListedKey.touchRecords(encodedKeys);
   }
 
   private void copyRecord(EncodedRecord record, WireBuffer slice) {

@@ -57,7 +57,7 @@ final class EntryBuffer {
       this.nameBytes = nameBytes;
     }
 
-    int prefetch() {
+    int touchFields() {
       return name.length() + (packed == null ? 0 : packed[packedBytes - 1] + packed.length);
     }
 
@@ -168,11 +168,11 @@ final class EntryBuffer {
     return change != null ? change.getItem() : base.find(name);
   }
 
-  int prefetchNewest(int depth) {
+  int touchNewest(int depth) {
     if (newest == null || depth == 1) {
       return (int) clearVersion;
     }
-    return depth == 2 ? newest.packedBytes + newest.valueBytes : newest.prefetch();
+    return depth == 2 ? newest.packedBytes + newest.valueBytes : newest.touchFields();
   }
 
   ItemCursor openCursor(ScanRange range) {

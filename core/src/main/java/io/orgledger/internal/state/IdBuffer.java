@@ -83,14 +83,14 @@ final class IdBuffer {
     return match;
   }
 
-  int prefetchLast(int depth) {
+  int touchLast(int depth) {
     if (depth == 1) {
       return (int) baseBytes;
     }
-    return depth == 2 ? records.getCount() : records.prefetchLast();
+    return depth == 2 ? records.getCount() : records.touchLast();
   }
 
-  int prefetchSlot(long idHigh, int idLow) {
+  int touchSlot(long idHigh, int idLow) {
     return slots[(int) IdRecords.computeSortKey(idHigh, idLow) & getMask()];
   }
 

@@ -155,7 +155,7 @@ final class IdPageFilter implements Page {
   }
 
   /** Reads the memory that {@link #findCandidate} needs, with no branch that depends on it. */
-  int prefetchCandidate(long sortKey) {
+  int touchCandidate(long sortKey) {
     int bucket = getBucket(Math.max(firstKey, Math.min(sortKey, lastKey)));
     int offset = bucket % BUCKETS_PER_SAMPLE;
     // A bucket has one id on average, and so two bits.

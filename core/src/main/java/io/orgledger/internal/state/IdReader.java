@@ -37,7 +37,7 @@ final class IdReader {
     erasedVersion = version;
   }
 
-  int prefetchRuns() {
+  int touchRuns() {
     return recentRuns.getRunCount();
   }
 

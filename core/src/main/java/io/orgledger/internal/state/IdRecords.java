@@ -207,7 +207,7 @@ final class IdRecords implements Page {
     return sorted;
   }
 
-  int prefetchLast() {
+  int touchLast() {
     return count == 0
         ? 0
         : bytes[count * RECORD_BYTES - 1] + bytes[Math.max(0, (count - 1) * RECORD_BYTES - 1)];

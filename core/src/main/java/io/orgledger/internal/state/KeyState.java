@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * checkpoint.
  */
 public interface KeyState {
-  /** The last {@code depth} of the prefetch methods. */
-  int MAX_PREFETCH_DEPTH = 3;
+  /** The last {@code depth} of the touch methods. */
+  int MAX_TOUCH_DEPTH = 3;
 
   long getVersion();
 
@@ -61,12 +61,10 @@ public interface KeyState {
    * depth} references from this one. Returns an arbitrary value that depends on them. See {@link
    * Prefetcher}.
    */
-  int prefetchDelta(int depth);
+  int touchDelta(int depth);
 
-  /**
-   * Like {@link #prefetchDelta}, for the objects that running {@code request} is likely to need.
-   */
-  int prefetchRequest(Request request, int depth);
+  /** Like {@link #touchDelta}, for the objects that running {@code request} is likely to need. */
+  int touchRequest(Request request, int depth);
 
   /** Estimates the encoded size of the writes after the base version, in constant time. */
   long getLogBytes();
@@ -106,7 +104,7 @@ public interface KeyState {
   @Nullable ByteString get(String name, PagePins pins);
 
   /** Requires the leaves of all {@code names} at once, but not the pages of large values. */
-  void prefetch(List<String> names, PagePins pins);
+  void prefetchPages(List<String> names, PagePins pins);
 
   /**
    * Returns the first {@code limit} entries, in {@code direction}, with names from {@code from}

@@ -160,19 +160,19 @@ final class PagedKeyState implements KeyState {
   }
 
   @Override
-  public int prefetchDelta(int depth) {
+  public int touchDelta(int depth) {
     return depth == 0
         ? (int) version + (erasure == null ? 0 : 1)
-        : entries.prefetchNewest(depth) + ids.prefetchLast(depth);
+        : entries.touchNewest(depth) + ids.touchLast(depth);
   }
 
   @Override
-  public int prefetchRequest(Request request, int depth) {
-    return prefetchDelta(depth)
+  public int touchRequest(Request request, int depth) {
+    return touchDelta(depth)
         + switch (depth) {
           case 0 -> 0;
-          case 1 -> idReader.prefetchRuns() + layout.root().height();
-          case 2 -> ids.prefetchSlot(request.getIdHigh(), request.getIdLow());
+          case 1 -> idReader.touchRuns() + layout.root().height();
+          case 2 -> ids.touchSlot(request.getIdHigh(), request.getIdLow());
           default -> (int) limits.estimateStateBytes(layout.root());
         };
   }
@@ -319,7 +319,7 @@ final class PagedKeyState implements KeyState {
   }
 
   @Override
-  public void prefetch(List<String> names, PagePins pins) {
+  public void prefetchPages(List<String> names, PagePins pins) {
     entryReader.prefetchLeaves(getVisibleRoot(beginRead(pins)), names, pins);
   }
 

@@ -71,7 +71,7 @@ final class RecentIdRuns {
     // A hot key has about 20 runs, whose cache misses overlap only in a loop without branches.
     int sum = 0;
     for (IdPageFilter filter : runFilters) {
-      sum += filter.prefetchCandidate(sortKey);
+      sum += filter.touchCandidate(sortKey);
     }
     Prefetcher.consumeValue(sum);
     for (IdPageFilter filter : runFilters) {

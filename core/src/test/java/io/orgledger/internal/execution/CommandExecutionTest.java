@@ -1,5 +1,6 @@
 package io.orgledger.internal.execution;
 
+import static io.orgledger.internal.execution.RunnerFixture.ADD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
@@ -10,7 +11,6 @@ import io.orgledger.api.Empty;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Limits;
 import io.orgledger.api.NameRange;
-import io.orgledger.api.RejectedException;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Transaction;
 import io.orgledger.api.WriteResult;
@@ -22,20 +22,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class CommandExecutionTest {
-  private static final Command<Long, Long> ADD =
-      Command.of(
-          "add",
-          1,
-          Codec.LONG,
-          Codec.LONG,
-          (transaction, amount) -> {
-            long sum = transaction.add("sum", amount);
-            if (sum < 0) {
-              throw new RejectedException("overdrawn", "sum would be " + sum);
-            }
-            return sum;
-          });
-
   private final RunnerFixture fixture = new RunnerFixture(Application.newBuilder().addCommand(ADD));
 
   @Test

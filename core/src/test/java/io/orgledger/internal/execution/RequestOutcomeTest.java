@@ -1,5 +1,6 @@
 package io.orgledger.internal.execution;
 
+import static io.orgledger.internal.execution.RunnerFixture.ADD;
 import static io.orgledger.internal.execution.RunnerFixture.KEY;
 import static io.orgledger.internal.execution.RunnerFixture.ROUND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,19 +24,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What the further attempts of a request id get, after each outcome of the first. */
 class RequestOutcomeTest {
   private static final RequestId ID = RequestId.of("debit-1");
-  private static final Command<Long, Long> ADD =
-      Command.of(
-          "add",
-          1,
-          Codec.LONG,
-          Codec.LONG,
-          (transaction, amount) -> {
-            long sum = transaction.add("sum", amount);
-            if (sum < 0) {
-              throw new RejectedException("overdrawn", "sum would be " + sum);
-            }
-            return sum;
-          });
 
   private final AtomicBoolean rejecting = new AtomicBoolean(true);
 

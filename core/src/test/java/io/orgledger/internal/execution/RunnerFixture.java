@@ -6,6 +6,7 @@ import io.orgledger.api.Application;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
+import io.orgledger.api.RejectedException;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.StateView;
 import io.orgledger.api.Transaction;
@@ -42,6 +43,22 @@ import java.util.random.RandomGenerator;
 final class RunnerFixture implements Scheduler {
   static final String KEY = "acme";
   static final long ROUND = 7;
+
+  /** Adds to a sum, and rejects a negative result. */
+  static final Command<Long, Long> ADD =
+      Command.of(
+          "add",
+          1,
+          Codec.LONG,
+          Codec.LONG,
+          (transaction, amount) -> {
+            long sum = transaction.add("sum", amount);
+            if (sum < 0) {
+              throw new RejectedException("overdrawn", "sum would be " + sum);
+            }
+            return sum;
+          });
+
   private static final Instant START_TIME = Instant.parse("2027-01-07T10:00:00Z");
 
   final Metrics metrics = new Metrics();

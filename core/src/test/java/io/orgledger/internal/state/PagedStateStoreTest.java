@@ -111,7 +111,8 @@ class PagedStateStoreTest {
     List<String> names = IntStream.range(0, 50).mapToObj(index -> formatName(index * 100)).toList();
     PagePins pins = new PagePins();
 
-    assertThatThrownBy(() -> state.prefetch(names, pins)).isInstanceOf(PageMissException.class);
+    assertThatThrownBy(() -> state.prefetchPages(names, pins))
+        .isInstanceOf(PageMissException.class);
     fixture.<LoadResult>await(callback -> state.loadPages(pins, callback));
 
     assertThat(names).allMatch(name -> createValue(1000).equals(state.get(name, pins)));

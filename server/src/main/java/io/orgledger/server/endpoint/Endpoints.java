@@ -1,16 +1,16 @@
 package io.orgledger.server.endpoint;
 
 import io.orgledger.api.Replica;
+import io.orgledger.server.http.HttpRouter;
 import io.orgledger.server.http.RequestBudget;
-import io.orgledger.server.http.Router;
 import io.orgledger.server.metrics.MetricsPage;
 
 /** Assembles all routes. */
 public final class Endpoints {
   private Endpoints() {}
 
-  public static Router newRouter(Replica replica, RequestBudget budget) {
-    Router router = new Router();
+  public static HttpRouter newRouter(Replica replica, RequestBudget budget) {
+    HttpRouter router = new HttpRouter();
     OwnerCalls owner = new OwnerCalls(replica);
     UsageEndpoints.addRoutes(router, replica, owner);
     new InvoiceEndpoints(owner).addRoutes(router);

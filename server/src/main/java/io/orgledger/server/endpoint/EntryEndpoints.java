@@ -8,13 +8,13 @@ import io.orgledger.ledger.proto.Page;
 import io.orgledger.ledger.proto.TransactionRequest;
 import io.orgledger.server.endpoint.Paging.Listing;
 import io.orgledger.server.http.Exchange;
-import io.orgledger.server.http.Router;
+import io.orgledger.server.http.HttpRouter;
 import io.orgledger.server.json.EntryJson;
 import java.util.stream.Stream;
 
 /** Transactions on the application's entries, and reads of them. */
 record EntryEndpoints(OwnerCalls owner) {
-  void addRoutes(Router router) {
+  void addRoutes(HttpRouter router) {
     router.addRoute("POST", "/v1/orgs/{org}/transactions", this::applyTransaction).allowBody();
     router
         .addRoute("GET", "/v1/orgs/{org}/entries", this::listEntries)

@@ -13,8 +13,8 @@ import io.orgledger.ledger.proto.PageRequest;
 import io.orgledger.server.endpoint.FleetScan.OrgRead;
 import io.orgledger.server.endpoint.Paging.Listing;
 import io.orgledger.server.http.Exchange;
+import io.orgledger.server.http.HttpRouter;
 import io.orgledger.server.http.Problem;
-import io.orgledger.server.http.Router;
 import io.orgledger.server.json.UsageJson;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +40,7 @@ final class FleetEndpoints {
     this.replica = replica;
   }
 
-  void addRoutes(Router router) {
+  void addRoutes(HttpRouter router) {
     router
         .addRoute("GET", "/v1/orgs", this::listOrgs)
         .allowParameters("limit", "scan_limit", "cursor");

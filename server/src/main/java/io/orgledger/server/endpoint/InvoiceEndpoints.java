@@ -8,7 +8,7 @@ import io.orgledger.ledger.proto.Page;
 import io.orgledger.ledger.proto.Settlement;
 import io.orgledger.server.endpoint.Paging.Listing;
 import io.orgledger.server.http.Exchange;
-import io.orgledger.server.http.Router;
+import io.orgledger.server.http.HttpRouter;
 import java.util.stream.Stream;
 
 /** Creating, reading, closing and collecting invoices. */
@@ -16,7 +16,7 @@ record InvoiceEndpoints(OwnerCalls owner) {
   private static final String INVOICES = "/v1/orgs/{org}/invoices";
   private static final String INVOICE = INVOICES + "/{id}";
 
-  void addRoutes(Router router) {
+  void addRoutes(HttpRouter router) {
     router.addRoute("POST", INVOICES, this::createInvoice).allowBody();
     router.addRoute("GET", INVOICES, this::listInvoices).allowParameters("limit", "cursor");
     router.addRoute(

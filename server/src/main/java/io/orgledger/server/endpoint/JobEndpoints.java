@@ -10,7 +10,7 @@ import io.orgledger.ledger.proto.Page;
 import io.orgledger.ledger.webhook.Deliveries;
 import io.orgledger.server.endpoint.Paging.Listing;
 import io.orgledger.server.http.Exchange;
-import io.orgledger.server.http.Router;
+import io.orgledger.server.http.HttpRouter;
 import java.util.stream.Stream;
 
 /** The jobs and webhook deliveries of one organization. */
@@ -25,7 +25,7 @@ record JobEndpoints(OwnerCalls owner) {
   private static final String DELIVERIES = "/v1/orgs/{org}/deliveries";
   private static final String DELIVERY = DELIVERIES + "/{id}";
 
-  void addRoutes(Router router) {
+  void addRoutes(HttpRouter router) {
     router
         .addRoute("GET", JOBS, exchange -> JOB_LISTING.sendPage(owner, exchange))
         .allowParameters("limit", "cursor", "status");

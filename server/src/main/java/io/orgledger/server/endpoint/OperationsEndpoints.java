@@ -4,9 +4,9 @@ import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Replica;
 import io.orgledger.json.JsonWriter;
 import io.orgledger.server.http.Exchange;
+import io.orgledger.server.http.HttpRouter;
+import io.orgledger.server.http.HttpRouter.Access;
 import io.orgledger.server.http.Problem;
-import io.orgledger.server.http.Router;
-import io.orgledger.server.http.Router.Access;
 import io.orgledger.server.json.ClusterJson;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,7 +16,7 @@ import java.io.UncheckedIOException;
 final class OperationsEndpoints {
   private OperationsEndpoints() {}
 
-  static void addRoutes(Router router, Replica replica) {
+  static void addRoutes(HttpRouter router, Replica replica) {
     router.addRoute("GET", "/healthz", Access.PUBLIC, exchange -> sendStatus(exchange, "ok"));
     router.addRoute(
         "GET",

@@ -5,15 +5,15 @@ import io.orgledger.api.Empty;
 import io.orgledger.json.JsonWriter;
 import io.orgledger.ledger.Organizations;
 import io.orgledger.server.http.Exchange;
-import io.orgledger.server.http.Router;
-import io.orgledger.server.http.Router.Access;
+import io.orgledger.server.http.HttpRouter;
+import io.orgledger.server.http.HttpRouter.Access;
 import io.orgledger.server.json.OrganizationJson;
 
 /** The operations on an organization as a whole. */
 record OrganizationEndpoints(OwnerCalls owner) {
   private static final String ORG = "/v1/orgs/{org}";
 
-  void addRoutes(Router router) {
+  void addRoutes(HttpRouter router) {
     router.addRoute(
         "GET",
         ORG,

@@ -3,8 +3,8 @@ package io.orgledger.server.endpoint;
 import io.orgledger.api.Replica;
 import io.orgledger.json.JsonWriter;
 import io.orgledger.server.http.Exchange;
-import io.orgledger.server.http.Router;
-import io.orgledger.server.http.Router.Access;
+import io.orgledger.server.http.HttpRouter;
+import io.orgledger.server.http.HttpRouter.Access;
 import io.orgledger.server.json.ClusterJson;
 import io.orgledger.server.metrics.MetricsPage;
 import java.math.BigDecimal;
@@ -20,7 +20,7 @@ record StatusEndpoints(Replica replica) {
       "default-src 'none'; script-src 'self'; connect-src 'self'; style-src 'unsafe-inline';"
           + " img-src data:; form-action 'none'; frame-ancestors 'none'";
 
-  void addRoutes(Router router) {
+  void addRoutes(HttpRouter router) {
     router.addRoute("GET", "/v1/status", this::sendStatus);
     router.addRoute(
         "GET",

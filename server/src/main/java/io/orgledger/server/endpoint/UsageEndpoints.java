@@ -3,14 +3,14 @@ package io.orgledger.server.endpoint;
 import io.orgledger.api.Empty;
 import io.orgledger.api.Replica;
 import io.orgledger.ledger.usage.Usage;
-import io.orgledger.server.http.Router;
+import io.orgledger.server.http.HttpRouter;
 import io.orgledger.server.json.UsageJson;
 
 /** Saving and reading usage. */
 final class UsageEndpoints {
   private UsageEndpoints() {}
 
-  static void addRoutes(Router router, Replica replica, OwnerCalls owner) {
+  static void addRoutes(HttpRouter router, Replica replica, OwnerCalls owner) {
     router
         .addRoute("POST", "/v1/events", exchange -> EventBatch.submitEvents(exchange, replica))
         .allowBody();

@@ -3,7 +3,7 @@ package io.orgledger.server.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.orgledger.server.http.Router.Access;
+import io.orgledger.server.http.HttpRouter.Access;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;

@@ -8,7 +8,7 @@ import io.orgledger.api.RejectedException;
 import io.orgledger.json.JsonLimitException;
 import io.orgledger.json.JsonWriter;
 import io.orgledger.ledger.value.InvalidInputException;
-import io.orgledger.server.http.Router.Access;
+import io.orgledger.server.http.HttpRouter.Access;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;

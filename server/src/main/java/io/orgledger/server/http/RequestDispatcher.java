@@ -15,14 +15,14 @@ public final class RequestDispatcher {
   public static final int MAX_HEADER_BYTES = 16_384;
 
   private final ScheduledExecutorService eventLoop;
-  private final Router router;
+  private final HttpRouter router;
   private final AccessControl accessControl;
   private final RequestBudget budget;
   private final EventBudget eventBudget;
 
   public RequestDispatcher(
       Context context,
-      Router router,
+      HttpRouter router,
       AccessControl accessControl,
       RequestBudget budget,
       EventBudget eventBudget) {

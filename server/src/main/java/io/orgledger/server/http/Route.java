@@ -1,6 +1,6 @@
 package io.orgledger.server.http;
 
-import io.orgledger.server.http.Router.Access;
+import io.orgledger.server.http.HttpRouter.Access;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;

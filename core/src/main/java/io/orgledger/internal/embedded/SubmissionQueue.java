@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Carries requests from application threads to the engine, in batches. Every request is answered
  * exactly once, also when the protocol thread fails.
  */
-final class RequestPump {
+final class SubmissionQueue {
   /** Requests that wait for the protocol thread; more are refused at once. */
   private static final int MAX_QUEUED_COUNT = 1 << 17;
 
@@ -84,7 +84,7 @@ final class RequestPump {
     }
 
     /** Loads a group of requests, which are in the cache of the core that created them. */
-    private void prefetchRequests(int start) {
+    private void touchRequests(int start) {
       int sum = 0;
       for (int index = start;
           index < Math.min(requests.length, start + Prefetcher.GROUP_SIZE);
@@ -101,7 +101,7 @@ final class RequestPump {
     }
   }
 
-  RequestPump(Executor loop, Engine engine, ResultCallbacks callbacks) {
+  SubmissionQueue(Executor loop, Engine engine, ResultCallbacks callbacks) {
     this.loop = loop;
     this.engine = engine;
     this.callbacks = callbacks;
@@ -158,7 +158,7 @@ final class RequestPump {
       Submission submission = dequeued.element();
       int index = submission.startedCount++;
       if (index % Prefetcher.GROUP_SIZE == 0) {
-        submission.prefetchRequests(index);
+        submission.touchRequests(index);
       }
       if (submission.startedCount == submission.requests.length) {
         dequeued.remove();

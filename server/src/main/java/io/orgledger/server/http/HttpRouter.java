@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * normalized, so an identifier may contain slashes or be {@code ..}. A path without parameters
  * costs one hash lookup. Immutable once the server listens.
  */
-public final class Router {
+public final class HttpRouter {
   /** The credential that a route needs. */
   public enum Access {
     PUBLIC,

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * returned from that page. Heads are never deleted, so a listing from that token meets the name
  * again, whatever has been created since and however shards order their names.
  */
-final class KeyListing {
+final class KeyPageReader {
   private static final int CHECKSUM_DIGITS = 16;
 
   private final int limit;
@@ -28,7 +28,7 @@ final class KeyListing {
   /** The name up to which the listing is skipped; empty once it has been passed. */
   private String lastName = "";
 
-  KeyListing(@Nullable String cursor, int limit) {
+  KeyPageReader(@Nullable String cursor, int limit) {
     if (limit < 1) {
       throw new IllegalArgumentException("limit must be positive, got " + limit);
     }
