@@ -89,10 +89,6 @@ public final class SimulatedReplica {
         .sum();
   }
 
-  public Map<String, Long> getMetrics() {
-    return metrics.getValues();
-  }
-
   public boolean isReady() {
     return process.isAlive() && engine.isReady();
   }
