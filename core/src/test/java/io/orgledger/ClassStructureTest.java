@@ -20,11 +20,11 @@ import org.junit.jupiter.api.Test;
 
 /** Checks that each class of the protocol can be understood, and built, without its callers. */
 class ClassStructureTest {
-
   private static final int MAX_EXPOSED_COLLABORATOR_COUNT = 2;
 
   private static final JavaClasses CHECKED_CLASSES =
-      selectClasses(ArchitectureTest.PROTOCOL_PACKAGES);
+      ArchitectureTest.CLASSES.that(
+          resideInAnyPackage(ArchitectureTest.toPackageNames(ArchitectureTest.PROTOCOL_PACKAGES)));
 
   private static final ArchRule NO_CLASS_CYCLES =
       slices()
@@ -127,11 +127,6 @@ class ClassStructureTest {
                         && method.getRawReturnType().equals(type)
                         && method.getRawParameterTypes().isEmpty());
     return isCollaborator && (hasGetter || !field.getModifiers().contains(JavaModifier.PRIVATE));
-  }
-
-  private static JavaClasses selectClasses(List<String> packages) {
-    return ArchitectureTest.CLASSES.that(
-        resideInAnyPackage(ArchitectureTest.toPackageNames(packages)));
   }
 
   private static String getTopLevelName(JavaClass javaClass) {

@@ -1,7 +1,7 @@
 package io.orgledger.internal.embedded;
 
 import io.orgledger.api.ErrorCodes;
-import io.orgledger.internal.base.Prefetcher;
+import io.orgledger.internal.base.CpuCache;
 import io.orgledger.internal.engine.Engine;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.proto.Request;
@@ -87,13 +87,13 @@ final class SubmissionQueue {
     private void touchRequests(int start) {
       int sum = 0;
       for (int index = start;
-          index < Math.min(requests.length, start + Prefetcher.GROUP_SIZE);
+          index < Math.min(requests.length, start + CpuCache.GROUP_SIZE);
           index++) {
         Request request = Objects.requireNonNull(requests[index]);
         sum +=
             request.getKey().length() + request.getInput().size() + (int) request.getRequestHash();
       }
-      Prefetcher.consumeValue(sum);
+      CpuCache.consumeValue(sum);
     }
 
     void refuseAsNotRunning(ResultCallbacks callbacks) {
@@ -157,7 +157,7 @@ final class SubmissionQueue {
     for (int count = 0; count < MAX_COUNT_PER_TURN && !dequeued.isEmpty(); count++) {
       Submission submission = dequeued.element();
       int index = submission.startedCount++;
-      if (index % Prefetcher.GROUP_SIZE == 0) {
+      if (index % CpuCache.GROUP_SIZE == 0) {
         submission.touchRequests(index);
       }
       if (submission.startedCount == submission.requests.length) {

@@ -1,6 +1,6 @@
 package io.orgledger.internal.key;
 
-import io.orgledger.internal.base.Prefetcher;
+import io.orgledger.internal.base.CpuCache;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.routing.Call;
 import io.orgledger.internal.state.KeyState;
@@ -76,8 +76,8 @@ final class HeldKeyIndex {
     return held;
   }
 
-  /** Loads what a group of calls will use. See {@link Prefetcher}. */
-  void prefetchStates(List<Call> calls) {
+  /** Loads what a group of calls will use. See {@link CpuCache}. */
+  void touchStates(List<Call> calls) {
     @Nullable HeldKey[] candidates = new HeldKey[calls.size()];
     for (int index = 0; index < candidates.length; index++) {
       candidates[index] = buckets[getBucket(calls.get(index).keyHash)];
@@ -106,7 +106,7 @@ final class HeldKeyIndex {
         sum += states[index].touchRequest(requests[index], depth);
       }
     }
-    Prefetcher.consumeValue(sum);
+    CpuCache.consumeValue(sum);
   }
 
   private void linkKey(HeldKey held) {

@@ -214,8 +214,8 @@ public final class KeyTable {
     return executor.readAbsentKey(request, stateStore.openEmptyState(request.getKey()));
   }
 
-  public void prefetchStates(List<Call> calls) {
-    keys.prefetchStates(calls);
+  public void touchStates(List<Call> calls) {
+    keys.touchStates(calls);
   }
 
   /** Starts the checkpoints, unloads and steps of erasures that are due. */

@@ -4,7 +4,7 @@ import static io.orgledger.internal.base.Invariants.checkInvariant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.orgledger.internal.base.Prefetcher;
+import io.orgledger.internal.base.CpuCache;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.base.WireBuffer;
 import io.orgledger.internal.proto.Delta;
@@ -229,7 +229,7 @@ public final class ListedKey {
         sum += states[index].touchDelta(depth);
       }
     }
-    Prefetcher.consumeValue(sum);
+    CpuCache.consumeValue(sum);
   }
 
   byte[] getKeyBytes() {

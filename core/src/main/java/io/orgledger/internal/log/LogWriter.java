@@ -2,9 +2,9 @@ package io.orgledger.internal.log;
 
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 
+import io.orgledger.internal.base.CpuCache;
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Metrics;
-import io.orgledger.internal.base.Prefetcher;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.WireBuffer;
 import io.orgledger.internal.log.RootRegister.StoredRoot;
@@ -67,7 +67,7 @@ public final class LogWriter {
 
   private boolean committing;
   private boolean confirming;
-  private boolean expedited;
+  private boolean nextCommitUrgent;
 
   /** Listed for each commit: a reference from the long-lived key would dirty a card per write. */
   private record PendingWrite(ListedKey key, long version, Runnable onSaved) {}
@@ -198,8 +198,8 @@ public final class LogWriter {
   }
 
   /** Starts the next commit without a pause, and hedges it and the running one at once. */
-  public void expediteCommit() {
-    expedited = true;
+  public void commitImmediately() {
+    nextCommitUrgent = true;
     if (rootSwap != null) {
       rootSwap.sendAttempt();
     }
@@ -247,7 +247,7 @@ public final class LogWriter {
       long nowNanos = scheduler.getNanos();
       long delayNanos =
           Math.max(
-              expedited ? 0 : pacer.getDelayNanos(pendingWrites.size(), nowNanos),
+              nextCommitUrgent ? 0 : pacer.getDelayNanos(pendingWrites.size(), nowNanos),
               pacer.getSpillDelayNanos(runSet.getSpillingBytes(), nowNanos));
       timer = scheduler.schedule(delayNanos, this::startRequest);
     }
@@ -300,8 +300,9 @@ public final class LogWriter {
               rootSwap = null;
               savedRoot = new StoredRoot(root, ((StoreClient.Swapped) result).etag());
               long latencyNanos = getCommitStallNanos();
-              expedited |=
-                  hasOverdueWrites(latencyNanos) && hedging.tryExpedite(scheduler.getNanos());
+              nextCommitUrgent |=
+                  hasOverdueWrites(latencyNanos)
+                      && hedging.tryHedgeImmediately(scheduler.getNanos());
               hedging.finishPut(latencyNanos);
               pacer.recordEnd(scheduler.getNanos());
               commitCount.increment();
@@ -312,8 +313,8 @@ public final class LogWriter {
               committing = false;
               runCallbacks(callbacks);
             });
-    if (expedited) {
-      expedited = false;
+    if (nextCommitUrgent) {
+      nextCommitUrgent = false;
       rootSwap.sendAttempt();
     }
     runSet.startMaintenance();
@@ -335,8 +336,8 @@ public final class LogWriter {
   private void completeWrites(List<ListedKey> keys, List<PendingWrite> writes) {
     keys.forEach(ListedKey::markSaved);
     for (int i = 0; i < writes.size() && lifetime.isActive(); i++) {
-      if (i % Prefetcher.GROUP_SIZE == 0) {
-        touchWrites(writes.subList(i, Math.min(writes.size(), i + Prefetcher.GROUP_SIZE)));
+      if (i % CpuCache.GROUP_SIZE == 0) {
+        touchWrites(writes.subList(i, Math.min(writes.size(), i + CpuCache.GROUP_SIZE)));
       }
       PendingWrite write = writes.get(i);
       write.key().pendingWriteCount--;
@@ -353,7 +354,7 @@ public final class LogWriter {
     for (PendingWrite write : writes) {
       sum += write.key().pendingWriteCount;
     }
-    Prefetcher.consumeValue(sum);
+    CpuCache.consumeValue(sum);
   }
 
   /** Adds the dirty keys' records to the root's batches, and returns the keys that it advances. */
@@ -373,8 +374,8 @@ public final class LogWriter {
     dirtyKeys = new ArrayList<>();
     Batch batch = new Batch(keys.size());
     for (int i = 0; i < keys.size(); i++) {
-      if (i % Prefetcher.GROUP_SIZE == 0) {
-        int end = Math.min(keys.size(), i + Prefetcher.GROUP_SIZE);
+      if (i % CpuCache.GROUP_SIZE == 0) {
+        int end = Math.min(keys.size(), i + CpuCache.GROUP_SIZE);
         ListedKey.touchRecords(keys.subList(i, end).toArray(ListedKey[]::new));
       }
       ListedKey key = keys.get(i);

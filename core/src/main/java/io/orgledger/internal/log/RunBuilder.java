@@ -1,7 +1,7 @@
 package io.orgledger.internal.log;
 
 import com.google.protobuf.ByteString;
-import io.orgledger.internal.base.Prefetcher;
+import io.orgledger.internal.base.CpuCache;
 import io.orgledger.internal.base.WireBuffer;
 import io.orgledger.internal.log.ListedKey.EncodedRecord;
 import io.orgledger.internal.proto.Listing;
@@ -72,7 +72,7 @@ final class RunBuilder {
         Math.max((end - position) * Batch.TYPICAL_RECORD_BYTES, previousSliceBytes / 8 * 9);
     WireBuffer slice = new WireBuffer(Math.min(expectedBytes, SLICE_BYTES / 8 * 9));
     for (; position < end && slice.getLength() < SLICE_BYTES; position++) {
-      if (position % Prefetcher.GROUP_SIZE == 0) {
+      if (position % CpuCache.GROUP_SIZE == 0) {
         touchGroup();
       }
       EncodedRecord record = inputs.findReusableRecord(position);
@@ -89,7 +89,7 @@ final class RunBuilder {
   private void touchGroup() {
     Segment inputKeys = inputs.getKeys();
     var encodedKeys =
-        new ListedKey[Math.min(inputKeys.getKeyCount() - position, Prefetcher.GROUP_SIZE)];
+        new ListedKey[Math.min(inputKeys.getKeyCount() - position, CpuCache.GROUP_SIZE)];
     int sum = 0;
     for (int offset = 0; offset < encodedKeys.length; offset++) {
       ListedKey key = inputKeys.getKey(position + offset);
@@ -100,7 +100,7 @@ final class RunBuilder {
         sum += record.buffer().getArray()[record.offset()] + key.getKeyBytes().length;
       }
     }
-    Prefetcher.consumeValue(sum);
+    CpuCache.consumeValue(sum);
     ListedKey.touchRecords(encodedKeys);
   }
 

@@ -16,7 +16,7 @@ public interface LocalKeys {
   void receivePrefetchHint(PrefetchHint hint);
 
   /** Loads the states of a group of calls into the CPU cache. */
-  void prefetchStates(List<Call> calls);
+  void touchStates(List<Call> calls);
 
   /** Takes {@code call} if this replica holds its key, or will unless a head put is rejected. */
   boolean acceptIfHolding(Call call);

@@ -3,8 +3,8 @@ package io.orgledger.internal.routing;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.orgledger.internal.base.CpuCache;
 import io.orgledger.internal.base.Metrics;
-import io.orgledger.internal.base.Prefetcher;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.membership.Connectivity;
 import io.orgledger.internal.membership.Membership;
@@ -93,7 +93,7 @@ public final class Router {
     if (message.getAnswersCount() > 0) {
       sweeper.recordAnswer(senderLogId);
     }
-    prefetchCalls(message.getAnswersList());
+    touchCalls(message.getAnswersList());
     for (Answer answer : message.getAnswersList()) {
       handleAnswer(answer, nowNanos);
     }
@@ -192,7 +192,7 @@ public final class Router {
       lastAdmissionNanos = scheduler.getEventNanos();
       sweeper.watchDeadline(call);
       arrivedCalls.add(call);
-      if (arrivedCalls.size() == Prefetcher.GROUP_SIZE) {
+      if (arrivedCalls.size() == CpuCache.GROUP_SIZE) {
         routeArrivedCalls();
       } else if (!routingScheduled) {
         routingScheduled = true;
@@ -209,7 +209,7 @@ public final class Router {
     List<Call> calls = arrivedCalls;
     arrivedCalls = new ArrayList<>();
     if (localKeys != null) {
-      localKeys.prefetchStates(calls);
+      localKeys.touchStates(calls);
     }
     calls.forEach(this::route);
   }
@@ -294,7 +294,7 @@ public final class Router {
                 .setRequest(call.request));
   }
 
-  private void prefetchCalls(List<Answer> answers) {
+  private void touchCalls(List<Answer> answers) {
     int sum = 0;
     for (int index = 0; index < answers.size(); index++) {
       Answer answer = answers.get(index);
@@ -302,7 +302,7 @@ public final class Router {
       sum +=
           answer.getResponse().getStatusValue() + (call == null || call.callback == null ? 0 : 1);
     }
-    Prefetcher.consumeValue(sum);
+    CpuCache.consumeValue(sum);
   }
 
   private void handleAnswer(Answer answer, long nowNanos) {

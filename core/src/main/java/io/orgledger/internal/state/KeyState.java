@@ -1,7 +1,7 @@
 package io.orgledger.internal.state;
 
 import com.google.protobuf.ByteString;
-import io.orgledger.internal.base.Prefetcher;
+import io.orgledger.internal.base.CpuCache;
 import io.orgledger.internal.base.WireBuffer;
 import io.orgledger.internal.proto.CollisionSearch;
 import io.orgledger.internal.proto.Delta;
@@ -59,7 +59,7 @@ public interface KeyState {
   /**
    * Reads the objects that {@link #writeDelta} needs for the latest write and that are {@code
    * depth} references from this one. Returns an arbitrary value that depends on them. See {@link
-   * Prefetcher}.
+   * CpuCache}.
    */
   int touchDelta(int depth);
 

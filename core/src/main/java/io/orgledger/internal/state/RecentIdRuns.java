@@ -1,6 +1,6 @@
 package io.orgledger.internal.state;
 
-import io.orgledger.internal.base.Prefetcher;
+import io.orgledger.internal.base.CpuCache;
 import io.orgledger.internal.proto.IdRun;
 import java.util.Arrays;
 import java.util.List;
@@ -73,7 +73,7 @@ final class RecentIdRuns {
     for (IdPageFilter filter : runFilters) {
       sum += filter.touchCandidate(sortKey);
     }
-    Prefetcher.consumeValue(sum);
+    CpuCache.consumeValue(sum);
     for (IdPageFilter filter : runFilters) {
       if (filter.findCandidate(sortKey, 0) >= 0) {
         return false;

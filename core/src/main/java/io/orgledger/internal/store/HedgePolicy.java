@@ -17,12 +17,12 @@ public final class HedgePolicy {
   private static final int MAX_HEDGED_PUTS = 32;
 
   /** Bounds the puts that are hedged without a delay, since under heavy load all would qualify. */
-  private static final long MIN_EXPEDITE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long MIN_IMMEDIATE_HEDGE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
   private final double fraction;
   private double delayNanos = MILLISECONDS.toNanos(60);
   private int pendingCount;
-  private @Nullable Long lastExpediteNanos;
+  private @Nullable Long lastImmediateHedgeNanos;
 
   /** Creates a policy that hedges {@code fraction} of the puts; 0 turns hedging off. */
   public HedgePolicy(double fraction) {
@@ -35,13 +35,13 @@ public final class HedgePolicy {
   }
 
   /** Returns whether an operation that a request waits for may be hedged at once. */
-  public boolean tryExpedite(long nowNanos) {
+  public boolean tryHedgeImmediately(long nowNanos) {
     if (fraction == 0
-        || (lastExpediteNanos != null
-            && nowNanos - lastExpediteNanos < MIN_EXPEDITE_INTERVAL_NANOS)) {
+        || (lastImmediateHedgeNanos != null
+            && nowNanos - lastImmediateHedgeNanos < MIN_IMMEDIATE_HEDGE_INTERVAL_NANOS)) {
       return false;
     }
-    lastExpediteNanos = nowNanos;
+    lastImmediateHedgeNanos = nowNanos;
     return true;
   }
 

@@ -64,7 +64,7 @@ public final class StoreClient {
   private void get(GetRequest request, int failureCount, Consumer<GetResult> callback) {
     store.get(
         request,
-        whileActive(
+        bindToLifetime(
             result -> {
               if (result instanceof Failed) {
                 retryLater(failureCount, () -> get(request, failureCount + 1, callback));
@@ -84,7 +84,7 @@ public final class StoreClient {
         name,
         body,
         PutCondition.NONE,
-        whileActive(
+        bindToLifetime(
             result -> {
               if (result instanceof Accepted) {
                 onStored.run();
@@ -141,7 +141,7 @@ public final class StoreClient {
     store.list(
         prefix,
         token,
-        whileActive(
+        bindToLifetime(
             result -> {
               if (result instanceof Listed page) {
                 callback.accept(page);
@@ -163,7 +163,7 @@ public final class StoreClient {
     int count = Math.min(names.size(), MAX_DELETE_COUNT);
     store.delete(
         names.subList(0, count),
-        whileActive(
+        bindToLifetime(
             result -> {
               if (result instanceof Deleted) {
                 deleteBatches(names.subList(count, names.size()), 0, onDeleted);
@@ -173,7 +173,7 @@ public final class StoreClient {
             }));
   }
 
-  private <T> Consumer<T> whileActive(Consumer<T> callback) {
+  private <T> Consumer<T> bindToLifetime(Consumer<T> callback) {
     return result -> {
       if (isActive.getAsBoolean()) {
         callback.accept(result);

@@ -275,8 +275,8 @@ public final class KeyMover implements LocalKeys {
   }
 
   @Override
-  public void prefetchStates(List<Call> calls) {
-    keys.prefetchStates(calls);
+  public void touchStates(List<Call> calls) {
+    keys.touchStates(calls);
   }
 
   @Override

@@ -49,7 +49,7 @@ final class RoundStarter {
     private final long previousLogId;
     private final long takeoverStartNanos;
     private StoreClient.@Nullable PendingSwap swap;
-    private boolean expedited;
+    private boolean hedgedImmediately;
 
     private Attempt(EndedRound ended, long takeoverStartNanos) {
       cause = ended.getCause();
@@ -61,9 +61,9 @@ final class RoundStarter {
     void onCallWaiting() {
       if (swap != null
           && cause == Cause.RELEASED
-          && !expedited
-          && hedging.tryExpedite(scheduler.getNanos())) {
-        expedited = true;
+          && !hedgedImmediately
+          && hedging.tryHedgeImmediately(scheduler.getNanos())) {
+        hedgedImmediately = true;
         swap.sendAttempt();
       }
     }
@@ -159,8 +159,8 @@ final class RoundStarter {
             .build();
     HeldKey held = keys.addKey(stored, state, event);
     held.getListing().runAfterAcquire(() -> custody.onAcquired(key, round));
-    if (attempt.expedited) {
-      log.expediteCommit();
+    if (attempt.hedgedImmediately) {
+      log.commitImmediately();
     }
     return held;
   }

@@ -8,15 +8,18 @@ import org.junit.jupiter.api.Test;
 
 class HedgePolicyTest {
   @Test
-  void expeditesTenOperationsPerSecond() {
+  void allowsTenImmediateHedgesPerSecond() {
     HedgePolicy policy = new HedgePolicy(0.1);
 
-    assertThat(LongStream.range(0, 1000).map(MILLISECONDS::toNanos).filter(policy::tryExpedite))
+    assertThat(
+            LongStream.range(0, 1000)
+                .map(MILLISECONDS::toNanos)
+                .filter(policy::tryHedgeImmediately))
         .hasSize(10);
   }
 
   @Test
-  void expeditesNothingWhenHedgingIsOff() {
-    assertThat(new HedgePolicy(0).tryExpedite(0)).isFalse();
+  void allowsNoImmediateHedgeWhenHedgingIsOff() {
+    assertThat(new HedgePolicy(0).tryHedgeImmediately(0)).isFalse();
   }
 }

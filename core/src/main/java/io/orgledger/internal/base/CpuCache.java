@@ -7,14 +7,14 @@ package io.orgledger.internal.base;
  * since the CPU looks only a few hundred instructions ahead. Java has no prefetch instruction, so
  * these loops use ordinary loads. See journal/throughput.md.
  */
-public final class Prefetcher {
+public final class CpuCache {
   /** Enough keys to overlap their misses, and few enough to stay in the L2 cache. */
   public static final int GROUP_SIZE = 64;
 
   @SuppressWarnings("UnusedVariable") // Never read, so threads may race on it.
   private static int sink;
 
-  private Prefetcher() {}
+  private CpuCache() {}
 
   /** Keeps the compiler from removing the loads that {@code value} depends on. */
   public static void consumeValue(int value) {
