@@ -48,6 +48,9 @@ record Mutant(String name, Pattern expectedFailure, @Nullable String scenario, L
                 .map(e -> new Edit(e.group(1), stripMarks(e.group(2)), stripMarks(e.group(3))))
                 .toList();
         String name = header.group(1);
+        if (!EDIT.matcher(section.substring(header.end()) + "\n").replaceAll("").isBlank()) {
+          throw new IOException("mutant " + name + " has a line that belongs to no edit");
+        }
         if (header.group(3) != null) {
           mutants.add(
               new Mutant(

@@ -20,6 +20,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.platform.commons.support.ReflectionSupport;
@@ -28,12 +30,11 @@ import org.junit.platform.commons.support.ReflectionSupport;
 class MutationTest {
   private static final int MAX_SEED = 5000;
 
-  @TempDir Path outputDirectory;
-
   @ParameterizedTest(name = "{0}")
   @MethodSource("io.orgledger.testkit.simulation.mutation.Mutant#loadAll")
   @EnabledIfSystemProperty(named = "mutants", matches = "true")
-  void catchesMutant(Mutant mutant) throws Exception {
+  @Execution(ExecutionMode.CONCURRENT)
+  void catchesMutant(Mutant mutant, @TempDir Path outputDirectory) throws Exception {
     try (var loader = MutantClassLoader.compileMutant(mutant, outputDirectory)) {
       if (mutant.scenario() != null) {
         expectScenarioFailure(mutant, mutant.scenario(), loader);
