@@ -29,6 +29,9 @@ final class CpuLoadSampler {
         Math.max(
             threadCpuNanos - previousThreadNanos,
             (processCpuNanos - previousProcessNanos) / system.getAvailableProcessors());
-    return Math.max((double) busyNanos / (sampleNanos - previousNanos + 1), system.getCpuLoad());
+    double ownLoad = (double) busyNanos / (sampleNanos - previousNanos + 1);
+    double machineLoad = system.getCpuLoad();
+    // Math.max would pass on a NaN, which would stop all paced moves.
+    return machineLoad > ownLoad ? machineLoad : ownLoad;
   }
 }
