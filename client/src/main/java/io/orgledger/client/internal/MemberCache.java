@@ -1,6 +1,7 @@
 package io.orgledger.client.internal;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toSet;
 
 import io.orgledger.internal.placement.FleetThresholds;
 import io.orgledger.internal.placement.Member;
@@ -8,10 +9,12 @@ import io.orgledger.internal.placement.View;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The union of the views that replicas have reported. A member's state only advances, so a replica
- * with an old view can neither revive a member that has left nor hide one that has joined.
+ * with an old view can neither revive a member that has left nor hide one that answers.
  */
 final class MemberCache {
   /** A member that no view has listed for this long is forgotten when the next view arrives. */
@@ -27,8 +30,19 @@ final class MemberCache {
     this.thresholds = thresholds;
   }
 
-  /** Returns the merged view. */
-  View mergeMembers(List<Member> members, long nowNanos) {
+  /**
+   * Returns the merged view. A live member that is not in {@code members} stays only if it {@code
+   * isAnswering}: it may have retired unnoticed, and each attempt on its address costs a timeout.
+   */
+  View mergeMembers(List<Member> members, long nowNanos, Predicate<Member> isAnswering) {
+    Set<Long> listedIds = members.stream().map(Member::logId).collect(toSet());
+    entriesByLogId
+        .values()
+        .removeIf(
+            entry ->
+                entry.member().isLive()
+                    && !listedIds.contains(entry.member().logId())
+                    && !isAnswering.test(entry.member()));
     for (Member member : members) {
       Entry known = entriesByLogId.get(member.logId());
       Member later =

@@ -69,6 +69,8 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
   /** A replica that is not sealed by then is probably silent only towards this client. */
   private static final int NEW_SILENCE_TICK_COUNT = 30;
 
+  private static final long RECENT_FRAME_NANOS = MILLISECONDS.toNanos(1_000);
+
   private enum State {
     CONNECTING,
     READY,
@@ -95,6 +97,7 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
   private boolean removed;
   private long reportedFingerprint;
   private long fetchedFingerprint;
+  private long lastFrameNanos;
 
   ReplicaLink(String address, Scheduler loop, Connector connector, Router router) {
     this.address = address;
@@ -123,6 +126,10 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
     return denied;
   }
 
+  boolean hasRecentFrame() {
+    return state == State.READY && loop.getNanos() - lastFrameNanos < RECENT_FRAME_NANOS;
+  }
+
   boolean isIdle() {
     return callsByAttemptId.isEmpty() && waitingCalls.isEmpty();
   }
@@ -137,6 +144,13 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
   void requestView() {
     getBatch().setViewRequested(true);
     pingPending = true;
+  }
+
+  /** Asks for a frame, which has the fingerprint of the replica's view, unless one is due. */
+  void requestFrame() {
+    if (state == State.READY && !pingPending) {
+      sendPing();
+    }
   }
 
   /** Sends {@code hint} if that is possible at once; a lost hint only delays a takeover. */
@@ -238,6 +252,7 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
     if (removed) {
       return;
     }
+    lastFrameNanos = loop.getNanos();
     silentTickCount = 0;
     unansweredBytes = 0;
     pingPending = false;
@@ -252,7 +267,7 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
       finishAttempt(frame.getAttemptIds(index), frame.getResponses(index));
     }
     transitionTo(State.READY);
-    router.fetchViewIfChanged(this);
+    router.handleFrame(this);
   }
 
   @Override
@@ -284,6 +299,11 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
     if (changesRouting) {
       router.invalidateRoutes();
     }
+    dispatchWaitingCalls();
+  }
+
+  /** Routes the calls that wait for the connection again. */
+  void dispatchWaitingCalls() {
     List<Call> calls = List.copyOf(waitingCalls);
     waitingCalls.clear();
     router.dispatchCalls(calls);

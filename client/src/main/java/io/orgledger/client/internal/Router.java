@@ -34,6 +34,9 @@ final class Router {
   /** A call that is older than this is retried together with others, in one frame per replica. */
   private static final long SLOW_CALL_NANOS = MILLISECONDS.toNanos(1000);
 
+  /** Without any frame for this long, all known members may be gone. A ping is answered earlier. */
+  private static final int SEED_TICK_COUNT = 6;
+
   private static final int BYPASS_COUNT = 16;
   private static final int MIN_DIVERTED_REPLICAS = 2;
   private static final int REPLICAS_PER_DIVERTED = 100;
@@ -54,6 +57,10 @@ final class Router {
 
   private long lastAttemptId = Call.NO_ATTEMPT;
   private boolean viewRequestedThisTick;
+
+  /** The ticks with pending attempts since the last frame that showed no unknown view. */
+  private int unconfirmedTickCount;
+
   private String lastProblem = "";
 
   Router(
@@ -146,16 +153,17 @@ final class Router {
   }
 
   /** Fetches at most one view per tick, however many replicas report the same change. */
-  void fetchViewIfChanged(ReplicaLink link) {
-    if (!viewRequestedThisTick && link.hasOtherView(view.getFingerprint())) {
+  void handleFrame(ReplicaLink link) {
+    if (!link.hasOtherView(view.getFingerprint())) {
+      unconfirmedTickCount = 0;
+    } else if (!viewRequestedThisTick) {
       viewRequestedThisTick = true;
       link.requestView();
     }
   }
 
   void mergeView(List<Member> members) {
-    view = memberCache.mergeMembers(members, loop.getNanos());
-
+    view = memberCache.mergeMembers(members, loop.getNanos(), this::isAnswering);
     liveAddresses = new HashSet<>();
     view.getMembers().stream()
         .filter(Member::isLive)
@@ -193,13 +201,19 @@ final class Router {
     loop.schedule(TICK_NANOS, this::runTick);
     viewRequestedThisTick = false;
 
-    boolean needsSeeds = getRoutingView().getCandidates().isEmpty();
+    boolean isIdle = linksByAddress.values().stream().allMatch(ReplicaLink::isIdle);
+    unconfirmedTickCount = isIdle ? 0 : unconfirmedTickCount + 1;
+    boolean needsSeeds =
+        getRoutingView().getCandidates().isEmpty() || unconfirmedTickCount >= SEED_TICK_COUNT;
     calls.expireCalls(
         needsSeeds && !lastProblem.isEmpty()
             ? "no result before the timeout; " + lastProblem
             : "no result before the timeout");
     if (needsSeeds) {
       seeds.forEach(this::getLink);
+    }
+    if (unconfirmedTickCount == SEED_TICK_COUNT) {
+      seeds.forEach(seed -> getLink(seed).requestFrame());
     }
     // Map.copyOf has another order in each JVM, so a simulation could not be replayed.
     new HashMap<>(linksByAddress)
@@ -213,7 +227,9 @@ final class Router {
                 return;
               }
               link.runTick();
-              if (link.isSuspect() || sealedAddresses.contains(address)) {
+              boolean isUnknown = !liveAddresses.contains(address) && !seeds.contains(address);
+              if (link.isSuspect() || isUnknown || sealedAddresses.contains(address)) {
+                link.dispatchWaitingCalls();
                 resendCalls(link);
               }
             });
@@ -283,6 +299,11 @@ final class Router {
 
   private boolean hasSuspects() {
     return getRoutingView().getCandidates().size() < view.getCandidates().size();
+  }
+
+  private boolean isAnswering(Member member) {
+    ReplicaLink link = linksByAddress.get(member.address());
+    return link != null && link.hasRecentFrame();
   }
 
   private boolean isSuspect(String address) {

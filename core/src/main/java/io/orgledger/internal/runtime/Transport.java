@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.api.TlsSettings;
-import io.orgledger.internal.runtime.Connection.CloseCause;
 import io.vertx.core.Future;
 import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.net.HostAndPort;
@@ -13,7 +12,6 @@ import io.vertx.core.net.NetClientOptions;
 import io.vertx.core.net.NetSocket;
 import io.vertx.core.net.PemTrustOptions;
 import io.vertx.core.net.SocketAddress;
-import java.net.ConnectException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -84,11 +82,8 @@ public final class Transport {
     context.runOnContext(
         unused -> {
           addConnection(connection);
-          Future.succeededFuture(address)
-              .map(text -> parseAddress("address", text))
-              .compose(this::openSocket)
-              .onSuccess(socket -> authenticateSocket(addSocket(socket), connection))
-              .onFailure(e -> connection.reportClosed(classifyError(e), Futures.describeError(e)));
+          new Dialer(context, connection, this::openSocket, initiator, this::checkClusterId)
+              .connect(address);
         });
     return connection;
   }
@@ -134,37 +129,16 @@ public final class Transport {
     connection.getClosedFuture().onSuccess(unused -> connections.remove(connection));
   }
 
-  private Future<NetSocket> openSocket(SocketAddress address) {
-    return netClient.connect(address, serverName);
+  private Future<FrameSocket> openSocket(SocketAddress address) {
+    return netClient.connect(address, serverName).map(this::addSocket);
   }
 
-  private void authenticateSocket(FrameSocket socket, Connection<?> connection) {
-    socket
-        .getCloseReason()
-        .onSuccess(reason -> connection.reportClosed(CloseCause.UNREACHABLE, reason));
-    connection.getClosedFuture().onSuccess(unused -> socket.close("connection closed"));
-    initiator
-        .runHandshake(socket)
-        .onSuccess(
-            remoteClusterId -> {
-              // Clusters may share a token, and one may reuse an address that another has listed.
-              if (clusterId != null && !clusterId.equals(remoteClusterId)) {
-                connection.reportClosed(
-                    CloseCause.UNREACHABLE, "the replica belongs to another cluster");
-                return;
-              }
-              clusterId = remoteClusterId;
-              connection.attachSocket(socket, Connection.MAX_FRAME_BYTES);
-            })
-        .onFailure(
-            refusal -> connection.reportClosed(CloseCause.DENIED, Futures.describeError(refusal)));
-  }
-
-  /** A timeout and an unreachable network are also a {@link ConnectException}. */
-  private static CloseCause classifyError(Throwable error) {
-    return error instanceof ConnectException && Futures.describeError(error).contains("refused")
-        ? CloseCause.REFUSED
-        : CloseCause.UNREACHABLE;
+  /** Clusters may share a token, and one may reuse an address that another has listed. */
+  private boolean checkClusterId(long remoteClusterId) {
+    if (clusterId == null) {
+      clusterId = remoteClusterId;
+    }
+    return clusterId == remoteClusterId;
   }
 
   /** Uses a fixed delay, since a fixed rate would run a burst of ticks after a pause. */
