@@ -25,7 +25,10 @@ public interface Engine {
   /** Stops being ready and hands off all keys for up to {@code timeoutNanos}, but keeps routing. */
   void handOffKeys(long timeoutNanos, Runnable onDone);
 
-  /** Hands off all keys for up to {@code timeoutNanos}, seals the log, and answers all requests. */
+  /**
+   * Hands off all keys, ends the outbox attempts, answers all requests and seals the log, all
+   * within {@code timeoutNanos}.
+   */
   void drain(long timeoutNanos, Runnable onDrained);
 
   /** Returns whether the replica has an open log and is not draining. */

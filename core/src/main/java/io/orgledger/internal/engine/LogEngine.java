@@ -43,8 +43,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>RUNNING to DRAINING: {@link #handOffKeys} or {@link #drain}.
- *   <li>DRAINING to STOPPED: the keys are handed off or the timeout has passed, and the log is
- *       sealed.
+ *   <li>DRAINING to STOPPED: the keys are handed off and the outbox attempts have ended, or their
+ *       time has passed, and the log is sealed.
  *   <li>Any to STOPPED: a fatal error.
  * </ul>
  */
@@ -52,8 +52,8 @@ public final class LogEngine implements Engine {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogEngine.class);
   private static final long POLL_NANOS = MILLISECONDS.toNanos(10);
 
-  /** Bounds each step that follows the handoffs of a drain. */
-  private static final long DRAIN_STEP_NANOS = MILLISECONDS.toNanos(1000);
+  /** The end of a drain's timeout, which is for the last requests, the last commit and the seal. */
+  private static final long MAX_CLOSING_NANOS = MILLISECONDS.toNanos(2000);
 
   private static final long IDLE_NANOS = MILLISECONDS.toNanos(100);
 
@@ -67,6 +67,7 @@ public final class LogEngine implements Engine {
   private final Membership membership;
   private final EngineSettings settings;
   private final Router router;
+  private final OperationRunner.Deliveries deliveries;
   private final PagedStateStore stateStore;
   private final RoundHistory history;
   private final KeyTable.Factory keyTables;
@@ -81,6 +82,7 @@ public final class LogEngine implements Engine {
   private LongSupplier firstRound = () -> 0;
   private double memoryScale = 1;
   private long drainDeadlineNanos;
+  private long stopDeadlineNanos;
   private boolean serving;
   private boolean hasServed;
   private boolean leaving;
@@ -99,6 +101,7 @@ public final class LogEngine implements Engine {
     this.membership = membership;
     this.settings = settings;
     this.metrics = metrics;
+    deliveries = runner.getDeliveries();
     stores = new StoreScheduler(store, scheduler, metrics);
     BooleanSupplier isRunning = () -> state != State.STOPPED;
     router = new Router(scheduler, membership, settings.ownership().maxPendingRequests(), metrics);
@@ -186,11 +189,32 @@ public final class LogEngine implements Engine {
     }
     stopCallbacks.add(onDrained);
     if (stopCallbacks.size() == 1) {
-      // Peers and clients send requests here first until they learn that the keys have left.
-      handOffKeys(
-          timeoutNanos,
-          () -> waitUntil(() -> router.isIdleFor(IDLE_NANOS), DRAIN_STEP_NANOS, this::closeRouter));
+      stopDeadlineNanos = scheduler.getNanos() + timeoutNanos;
+      long closingNanos = Math.min(MAX_CLOSING_NANOS, timeoutNanos / 2);
+      handOffKeys(timeoutNanos - closingNanos, () -> waitForDeliveries(closingNanos));
     }
+  }
+
+  private void waitForDeliveries(long closingNanos) {
+    deliveries.stopAttempts();
+    waitUntil(
+        deliveries::isIdle,
+        stopDeadlineNanos - closingNanos - scheduler.getNanos(),
+        this::waitForIdleRouter);
+  }
+
+  /** Peers and clients send requests here first until they learn that the keys have left. */
+  private void waitForIdleRouter() {
+    deliveries.abandonAttempts();
+    waitUntil(
+        () -> deliveries.isIdle() && router.isIdleFor(IDLE_NANOS),
+        getStepNanos(3),
+        this::closeRouter);
+  }
+
+  /** Returns the timeout of the first of the {@code stepCount} steps that remain in a drain. */
+  private long getStepNanos(int stepCount) {
+    return Math.min(MAX_CLOSING_NANOS, stopDeadlineNanos - scheduler.getNanos()) / stepCount;
   }
 
   private void closeRouter() {
@@ -200,7 +224,7 @@ public final class LogEngine implements Engine {
     if (current != null) {
       current.writer().commitRoot(() -> committed[0] = true);
     }
-    waitUntil(() -> committed[0] && router.getPendingCount() == 0, DRAIN_STEP_NANOS, this::leave);
+    waitUntil(() -> committed[0] && router.getPendingCount() == 0, getStepNanos(2), this::leave);
   }
 
   private void leave() {
@@ -213,7 +237,7 @@ public final class LogEngine implements Engine {
     boolean[] left = {false};
     membership.leave(() -> left[0] = true);
     // Without the store the log stays open, and the other replicas treat the exit as a crash.
-    waitUntil(() -> left[0], 2 * DRAIN_STEP_NANOS, this::stop);
+    waitUntil(() -> left[0], getStepNanos(1), this::stop);
   }
 
   private void waitUntil(BooleanSupplier condition, long timeoutNanos, Runnable next) {

@@ -66,6 +66,11 @@ public final class ApplicationRunner implements OperationRunner {
   }
 
   @Override
+  public Deliveries getDeliveries() {
+    return dispatcher;
+  }
+
+  @Override
   public Outcome runRequest(
       String key, long round, KeyState state, Request request, PagePins pins) {
     try {

@@ -20,6 +20,20 @@ public interface OperationRunner {
    */
   Outcome fireTimer(String key, long round, KeyState state, PagePins pins);
 
+  Deliveries getDeliveries();
+
+  /** The outbox attempts of this replica, which outlast the handoff of their keys. */
+  interface Deliveries {
+    /** Starts no further attempt. */
+    void stopAttempts();
+
+    /** Returns whether every attempt has ended, and the write of its outcome is answered. */
+    boolean isIdle();
+
+    /** Ends the attempts in flight, with writes that make their entries due at once. */
+    void abandonAttempts();
+  }
+
   /** The result of one run. */
   sealed interface Outcome {}
 

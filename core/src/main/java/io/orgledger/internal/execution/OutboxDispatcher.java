@@ -18,6 +18,9 @@ import io.orgledger.internal.proto.AttemptReport;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
@@ -28,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Calls outbox handlers, a bounded number at a time, and submits their outcomes as writes. Nothing
  * here needs to survive: an entry whose report is lost becomes due again.
  */
-final class OutboxDispatcher {
+final class OutboxDispatcher implements OperationRunner.Deliveries {
   private static final long REPORT_TIMEOUT_NANOS = SECONDS.toNanos(30);
   private static final long RESUBMIT_DELAY_NANOS = SECONDS.toNanos(3);
   private static final int MAX_RESUBMIT_COUNT = 20;
@@ -40,8 +43,10 @@ final class OutboxDispatcher {
   private final Metrics.Counter attemptCount;
   private final Metrics.Counter failureCount;
   private final Metrics.Counter completionCount;
+  private final Set<AttemptInFlight> attempts = new LinkedHashSet<>();
   private @Nullable Submitter submitter;
-  private int inFlightCount;
+  private int pendingReportCount;
+  private boolean stopped;
 
   OutboxDispatcher(
       Command<AttemptReport, Empty> reportCommand,
@@ -56,7 +61,7 @@ final class OutboxDispatcher {
     attemptCount = metrics.getCounter("outbox_attempts_total");
     failureCount = metrics.getCounter("outbox_failures_total");
     completionCount = metrics.getCounter("outbox_completions_total");
-    metrics.setGauge("outbox_attempts_in_flight", () -> inFlightCount);
+    metrics.setGauge("outbox_attempts_in_flight", attempts::size);
   }
 
   void setSubmitter(Submitter submitter) {
@@ -64,7 +69,22 @@ final class OutboxDispatcher {
   }
 
   boolean hasCapacity() {
-    return inFlightCount < maxInFlightCount;
+    return !stopped && attempts.size() < maxInFlightCount;
+  }
+
+  @Override
+  public void stopAttempts() {
+    stopped = true;
+  }
+
+  @Override
+  public boolean isIdle() {
+    return attempts.isEmpty() && pendingReportCount == 0;
+  }
+
+  @Override
+  public void abandonAttempts() {
+    List.copyOf(attempts).forEach(AttemptInFlight::abandon);
   }
 
   /**
@@ -72,8 +92,9 @@ final class OutboxDispatcher {
    * runs from now, so the capacity returns even if the write is never saved.
    */
   Runnable reserve(Attempt attempt) {
-    inFlightCount++;
-    return new AttemptInFlight(attempt)::start;
+    var inFlight = new AttemptInFlight(attempt);
+    attempts.add(inFlight);
+    return inFlight::start;
   }
 
   private final class AttemptInFlight {
@@ -105,6 +126,12 @@ final class OutboxDispatcher {
       if (started) {
         reportError("no answer within " + timeout.toMillis() + " ms");
       }
+    }
+
+    private void abandon() {
+      release();
+      submitReport(
+          newReport().setError("no answer before the replica stopped").setAbandoned(true).build());
     }
 
     private void callHandler() {
@@ -155,7 +182,7 @@ final class OutboxDispatcher {
     private void release() {
       if (!released) {
         released = true;
-        inFlightCount--;
+        attempts.remove(this);
         timeoutTimer.cancel();
       }
     }
@@ -183,8 +210,15 @@ final class OutboxDispatcher {
         handleResponse(report, violation);
         return;
       }
+      pendingReportCount++;
       requireNonNull(submitter, "setSubmitter was not called")
-          .submit(request, REPORT_TIMEOUT_NANOS, response -> handleResponse(report, response));
+          .submit(
+              request,
+              REPORT_TIMEOUT_NANOS,
+              response -> {
+                pendingReportCount--;
+                handleResponse(report, response);
+              });
     }
 
     private void handleResponse(AttemptReport report, Response response) {

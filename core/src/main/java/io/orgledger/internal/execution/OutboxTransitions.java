@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>An answer, from any attempt: remove it and run the completion. If it is gone, run the late
  *       completion.
  *   <li>An error from the latest attempt: record it, and queue the entry for after its backoff.
+ *   <li>An abandoned latest attempt: the same without a backoff. Its receiver may still act, so the
+ *       attempt's deadline stays.
  * </ul>
  */
 final class OutboxTransitions {
@@ -137,11 +139,17 @@ final class OutboxTransitions {
     if (report.hasError()) {
       StoredOutboxEntry.Builder failed =
           Delays.adjustToClock(entry, transaction.nowMillis).setLastError(report.getError());
-      failed.setAttemptDeadlineMillis(failed.getEarlierDeadlineMillis());
+      if (!report.getAbandoned()) {
+        failed.setAttemptDeadlineMillis(failed.getEarlierDeadlineMillis());
+      }
       // Without these two times the entry is parked, or an operator has just retried it.
       if (entry.getNextAttemptMillis() != 0 && entry.getFirstAttemptMillis() != 0) {
         StoredOutboxEntry.Builder requeued = failed.clone();
-        queueAfterBackoff(requeued, binding.outbox().retryPolicy(), transaction.nowMillis, 0);
+        if (report.getAbandoned()) {
+          Delays.startDelay(requeued, transaction.nowMillis, 0);
+        } else {
+          queueAfterBackoff(requeued, binding.outbox().retryPolicy(), transaction.nowMillis, 0);
+        }
         // The attempt's start has queued the entry for after a backoff, which a late error must not
         // repeat.
         if (requeued.getNextAttemptMillis() < failed.getNextAttemptMillis()) {

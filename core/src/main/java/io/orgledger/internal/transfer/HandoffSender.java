@@ -38,7 +38,7 @@ final class HandoffSender {
   private static final Backoff PROPOSAL_NANOS = new Backoff(SECONDS.toNanos(1), SECONDS.toNanos(8));
 
   /** The rest of a drain's timeout is for lost messages, and successors that fail. */
-  private static final double DRAIN_TIMEOUT_FRACTION = 0.6;
+  private static final double DRAIN_TIMEOUT_FRACTION = 0.7;
 
   private final Scheduler scheduler;
   private final TransferScheduler transfers;

@@ -1,0 +1,143 @@
+package io.orgledger.api;
+
+import static io.orgledger.api.Counters.readStoredSum;
+import static io.orgledger.api.Counters.save;
+import static io.orgledger.api.Counters.saveToAllKeys;
+import static io.orgledger.api.Counters.waitUntil;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.api.Outbox.Delivery;
+import io.orgledger.api.Outbox.RetryPolicy;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class GracefulStopTest {
+  private static final Duration HOUR = Duration.ofHours(1);
+  private static final Outbox<Long, Long> PAYMENTS =
+      Outbox.of(
+              "payments",
+              Codec.LONG,
+              Codec.LONG,
+              (transaction, id, message, cents) -> transaction.add("sum", cents))
+          .withRetryPolicy(new RetryPolicy(HOUR, HOUR, HOUR, Duration.ofDays(1)));
+  private static final Command<Long, Long> COLLECT =
+      Command.of(
+          "collect",
+          1,
+          Codec.LONG,
+          Codec.LONG,
+          (transaction, cents) -> {
+            transaction.enqueue(PAYMENTS, "invoice-1", cents);
+            return cents;
+          });
+
+  private final List<Delivery<Long>> deliveries = new CopyOnWriteArrayList<>();
+  private final CompletableFuture<Long> firstAnswer = new CompletableFuture<>();
+  private final Application application =
+      Application.newBuilder()
+          .addCommand(COLLECT)
+          .addOutbox(
+              PAYMENTS,
+              delivery -> {
+                deliveries.add(delivery);
+                return delivery.attempt() == 1
+                    ? firstAnswer
+                    : CompletableFuture.completedFuture(delivery.message());
+              })
+          .build();
+
+  @AutoClose private final InMemoryCluster cluster = InMemoryCluster.start(application, 1);
+  private final Replica replica = cluster.getReplica(0);
+
+  @Test
+  void savesTheAnswerOfAnAttemptThatOutlastsTheHandoffOfItsKey() {
+    startAttempt();
+    addSuccessor();
+    replica.handOffKeys(Duration.ofSeconds(20));
+    firstAnswer.completeOnTimeout(700L, 2, SECONDS);
+
+    replica.close();
+
+    assertThat(readStoredSum(cluster, "acme")).isEqualTo(700);
+    assertThat(deliveries).hasSize(1);
+  }
+
+  @Test
+  void makesAnAttemptThatOutlastsTheDrainDueAtOnce() {
+    startAttempt();
+    addSuccessor();
+
+    assertThat(measureDrain(Duration.ofSeconds(3))).isLessThan(Duration.ofMillis(3200));
+
+    waitUntil("the second attempt is saved", () -> readStoredSum(cluster, "acme") == 700);
+    assertThat(deliveries).extracting(Delivery::attempt).containsExactly(1, 2);
+  }
+
+  @Test
+  void makesAnAttemptOfTheLastReplicaDueForTheNextStart() {
+    startAttempt();
+    replica.drain(Duration.ofSeconds(2));
+    assertThat(deliveries).hasSize(1);
+
+    addSuccessor();
+
+    waitUntil("the second attempt is saved", () -> readStoredSum(cluster, "acme") == 700);
+  }
+
+  @Test
+  void drainsWhenAnInterruptedThreadCloses() {
+    startAttempt();
+    firstAnswer.completeOnTimeout(700L, 1, SECONDS);
+
+    Thread.currentThread().interrupt();
+    replica.close();
+
+    assertThat(Thread.interrupted()).isTrue();
+    assertThat(readStoredSum(cluster, "acme")).isEqualTo(700);
+  }
+
+  @Test
+  void endsTheDrainAtItsTimeoutWhileTheSuccessorIsBlocked() throws InterruptedException {
+    saveToAllKeys(replica, COLLECT, 1L);
+    Replica successor = addSuccessor();
+    var blocked = new CountDownLatch(1);
+    var release = new CompletableFuture<Void>();
+    successor.submitAll(
+        List.of(Write.of("acme", new RequestId(1, 1, null), COLLECT, 1L)),
+        HOUR,
+        Runnable::run,
+        (index, result) -> {
+          blocked.countDown();
+          release.join();
+        });
+    blocked.await();
+    try {
+      assertThat(measureDrain(Duration.ofSeconds(1))).isLessThan(Duration.ofMillis(1300));
+    } finally {
+      release.complete(null);
+    }
+  }
+
+  private void startAttempt() {
+    save(replica, "acme", COLLECT, 700L);
+    waitUntil("the first attempt starts", () -> deliveries.size() == 1);
+  }
+
+  private Replica addSuccessor() {
+    return cluster.addReplica(builder -> builder.addApplication(application));
+  }
+
+  private Duration measureDrain(Duration timeout) {
+    long startNanos = System.nanoTime();
+    replica.drain(timeout);
+    return Duration.ofNanos(System.nanoTime() - startNanos);
+  }
+}
