@@ -17,18 +17,20 @@ final class GracefulStop {
   private static final Logger LOG = LoggerFactory.getLogger(GracefulStop.class);
 
   /** The time after the handoffs, for HTTP requests, webhooks and the seal. */
-  private static final Duration MAX_CLOSING_TIME = Duration.ofSeconds(3);
+  private static final Duration MAX_CLOSING_TIME = Duration.ofMillis(2500);
 
   /** The time to release threads and sockets. */
-  private static final Duration RELEASE_TIME = Duration.ofMillis(300);
+  private static final Duration RELEASE_TIME = Duration.ofMillis(150);
 
-  /** The time from {@link Runtime#halt} to the end of the process. */
-  private static final Duration HALT_TIME = Duration.ofMillis(150);
+  /** {@link Runtime#halt} waits up to 300 ms for threads in native code, such as event loops. */
+  private static final Duration MAX_HALT_TIME = Duration.ofMillis(500);
 
   /** A start that takes longer is waiting for the store, and has taken no key. */
   private static final Duration START_TIMEOUT = Duration.ofSeconds(3);
 
+  /** The time from the signal to {@link Runtime#halt}. */
   private final Duration timeout;
+
   private final CompletableFuture<Void> stopRequest;
   private final Thread hook = new Thread(this::stopOnSignal, "orgledger-shutdown");
   private final CompletableFuture<Boolean> started = new CompletableFuture<>();
@@ -36,7 +38,7 @@ final class GracefulStop {
   private volatile long signalNanos;
 
   private GracefulStop(Duration timeout, CompletableFuture<Void> stopRequest) {
-    this.timeout = timeout;
+    this.timeout = timeout.minus(getShorter(MAX_HALT_TIME, timeout.dividedBy(3)));
     this.stopRequest = stopRequest;
   }
 
@@ -79,19 +81,17 @@ final class GracefulStop {
   private void stopOnSignal() {
     signalNanos = System.nanoTime();
     stopRequest.complete(null);
-    long startTimeoutNanos = getShorter(START_TIMEOUT, getRemainingTime(HALT_TIME)).toNanos();
+    long startTimeoutNanos = getShorter(START_TIMEOUT, getRemainingTime(Duration.ZERO)).toNanos();
     if (started.completeOnTimeout(false, startTimeoutNanos, NANOSECONDS).join()) {
       Integer code =
           exitCode
-              .completeOnTimeout(null, getRemainingTime(HALT_TIME).toNanos(), NANOSECONDS)
+              .completeOnTimeout(null, getRemainingTime(Duration.ZERO).toNanos(), NANOSECONDS)
               .join();
       if (code != null) {
         // Only halt replaces the exit code 143 that the JVM reports after SIGTERM.
         Runtime.getRuntime().halt(code);
       }
-      LOG.warn(
-          "exiting at the --drain-timeout of {} s, before the stop is complete",
-          timeout.toSeconds());
+      LOG.warn("exiting before the stop is complete, to meet the --drain-timeout");
     }
     Runtime.getRuntime().halt(ExitCode.OK);
   }

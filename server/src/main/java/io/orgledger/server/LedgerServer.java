@@ -20,13 +20,15 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Serves the HTTP API of one replica, on event loops of its own so that parsing never delays the
- * protocol thread. It may start before the replica does: {@code /readyz} then answers 503.
+ * protocol thread. It may start before the replica does: {@code /readyz} then answers 503, and
+ * other requests wait, since a proxy without health checks sends them as soon as the port is open.
  */
 public final class LedgerServer implements AutoCloseable {
   private static final Duration CLOSE_DRAIN_TIMEOUT = Duration.ofSeconds(3);
@@ -34,12 +36,18 @@ public final class LedgerServer implements AutoCloseable {
   /** The time to send the answers that a replica gives to its pending requests when it stops. */
   private static final Duration FLUSH_TIMEOUT = Duration.ofMillis(100);
 
+  /** Requests are refused after this time from the server's start, if the replica is not ready. */
+  private static final Duration REPLICA_START_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final long READINESS_POLL_MILLIS = 10;
+
   private final Vertx vertx;
   private final ServerSettings settings;
   private final ConnectionLimit connectionLimit;
   private final List<HttpServer> listeners = new CopyOnWriteArrayList<>();
   private final ConnectionTracker connections;
   private final AtomicBoolean closed = new AtomicBoolean();
+  private final CompletableFuture<Void> replicaStart = new CompletableFuture<>();
   private volatile boolean drained;
 
   private LedgerServer(Replica replica, ServerSettings settings, ConnectionLimit connectionLimit) {
@@ -47,6 +55,15 @@ public final class LedgerServer implements AutoCloseable {
     this.connectionLimit = connectionLimit;
     connections = new ConnectionTracker(replica::isReady);
     vertx = EventLoops.newVertx(settings.threadCount());
+    pollReadiness(replica, System.nanoTime() + REPLICA_START_TIMEOUT.toNanos());
+  }
+
+  private void pollReadiness(Replica replica, long deadlineNanos) {
+    if (replica.isReady() || System.nanoTime() - deadlineNanos >= 0) {
+      replicaStart.complete(null);
+    } else {
+      vertx.setTimer(READINESS_POLL_MILLIS, unused -> pollReadiness(replica, deadlineNanos));
+    }
   }
 
   /**
@@ -113,7 +130,8 @@ public final class LedgerServer implements AutoCloseable {
             router,
             accessControl,
             budget,
-            EventBudget.createForLoop(settings.threadCount()));
+            EventBudget.createForLoop(settings.threadCount()),
+            replicaStart);
     int port = settings.address().getPort();
     return vertx
         .createHttpServer(newOptions())

@@ -10,6 +10,7 @@ import io.orgledger.api.InMemoryCluster;
 import io.orgledger.api.Replica;
 import io.orgledger.ledger.Ledger;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.net.ConnectException;
 import java.net.Socket;
 import java.net.URI;
@@ -22,6 +23,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
@@ -112,6 +114,29 @@ class GracefulCloseTest {
         Socket socket = connect(getPort(server))) {
       sendRequest(socket, PROBE);
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void answersProbesButHoldsOtherRequestsUntilTheReplicaHasStarted() throws Exception {
+    var current = new AtomicReference<Replica>(cluster.getReplica(1));
+    cluster.stop(current.get());
+    var starting =
+        (Replica)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Replica.class},
+                (proxy, method, arguments) -> method.invoke(current.get(), arguments));
+    var settings = new ServerSettings(FREE_PORT, null, null, null, null, 1, 1 << 20);
+    try (LedgerServer server = LedgerServer.start(starting, settings);
+        Socket socket = connect(getPort(server));
+        Socket probe = connect(getPort(server))) {
+      socket.getOutputStream().write(formatWrite("e").getBytes(US_ASCII));
+      assertThat(sendRequest(probe, PROBE.replace("healthz", "readyz"))).startsWith("HTTP/1.1 503");
+
+      current.set(replica);
+
+      assertThat(sendRequest(socket, "")).contains("\"saved\"");
     }
   }
 

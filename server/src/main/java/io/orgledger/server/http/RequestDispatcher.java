@@ -7,6 +7,7 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.internal.ContextInternal;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 
 /** Routes and authorizes the requests of one event loop, before any body is buffered. */
@@ -19,18 +20,22 @@ public final class RequestDispatcher {
   private final AccessControl accessControl;
   private final RequestBudget budget;
   private final EventBudget eventBudget;
+  private final CompletableFuture<Void> replicaStart;
 
+  /** Requests other than probes wait for {@code replicaStart}, which must not fail. */
   public RequestDispatcher(
       Context context,
       HttpRouter router,
       AccessControl accessControl,
       RequestBudget budget,
-      EventBudget eventBudget) {
+      EventBudget eventBudget,
+      CompletableFuture<Void> replicaStart) {
     eventLoop = ((ContextInternal) context).nettyEventLoop();
     this.router = router;
     this.accessControl = accessControl;
     this.budget = budget;
     this.eventBudget = eventBudget;
+    this.replicaStart = replicaStart;
   }
 
   public void dispatchRequest(HttpServerRequest request) {
@@ -44,20 +49,33 @@ public final class RequestDispatcher {
     response.drainHandler(
         unused -> {
           response.drainHandler(null);
-          startExchange(request);
-          request.resume();
+          resumeRequest(request);
         });
   }
 
-  private void startExchange(HttpServerRequest request) {
+  private void resumeRequest(HttpServerRequest request) {
+    if (startExchange(request)) {
+      request.resume();
+    }
+  }
+
+  /** Returns false if the request is paused until the replica has started. */
+  private boolean startExchange(HttpServerRequest request) {
     Exchange exchange = new Exchange(eventLoop, request, budget, eventBudget);
     try {
       Route route = router.findRoute(exchange, request.method().name(), request.path());
       accessControl.checkAccess(request, route.access);
-      exchange.readBody(route);
+      if (replicaStart.isDone() || route.access == HttpRouter.Access.PUBLIC) {
+        exchange.readBody(route);
+      } else {
+        request.pause();
+        replicaStart.thenRunAsync(() -> resumeRequest(request), eventLoop);
+        return false;
+      }
     } catch (RuntimeException e) {
       exchange.sendError(e);
     }
+    return true;
   }
 
   /** Answers a request that is not valid HTTP. Vert.x then closes the connection. */
