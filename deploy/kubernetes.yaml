@@ -12,15 +12,18 @@ metadata:
     # EKS then sets AWS_ROLE_ARN and AWS_WEB_IDENTITY_TOKEN_FILE.
     eks.amazonaws.com/role-arn: arn:aws:iam::111122223333:role/orgledger
 ---
-# A StatefulSet for its stable names, not for storage: a restarted pod gets its old keys back.
+# docs/operations.md calculates the duration of a rollout.
 apiVersion: apps/v1
-kind: StatefulSet
+kind: Deployment
 metadata:
   name: orgledger
 spec:
-  serviceName: orgledger-peers
   replicas: 3
-  podManagementPolicy: Parallel
+  strategy:
+    type: RollingUpdate
+    # A pod drains only after another has joined, so the fleet never loses capacity.
+    rollingUpdate: {maxSurge: 10%, maxUnavailable: 0}
+  # Longer than a new replica's standby, so that it takes keys when an old one drains.
   minReadySeconds: 10
   selector:
     matchLabels: {app: orgledger}
@@ -32,7 +35,7 @@ spec:
       # Service links would add ORGLEDGER_* variables, which is the namespace of the flags.
       enableServiceLinks: false
       # Above the preStop delay plus --drain-timeout.
-      terminationGracePeriodSeconds: 40
+      terminationGracePeriodSeconds: 30
       securityContext:
         runAsNonRoot: true
         fsGroup: 10001
@@ -93,6 +96,7 @@ spec:
         # Netty unpacks its native library here.
         - {name: tmp, emptyDir: {}}
 ---
+# The seed of Java clients: orgledger-peers:7000.
 apiVersion: v1
 kind: Service
 metadata:
@@ -117,6 +121,6 @@ kind: PodDisruptionBudget
 metadata:
   name: orgledger
 spec:
-  maxUnavailable: 1
+  maxUnavailable: 10%
   selector:
     matchLabels: {app: orgledger}
