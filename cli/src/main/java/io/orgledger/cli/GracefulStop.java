@@ -23,7 +23,7 @@ final class GracefulStop {
   private static final Duration RELEASE_TIME = Duration.ofMillis(150);
 
   /** {@link Runtime#halt} waits up to 300 ms for threads in native code, such as event loops. */
-  private static final Duration MAX_HALT_TIME = Duration.ofMillis(500);
+  private static final Duration MAX_HALT_TIME = Duration.ofMillis(700);
 
   /** A start that takes longer is waiting for the store, and has taken no key. */
   private static final Duration START_TIMEOUT = Duration.ofSeconds(3);
