@@ -27,7 +27,7 @@ restart_count=${RESTARTS:-36}
 # The default stays below the rate of a cold start; see check_restart_interval.
 restart_interval=${RESTART_INTERVAL:-$((replica_count > 64 && replica_count < 100 ? 10 : 6))}
 steady_seconds=${STEADY_SECONDS:-25}
-readonly WARM_UP_SECONDS=15 LAST_JOIN_SECONDS=30
+readonly WARM_UP_SECONDS=15 LAST_JOIN_SECONDS=55
 read -ra history_flags <<<"${HISTORY_FLAGS:-}"
 read -ra load_flags <<<"${LOAD_FLAGS:---interface client --distribution uniform}"
 read -ra replica_flags <<<"${REPLICA_FLAGS:-}"
