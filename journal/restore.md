@@ -47,6 +47,24 @@ One `outside_window` creates a head with a live holder, and the importer may rep
 Simulation seed 127 then failed promise 5: a replica at its key limit refused a key that it had given up, as if it were new. Such a
 key now counts as one that has had a holder.
 
+### The model
+
+The head without a log amends safety rule 9, so `model/fencing.pml` has three more steps: a holder releases a key without entries and
+sends such a head, which may land at any later time; a log drops a key once any later head has named no log; and an import replaces a
+key without entries after its round is released or its log sealed. The custody assertion became "some log lists a key with entries,
+unless they all come from the import", and the import asserts that it has read every saved write.
+
+| Configuration | States before | States now | Violations |
+| --- | ---: | ---: | ---: |
+| 2 replicas, 1 version, 3 rounds (`--quick`) | 1.0 million | 2.1 million | 0 |
+| 2 replicas, 2 versions, 4 rounds | 22 million | 52 million | 0 |
+| 3 replicas, 1 version, 3 rounds | 65 million | 124 million | 0 |
+
+All ten mutants fail, among them the new `MUTANT_GIVE_UP_KEY_WITH_ENTRIES`. The full check took 14 minutes on a busy machine. One process
+makes either the import or the store read, so a read that overlaps an import is not covered, nor is the import's jump of the round.
+Only the configuration with 2 versions gives up a key that has a saved rejection. `MUTANT_NO_HEAD_RECHECK` needed 10.4 million states
+in that configuration, so the mutants now run in the smallest one, where it needs 0.6 million.
+
 ## Paused keys
 
 No replica knows a restored key until its first request, and a holder learns of a pause only by reading a page. A paused key's next
