@@ -133,16 +133,18 @@ public interface Replica extends AutoCloseable {
 
   /**
    * Stops being ready, hands all keys to other replicas, and blocks until the replica has left the
-   * cluster. Keys that are left after {@code timeout} are recovered as after a crash, without loss.
-   * Call it on shutdown before {@link #close}, and not from a callback.
+   * cluster, all within {@code timeout} and ignoring interrupts. Handoffs and outbox attempts get
+   * all but the last 2 seconds, or at least half. Keys that are left are recovered as after a
+   * crash, without loss, and attempts that are left are due again at once. Call it on shutdown
+   * before {@link #close}, and not from a callback.
    */
   void drain(Duration timeout);
 
   /**
-   * Drains for up to 5 seconds unless that was done, answers all pending requests, and releases
-   * threads and sockets. It returns after the futures of all writes and queries are complete, and
-   * their dependent actions and listeners have returned. Later requests are {@code UNAVAILABLE}
-   * with {@link ErrorCodes#STOPPED}.
+   * Drains for up to 20 seconds (5 after {@link #handOffKeys}) unless that was done, answers all
+   * pending requests, and releases threads and sockets. It returns after the futures of all writes
+   * and queries are complete, and their dependent actions and listeners have returned. Later
+   * requests are {@code UNAVAILABLE} with {@link ErrorCodes#STOPPED}.
    */
   @Override
   void close();
