@@ -1,7 +1,6 @@
 package io.orgledger.internal.log;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Scheduler;
@@ -30,8 +29,11 @@ import java.util.function.Predicate;
 final class RecordPurger {
   private static final long POLL_NANOS = MILLISECONDS.toNanos(100);
 
-  /** Lets the puts end that were in flight when the log was closed. */
-  private static final long CLOSED_LOG_DELAY_NANOS = SECONDS.toNanos(10);
+  /**
+   * No erasure waits for a retired log, so the first collection follows its close at once. The last
+   * lets the puts end that were in flight then.
+   */
+  private static final List<Long> CLOSED_LOG_DELAYS_MILLIS = List.of(100L, 1000L, 10_000L);
 
   private final long logId;
   private final Scheduler scheduler;
@@ -105,16 +107,19 @@ final class RecordPurger {
    * Nobody else looks for them, and they may have writes that have since been erased.
    */
   void collectAfterClose() {
-    scheduler.schedule(
-        CLOSED_LOG_DELAY_NANOS,
-        () ->
-            storeAfterClose.get(
-                GetRequest.of(ObjectNames.getRootName(logId)),
-                result -> {
-                  if (isRetired(result)) {
-                    deleteRuns(storeAfterClose, name -> true, () -> {});
-                  }
-                }));
+    for (long delayMillis : CLOSED_LOG_DELAYS_MILLIS) {
+      scheduler.schedule(MILLISECONDS.toNanos(delayMillis), this::deleteRunsIfRetired);
+    }
+  }
+
+  private void deleteRunsIfRetired() {
+    storeAfterClose.get(
+        GetRequest.of(ObjectNames.getRootName(logId)),
+        result -> {
+          if (isRetired(result)) {
+            deleteRuns(storeAfterClose, name -> true, () -> {});
+          }
+        });
   }
 
   private boolean isRetired(GetResult result) {

@@ -184,6 +184,34 @@ class ErasureScenarioTest {
   @ParameterizedTest
   @ValueSource(strings = {ObjectNames.PAGE_PREFIX, "/run-"})
   void deletesWhatPausedHolderStoresAfterCompletion(String namePart) {
+    HeldRequest put = pauseHolderDuringPut(namePart);
+    scenario.world.runFor(Duration.ofSeconds(1));
+    erase(b);
+    assertErasedInTime();
+
+    put.release();
+    assertThat(listContent()).containsExactly(put.getRequest().name());
+    a.getProcess().resume();
+    scenario.world.runFor(Duration.ofSeconds(30));
+
+    assertThat(listContent()).isEmpty();
+  }
+
+  @Test
+  void deletesRunOfRetiredLogBeforeLaterErasureCompletes() {
+    HeldRequest put = pauseHolderDuringPut("/run-");
+    scenario.saveWrites(b, 1);
+    scenario.world.runFor(Duration.ofSeconds(5));
+    put.release();
+    a.getProcess().resume();
+    scenario.world.runFor(Duration.ofSeconds(1));
+
+    erase(b);
+
+    assertErasedInTime();
+  }
+
+  private HeldRequest pauseHolderDuringPut(String namePart) {
     spreadContent(ClusterSettings.DEFAULT);
     HeldRequest put =
         scenario.store.holdNext(
@@ -196,16 +224,7 @@ class ErasureScenarioTest {
       scenario.saveWrite(a, write);
     }
     a.getProcess().pause();
-    scenario.world.runFor(Duration.ofSeconds(1));
-    erase(b);
-    assertErasedInTime();
-
-    put.release();
-    assertThat(listContent()).containsExactly(put.getRequest().name());
-    a.getProcess().resume();
-    scenario.world.runFor(Duration.ofSeconds(30));
-
-    assertThat(listContent()).isEmpty();
+    return put;
   }
 
   @Test
