@@ -146,3 +146,35 @@ so only unit tests cover the accepted messages. On separate machines, the logged
 All 232 replica starts became ready, no log had a stack trace, and all 1,232 `ERROR` lines were for reset connections.
 
 `chaos --replicas 4 --duration 90s --faults deploy,deploy-crash --seed 1` had no violation in four deploys, 64,955 attempts and 2,590 resent writes.
+
+## Rejections, job edits and erasure
+
+**Problem.** Faults from outside cannot be timed from inside the test, and no answer shows what the bucket still has.
+
+| Need | Options | Chosen |
+| --- | --- | --- |
+| An attempt that is delayed past its retry | Send it from the fault driver, which exists only in the local mode; or react to a missing answer | Each replica gets debits all the time. One without an answer after 400 ms is retried elsewhere and followed by a credit |
+| Due runs within a short run | Wait for cron; or use past times in a paused organization | Past times, and cron jobs that stay paused for the whole load |
+| No change of holder | Compare a duplicate's round; or bracket the request | Answers of one round before and after it. A duplicate has its first round, so it proves nothing |
+| No erased content | Ask `fsck`; or read every object | A search of all bytes for markers, which skips the ETags that it has seen |
+
+| Run | Debits answered after their retry and a credit | First submissions over 2 s under one holder | Erasures that a later holder continued | Violations |
+| --- | ---: | ---: | ---: | ---: |
+| 9d359a7, local, seed 1, 120 s | 11 | 107 | 73 | 0 |
+| 9d359a7, local, seed 90317, 120 s | 19 | 82 | 86 | 1 |
+| 9d359a7, local, seed 3, 120 s | 18 | 161 | 40 | 0 |
+| 9a399d0, remote mode, 10 replicas on one machine, 240 s, no partitions | 49 | 81 | 4 | 0 |
+| c3e1efa, local, seed 2, 80 s | 11 | 37 | | 16,304 |
+
+At c3e1efa every new check failed, and 11 debits were applied although their retry was rejected.
+
+**The violation.** A replica resumed from a pause and stored a run under its retired log. An erasure began 1.6 s later and was reported
+as complete, since it asks only the listed members. The replica first looked for such runs after 10 s. It now looks after 0.1, 1 and 10 s.
+That shortens the interval and does not remove it; listing every log's runs would, at a cost that grows with all logs that ever existed.
+The checker still reports an object that was stored before the completion.
+
+**The shared harness** blocked both directions of a connection that a peer had opened to the cut replica, so the cut was one-way only
+in part. `holdMessages` restores the earlier fault. A store request whose sender closed or reset its connection during a cut still arrived.
+
+**Wrong guess.** I added the kill of an erasing holder to the shuffled faults. That changed every seed's order, and the 30 s run of
+the CI lost both of its pauses. It now follows the shuffled ones.
