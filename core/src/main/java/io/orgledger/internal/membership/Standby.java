@@ -16,8 +16,11 @@ final class Standby {
   /** The last quarter of the standby is for the handshakes that the last pings start. */
   private static final double CONNECT_FRACTION = 0.75;
 
+  /** Twice as many handshakes saturate a cold core, so a large fleet has a longer standby. */
+  private static final int MAX_PINGS_PER_TICK = 5;
+
   private final TickClock clock;
-  private final LocalMember localMember;
+
   private final MemberTable table;
   private final Gossip gossip;
   private final PeerLinks links;
@@ -34,17 +37,20 @@ final class Standby {
       PeerLinks links,
       long standbyNanos) {
     this.clock = clock;
-    this.localMember = localMember;
+
     this.table = table;
     this.gossip = gossip;
     this.links = links;
-    standbyTicks = clock.toTicks(standbyNanos);
+
     startTick = clock.getTick();
     // Starting after its own position keeps the replicas of one deploy from meeting the same peers.
     long logId = localMember.getMember().logId();
     unconnectedLogIds = new ArrayDeque<>(table.getRing().tailMap(logId, false).keySet());
     unconnectedLogIds.addAll(table.getRing().headMap(logId).keySet());
-    pingsPerTick = 1 + (long) (unconnectedLogIds.size() / (1 + standbyTicks * CONNECT_FRACTION));
+    int peerCount = unconnectedLogIds.size();
+    long connectTicks = (long) (peerCount / (MAX_PINGS_PER_TICK * CONNECT_FRACTION));
+    standbyTicks = standbyNanos == 0 ? 0 : Math.max(clock.toTicks(standbyNanos), connectTicks);
+    pingsPerTick = 1 + (long) (peerCount / (1 + standbyTicks * CONNECT_FRACTION));
   }
 
   /** Returns whether the table has the members' states, which a listing does not give. */

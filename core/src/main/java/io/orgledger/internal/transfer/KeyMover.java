@@ -172,7 +172,9 @@ public final class KeyMover implements LocalKeys {
                 new LogRecovery(
                     logId,
                     scheduler,
+                    transfers,
                     placement,
+                    sealedLogs,
                     logReaders.getReader(logId),
                     retirer,
                     outbox,

@@ -2,6 +2,7 @@ package io.orgledger.internal.transfer;
 
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Backoff;
@@ -19,11 +20,13 @@ import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.routing.PeerOutbox;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,9 +49,14 @@ final class LogRecovery {
   /** Listing a log in one event would block this replica for long, in code that is not compiled. */
   private static final int SLICE_KEY_COUNT = 256;
 
+  /** The deadline of one successor's offers, after those of the previous successor. */
+  private static final long SUCCESSOR_DELAY_NANOS = MILLISECONDS.toNanos(25);
+
   private final long logId;
   private final Scheduler scheduler;
+  private final TransferScheduler transfers;
   private final LocalPlacement placement;
+  private final SealedLogs sealedLogs;
   private final LogReader reader;
   private final LogRetirer retirer;
   private final PeerOutbox outbox;
@@ -100,7 +108,9 @@ final class LogRecovery {
   LogRecovery(
       long logId,
       Scheduler scheduler,
+      TransferScheduler transfers,
       LocalPlacement placement,
+      SealedLogs sealedLogs,
       LogReader reader,
       LogRetirer retirer,
       PeerOutbox outbox,
@@ -109,7 +119,9 @@ final class LogRecovery {
       Runnable onStepDone) {
     this.logId = logId;
     this.scheduler = scheduler;
+    this.transfers = transfers;
     this.placement = placement;
+    this.sealedLogs = sealedLogs;
     this.reader = reader;
     this.retirer = retirer;
     this.outbox = outbox;
@@ -233,12 +245,41 @@ final class LogRecovery {
         !records.image().isOpen(),
         "rule 3: the records of log %016x are offered before its seal",
         logId);
-    phase = Phase.OFFERING;
     if (records.image().getRoot().getState() == LogState.LOG_STATE_RETIRED) {
       retireLog(records.image());
     } else {
-      batch.forEach(entry -> sendOffer(entry, records.getDeltas(entry.listing.key())));
+      Map<Long, List<Entry>> groups =
+          batch.stream()
+              .collect(
+                  Collectors.groupingBy(
+                      entry -> placement.findTargetLogId(entry.keyHash),
+                      LinkedHashMap::new,
+                      Collectors.toList()));
+      sendNextGroup(groups.values().iterator(), records);
+    }
+  }
+
+  /** Sends to one successor at a time: connecting to hundreds at once saturates a core. */
+  private void sendNextGroup(Iterator<List<Entry>> groups, LogReader.Records records) {
+    if (!groups.hasNext()) {
+      phase = Phase.OFFERING;
       onStepDone.run();
+      return;
+    }
+    List<Entry> group = groups.next();
+    boolean isAwaited =
+        sealedLogs.exceedsDirectReadLimit() || group.stream().anyMatch(this::isUrgent);
+    TransferScheduler.Task task =
+        () -> {
+          group.forEach(entry -> sendOffer(entry, records.getDeltas(entry.listing.key())));
+          sendNextGroup(groups, records);
+          return 1;
+        };
+    if (isAwaited) {
+      // Takeovers that wait for these offers may have every slot.
+      scheduler.execute(task::start);
+    } else {
+      transfers.submitWithDeadline(SUCCESSOR_DELAY_NANOS, task);
     }
   }
 

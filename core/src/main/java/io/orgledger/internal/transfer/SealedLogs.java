@@ -53,9 +53,14 @@ final class SealedLogs {
     return nowNanos - sealNanosByLogId.getOrDefault(logId, nowNanos);
   }
 
+  /** Returns whether more logs are sealed than a successor reads itself. */
+  boolean exceedsDirectReadLimit() {
+    return sealNanosByLogId.size() > maxDirectlyReadLogs;
+  }
+
   /** Returns whether the records of the log should come from its recoverer. */
   boolean expectsOffers(long logId) {
-    return sealNanosByLogId.size() > maxDirectlyReadLogs
+    return exceedsDirectReadLimit()
         && sealNanosByLogId.containsKey(logId)
         && !readers.hasImage(logId);
   }
