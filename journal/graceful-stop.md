@@ -61,7 +61,12 @@ and stays at 12 s.
 
 A name's addresses are raced up to the end of the handshake, not of the TCP connect, since a frozen process still accepts connections.
 A client whose members were all replaced tried each dead address in turn before it asked a seed. It now asks after 300 ms without a
-frame, and drops the members that the answer omits. `FleetReplacementTest` has 38 silent members, and allows 1.5 s.
+frame, and drops the members that the answer omits. The names came from a hosts file, with loopback addresses:
+
+| Case | Before | After |
+| --- | --- | --- |
+| The first of three addresses refuses | `UNAVAILABLE` after 20 s | Saved in 560 ms, with the JVM cold |
+| All 8 members are replaced while the client is idle, and their addresses are silent | `UNAVAILABLE` after 20 s; the next write took 10 s | Saved in 447 ms |
 
 A refusal is now any `ConnectException` but a timeout, since the message depends on the locale. Netty reports some local errors,
 such as exhausted ports, with that type too. A seal for a refusal also needs a stalled root and answers from half of the peers.

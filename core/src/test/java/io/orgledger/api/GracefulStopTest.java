@@ -93,6 +93,24 @@ class GracefulStopTest {
   }
 
   @Test
+  void keepsTheDeadlineOfAnAbandonedAttemptWhoseReceiverMayStillAct() {
+    Query<Empty, Long> countAttempts =
+        Query.of(
+            "attempts",
+            1,
+            Codec.EMPTY,
+            Codec.LONG,
+            (view, input) -> view.findAttemptDeadline(PAYMENTS, "invoice-1") == null ? 0L : 1L);
+    startAttempt();
+    replica.drain(Duration.ofSeconds(2));
+
+    Replica withoutOutbox = cluster.addReplica(builder -> builder.addQuery(countAttempts));
+
+    assertThat(withoutOutbox.query("acme", countAttempts, Empty.INSTANCE).join().requireValue())
+        .isEqualTo(1);
+  }
+
+  @Test
   void drainsWhenAnInterruptedThreadCloses() {
     startAttempt();
     firstAnswer.completeOnTimeout(700L, 1, SECONDS);
