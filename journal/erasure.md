@@ -51,3 +51,9 @@ when the holder was killed right after the answer. The allowance for large keys 
   repeat "paid" without a charge. The library now keeps both. Deriving the id from the erasure's version was the other
   option, but that version differs after a restore.
 - A late completion got the message of an erased entry, and could store it again after the erasure was complete.
+
+## Found by random seeds
+
+In 10 of 40,000 seeds a retry got its first result after the erasure was saved. In the two that were traced, it had reached a paused replica.
+Rule 7 exempted duplicates from the confirmation, since a saved result never changed. An erasure changes it, so a duplicate with a result
+or a rejection is now confirmed like a read. That costs it one store round trip. A duplicate without a result, such as an event, is still answered at once.

@@ -55,7 +55,7 @@ final class OutcomeCommitter {
     if (status == Status.STATUS_SAVED) {
       log.appendWrite(listing, answer);
       onWrite.accept(held, nowNanos);
-    } else if (status == Status.STATUS_DUPLICATE) {
+    } else if (status == Status.STATUS_DUPLICATE && !hasErasableContent(response)) {
       // Whether the first answer is erased depends on a later write.
       long erasedVersion = requireNonNull(listing.getState()).getErasure().getVersion();
       listing.runAfterSave(Math.max(response.getVersion(), erasedVersion), answer);
@@ -73,6 +73,11 @@ final class OutcomeCommitter {
         log.confirmOpen(onOpen);
       }
     }
+  }
+
+  /** Such a duplicate is confirmed like a read, since a later holder may have erased the key. */
+  private static boolean hasErasableContent(Response duplicate) {
+    return !duplicate.getResult().isEmpty() || duplicate.getRejected();
   }
 
   /** Starts the store request of rule 7 for a read that must first load pages. */
