@@ -6,6 +6,7 @@ import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.routing.Refusals;
 import io.orgledger.testkit.audit.StoreAudit;
 import io.orgledger.testkit.audit.Violation;
 import io.orgledger.testkit.simulation.Sampler;
@@ -183,7 +184,12 @@ final class LivenessCheck {
   /** Only a key that has never had a holder may be refused, and only by a replica at the limit. */
   private boolean isRefusedAtKeyLimit(String key, Call call) {
     int maxHeldKeys = cluster.getSettings().engine().ownership().maxHeldKeys();
-    return call.getResponse().getErrorCode().equals(ErrorCodes.TOO_MANY_KEYS)
+    Response response = call.getResponse();
+    // The refusal is reported as unknown if a fenced replica had an earlier attempt.
+    boolean isUnknownRefusal =
+        response.getStatus() == Response.Status.STATUS_UNKNOWN
+            && response.getErrorMessage().endsWith(Refusals.TOO_MANY_KEYS.getErrorMessage());
+    return (response.getErrorCode().equals(ErrorCodes.TOO_MANY_KEYS) || isUnknownRefusal)
         && audit.getHead(key).getRound() == 0
         && cluster.getAllReplicas().stream()
             .anyMatch(replica -> replica.getPeakKeyCount() >= maxHeldKeys);
