@@ -59,6 +59,7 @@ public final class FleetSimulation {
   private final FleetSettings settings;
   private final Fleet fleet;
   private final Load load;
+  private int pauseCount;
 
   /**
    * Starts the replicas, writes to every key, and starts the load. {@code threadCount} does not
@@ -96,11 +97,15 @@ public final class FleetSimulation {
     load.startPhase();
     world.runFor(PHASE_GAP);
     List<SimulatedReplica> replicas = fleet.getReadyReplicas();
+    // A replica that was paused shortly before has few keys, and asks for a longer seal wait.
     List<SimulatedReplica> targets =
-        IntStream.range(0, fault == Fault.THIRD ? replicas.size() : 1)
-            .filter(index -> index % 3 == 0)
-            .mapToObj(replicas::get)
-            .toList();
+        fault == Fault.THIRD
+            ? IntStream.range(0, replicas.size())
+                .filter(index -> index % 3 == 0)
+                .mapToObj(replicas::get)
+                .toList()
+            : List.of(replicas.get(pauseCount % replicas.size()));
+    pauseCount += fault == Fault.PAUSE ? 1 : 0;
     return runPhase(
         fault.name().toLowerCase(Locale.ROOT),
         () -> {
