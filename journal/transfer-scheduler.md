@@ -83,6 +83,20 @@ So the code is not smaller: constructors that list their collaborators took what
 - That a takeover should wait for its offer until 3 s after the seal. After a mass failure the first recoverer of a log may itself be dead, and one takeover in a scenario gave up too early. The wait now starts with the takeover.
 - That a recoverer could put a key without a successor back in its queue. A fuzzed member with log id 0 turned that into an endless loop.
 
+## Found by a review
+
+The scenarios give the successor a load of 90%, so that its pace is the minimum.
+
+- **A sealed log's idle keys had no deadline.** Every erasure waits for the log's retirement, and 8,000 keys at 40 a second missed its 2 minutes.
+  They are now due 30 to 60 s after their offer. With a third of 30 simulated replicas lost, seeds 2 to 4 had a first-second p99 of 2.0, 4.1 and 2.3 s
+  before, and 2.3, 4.2 and 2.5 s after; the two builds also differ in other commits. Deadlines from 0 to 60 s gave 2.5 s for seed 2.
+- **A drain of 30,000 keys to one successor missed its 20 s.** The successor queues 8,192, and the other proposals were repeated with the drain's last deadline.
+  A drain now has at most 4,096 keys proposed. A queue of twice the size passed too, but only moves the limit.
+- **A CPU load of NaN** would have stopped joins for good. It was not observed; such a sample is now ignored.
+- A wrong guess: that a join which fills the successor's queue blocks a drain. The drain's 5,000 keys moved in time.
+- **Repeated pauses in `simulate --deploy`** had a p99 of 4 s, against 1.4 s for the first. They all hit one replica, which after a stall asks its monitors for
+  3 s more for the next 5 s, and so was not sealed. On different replicas, three pauses give 1.4, 1.6 and 1.4 s.
+
 ## Open
 
 - Succession was not built. Whether 400 machines need it is not measured.

@@ -62,6 +62,10 @@ final class CpuPacer {
   }
 
   private void adjustRate(double load) {
+    // The JDK's load can be NaN, which would make the rate NaN and stop all paced moves for good.
+    if (Double.isNaN(load)) {
+      return;
+    }
     // The root damps the loop: a move uses most of its CPU a few store requests after its start.
     double factor = Math.min(wasExhausted ? MAX_INCREASE_FACTOR : 1, Math.sqrt(TARGET_LOAD / load));
     keysPerSecond = Math.max(MIN_KEYS_PER_SECOND, keysPerSecond * factor);

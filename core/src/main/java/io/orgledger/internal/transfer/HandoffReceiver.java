@@ -22,7 +22,7 @@ import java.util.Map;
  */
 final class HandoffReceiver {
   /** Beyond this, proposals are dropped; their holders repeat them. */
-  private static final int MAX_QUEUED_KEY_COUNT = 8192;
+  static final int MAX_QUEUED_KEY_COUNT = 8192;
 
   private static final long GRANT_TIMEOUT_NANOS = SECONDS.toNanos(2);
 

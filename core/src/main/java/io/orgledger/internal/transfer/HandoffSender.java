@@ -34,6 +34,12 @@ final class HandoffSender {
   /** Two of 400 replicas exchange about 12 keys, which then share each of their messages. */
   static final int MAX_BATCH_KEY_COUNT = 32;
 
+  /**
+   * A drain waits for grants beyond this, which is half of a successor's queue. A dropped proposal
+   * is repeated with a later deadline, so the keys of a large drain would all be due at its end.
+   */
+  private static final int MAX_PROPOSED_KEY_COUNT = HandoffReceiver.MAX_QUEUED_KEY_COUNT / 2;
+
   /** The successor queues proposals, so repeating one only covers its loss and differing views. */
   private static final Backoff PROPOSAL_NANOS = new Backoff(SECONDS.toNanos(1), SECONDS.toNanos(8));
 
@@ -144,11 +150,15 @@ final class HandoffSender {
         waitingMovesBySuccessor.remove(move.successorLogId);
       }
     }
+    if (currentTaskNumber == 0) {
+      submitTask();
+    }
   }
 
   /** A drain gives the next batch its share of the remaining time. */
   private void submitTask() {
-    if (waitingCount == 0) {
+    if (waitingCount == 0
+        || (placement.isDraining() && moves.size() - waitingCount >= MAX_PROPOSED_KEY_COUNT)) {
       currentTaskNumber = 0;
       return;
     }

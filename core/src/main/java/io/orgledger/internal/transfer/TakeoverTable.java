@@ -1,5 +1,8 @@
 package io.orgledger.internal.transfer;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.base.Text;
 import io.orgledger.internal.key.CorruptionReporter;
 import io.orgledger.internal.key.HeldKey;
 import io.orgledger.internal.key.KeyTable;
@@ -19,6 +22,12 @@ import org.jspecify.annotations.Nullable;
  * Turns the calls and offers for keys that this log does not hold into one takeover for each key.
  */
 final class TakeoverTable implements Takeover.Host {
+  /**
+   * The deadlines of a sealed log's idle keys lie between one and two times this. Every erasure
+   * waits for the log's retirement, and is promised within 2 minutes also on a busy machine.
+   */
+  private static final long IDLE_KEY_DELAY_NANOS = SECONDS.toNanos(30);
+
   private final TransferScheduler transfers;
   private final LocalPlacement placement;
   private final KeyTable keys;
@@ -95,11 +104,11 @@ final class TakeoverTable implements Takeover.Host {
     if (offer.getPlanned() || (takeover != null && takeover.isRunning())) {
       getOrCreateTakeover(key).addOffer(offer);
     } else if (offers.addOffer(offer)) {
-      if (offer.getUrgent()) {
-        transfers.submitWithDeadline(0, () -> startQueuedOffer(key));
-      } else {
-        transfers.submitInBackground(() -> startQueuedOffer(key));
-      }
+      long delayNanos =
+          offer.getUrgent()
+              ? 0
+              : IDLE_KEY_DELAY_NANOS + Math.floorMod(Text.computeHash(key), IDLE_KEY_DELAY_NANOS);
+      transfers.submitWithDeadline(delayNanos, () -> startQueuedOffer(key));
     }
   }
 

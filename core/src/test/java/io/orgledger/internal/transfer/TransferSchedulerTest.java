@@ -52,6 +52,18 @@ class TransferSchedulerTest {
     assertThat(movedKeyCount).isEqualTo(1000);
   }
 
+  @Test
+  void keepsRateWhileCpuLoadIsNaN() {
+    scheduler.setCpuLoad(() -> Double.NaN);
+    for (int index = 0; index < 1000; index++) {
+      transfers.submitInBackground(() -> moveKeys(1));
+    }
+
+    scheduler.runFor(ofSeconds(2));
+
+    assertThat(movedKeyCount).isBetween(190, 210);
+  }
+
   /** A key costs 1 ms, so the free share below 60% allows the expected rate. */
   @ParameterizedTest
   @CsvSource({"0.1, 1, 500", "0.3, 1, 300", "0.3, 12, 300", "0.9, 12, 40"})

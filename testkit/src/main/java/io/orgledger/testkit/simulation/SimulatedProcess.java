@@ -41,6 +41,7 @@ public final class SimulatedProcess implements Scheduler {
   private @Nullable SimulatedCpu cpu;
   private long loadSampleNanos;
   private long loadSampleBusyNanos;
+  private double externalCpuLoad;
   private long wallOffsetMillis;
   private long lastTaskNanos;
 
@@ -104,6 +105,11 @@ public final class SimulatedProcess implements Scheduler {
       world.traceEvent(() -> address + " has a contention of " + factor);
       cpu.setContention(factor);
     }
+  }
+
+  /** Adds {@code load} to each {@link #sampleCpuLoad}, without slowing the process. */
+  public void setExternalCpuLoad(double load) {
+    externalCpuLoad = load;
   }
 
   public CpuCosts getCosts() {
@@ -188,7 +194,7 @@ public final class SimulatedProcess implements Scheduler {
     long busyNanos = getBusyNanos() - loadSampleBusyNanos;
     loadSampleNanos += elapsedNanos;
     loadSampleBusyNanos += busyNanos;
-    return (double) busyNanos / (elapsedNanos + 1);
+    return externalCpuLoad + (double) busyNanos / (elapsedNanos + 1);
   }
 
   @Override
