@@ -7,8 +7,12 @@ import io.orgledger.internal.log.RootRegister;
 import io.orgledger.internal.log.RootRegister.StoredRoot;
 import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.proto.LogState;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.StoreClient;
+import org.jspecify.annotations.Nullable;
 
 /** Replaces a sealed root by a tombstone, and deletes the runs of its log (safety rule 12). */
 final class LogRetirer {
@@ -36,13 +40,24 @@ final class LogRetirer {
         .retireRoot(
             new StoredRoot(ended.getRoot(), ended.getEtag()),
             result -> {
-              if (result instanceof StoreClient.Swapped) {
+              if (!(result instanceof StoreClient.Superseded other)
+                  || isRetired(logId, other.current())) {
                 deleteRuns(logId);
               } else {
                 corruption.reportCorruption(
                     "object " + ObjectNames.getRootName(logId) + ": changed after its seal");
               }
             });
+  }
+
+  /** A late tombstone from a replica of an earlier format has other bytes than this one's. */
+  private static boolean isRetired(long logId, @Nullable Found root) {
+    try {
+      return root != null
+          && ObjectFormat.decodeRoot(logId, root.body()).getState() == LogState.LOG_STATE_RETIRED;
+    } catch (CorruptObjectException e) {
+      return false;
+    }
   }
 
   private void deleteRuns(long logId) {
