@@ -44,6 +44,23 @@ public final class Placement {
     return rank;
   }
 
+  /**
+   * Returns the member with the lowest score above that of {@code name}, or null if there is none.
+   */
+  @Nullable Member findNextHigher(long keyHash, String name) {
+    long floor = computeScore(keyHash, Text.computeHash(name));
+    Member next = null;
+    long nextScore = Long.MAX_VALUE;
+    for (int index = 0; index < nameHashes.length; index++) {
+      long score = computeScore(keyHash, nameHashes[index]);
+      if (score > floor && score <= nextScore) {
+        nextScore = score;
+        next = members.get(index);
+      }
+    }
+    return next;
+  }
+
   /** Returns the placement on the matching members. Only the keys of the others move. */
   public Placement selectMembers(Predicate<Member> filter) {
     return new Placement(members.stream().filter(filter).toList());

@@ -22,6 +22,7 @@ public final class View {
   private final Map<Long, Member> membersByLogId = new HashMap<>();
   private final Placement placement;
   private final Placement routes;
+  private final Placement joined;
   private final FleetThresholds thresholds;
   private final long sealedCount;
   private final long fingerprint;
@@ -44,6 +45,7 @@ public final class View {
         holders.getMembers().isEmpty() || holders.getMembers().equals(placement.getMembers())
             ? placement
             : holders;
+    joined = routes == placement ? placement : placeOn(Member.State.JOINED, Member.State.JOINED);
     sealedCount = members.stream().filter(m -> m.state() == Member.State.SEALED).count();
     fingerprint = sumLogIds(placement) + 31 * sumLogIds(routes) + (isInMassRecovery() ? 1 : 0);
   }
@@ -66,11 +68,33 @@ public final class View {
 
   /**
    * Returns the member that gets a request's first attempt: the winner among those that hold their
-   * keys. It forwards the request to the target if the key has moved, so a joiner sees only
-   * requests for the keys that it holds.
+   * keys. It forwards the request if the key has moved, so a joiner sees only requests for the keys
+   * that it holds.
    */
   public @Nullable Member findRoute(long keyHash) {
     return routes.findPreferredOwner(keyHash);
+  }
+
+  /**
+   * Returns where the member {@code logId} sends a first attempt for a key that it does not hold. A
+   * key leaves a draining member for the best other one, and then only moves to members with higher
+   * scores, so the attempt follows that path. The target may be a joiner that does not have the key
+   * yet.
+   */
+  public @Nullable Member findNextHop(long keyHash, long logId) {
+    Member self = findMember(logId);
+    Member firstHolder = joined.findPreferredOwner(keyHash);
+    if (joined == placement || self == null || firstHolder == null) {
+      return findTarget(keyHash);
+    }
+    boolean isOnPath =
+        self.equals(firstHolder)
+            || (self.state() == Member.State.JOINING && joined.getRank(keyHash, self.name()) == 0);
+    if (!isOnPath) {
+      return firstHolder;
+    }
+    Member next = placement.findNextHigher(keyHash, self.name());
+    return next != null ? next : findTarget(keyHash);
   }
 
   public FleetThresholds getThresholds() {

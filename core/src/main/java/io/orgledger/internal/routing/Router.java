@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Router {
   /** At this many hops a replica looks up the holder itself, whatever its view says. */
-  private static final int MAX_HOPS = 3;
+  private static final int MAX_HOPS = 5;
 
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
 
@@ -224,11 +224,7 @@ public final class Router {
     if (current != null && current.acceptIfHolding(call)) {
       return;
     }
-    View view = membership.getView();
-    // A retry skips the route, which may be the member that did not answer.
-    Member route = call.attempt == 0 && call.hopCount == 0 ? view.findRoute(call.keyHash) : null;
-    boolean usesRoute = route != null && (current == null || route.logId() != current.getLogId());
-    Member preferred = usesRoute ? route : view.findTarget(call.keyHash);
+    Member preferred = selectDestination(call);
     if (call.toHolder) {
       postponeCall(call);
 
@@ -243,6 +239,17 @@ public final class Router {
     } else {
       forwardCall(call, preferred.logId(), false);
     }
+  }
+
+  private @Nullable Member selectDestination(Call call) {
+    View view = membership.getView();
+    // A retry skips the key's earlier holders, one of which may not have answered.
+    if (call.attempt > 0 || call.hopCount >= MAX_HOPS - 1) {
+      return view.findTarget(call.keyHash);
+    }
+    long logId = localKeys == null ? 0 : localKeys.getLogId();
+    Member route = call.hopCount == 0 ? view.findRoute(call.keyHash) : null;
+    return route != null && route.logId() != logId ? route : view.findNextHop(call.keyHash, logId);
   }
 
   /** Returns a peer's call to it, and retries a local one shortly. */

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orgledger.internal.base.Text;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -124,6 +126,24 @@ class ViewTest {
 
     assertThat(view.findTarget(keyHash)).isEqualTo(ranked.get(targetRank));
     assertThat(view.findRoute(keyHash)).isEqualTo(ranked.get(routeRank));
+  }
+
+  @Test
+  void followsEarlierHoldersOfKeyBeforeReachingNewestJoiner() {
+    long keyHash = 7;
+    Placement placement = new View(createMembers(5)).getPlacement();
+    List<Member> ranked = new ArrayList<>(placement.getMembers());
+    ranked.sort(Comparator.comparingInt(member -> placement.getRank(keyHash, member.name())));
+    Member newestJoiner = ranked.get(0).withState(Member.State.JOINING);
+    Member draining = ranked.get(1).withState(Member.State.DRAINING);
+    Member joiner = ranked.get(2).withState(Member.State.JOINING);
+    Member joined = ranked.get(3);
+    View view = new View(List.of(newestJoiner, draining, joiner, joined, ranked.get(4)));
+
+    assertThat(
+            Stream.iterate(view.findRoute(keyHash), hop -> view.findNextHop(keyHash, hop.logId()))
+                .limit(5))
+        .containsExactly(draining, joined, joiner, newestJoiner, newestJoiner);
   }
 
   private static String findOwnerName(View view, String key) {
