@@ -65,7 +65,9 @@ public final class RollingDeploy {
   public RollingDeploy(long seed, int replicaCount) {
     this.replicaCount = replicaCount;
     world = new SimulatedWorld(seed);
-    cluster = new SimulatedCluster(world, ClusterSettings.DEFAULT.withMaxViewDelay(MAX_VIEW_DELAY));
+    cluster =
+        new SimulatedCluster(
+            world, ClusterSettings.DEFAULT.withDefaultStandby().withMaxViewDelay(MAX_VIEW_DELAY));
     keys = IntStream.range(0, KEYS_PER_REPLICA * replicaCount).mapToObj(i -> "key-" + i).toList();
   }
 
