@@ -37,7 +37,30 @@ the standby replaces that. A drain now takes longer because the draining replica
 
 The pause looks slower, but one pause is one sample of the phase of a 200 ms ping. With 30 replicas and another seed it was 1.42 s before and 1.43 s after.
 
-[Performance](../docs/performance.md) has the figures from real machines.
+## At 400 simulated replicas
+
+`simulate --deploy 400 --seed 1 --faults crash,pause,third`, one run each. The second row had four restarts and the others one, so only the slowest write of the deploy is shown.
+
+| Build | Deploy: slowest | Crash: p99; writes over 1 s | Pause: p99; seals | A third: p99; slowest; writes over 1 s |
+| --- | --- | --- | --- | --- |
+| Before (1f1aecb) | 429 ms | 0.38 s; 26 | 1.52 s; 1 | 4.5 s; 14 s; 122,000 |
+| dea4730 | 283 ms | 0.40 s; 55 | 1.75 s; 2 | 5.2 s; 20 s; 148,000 |
+| Also a paced standby and recoverer (0647ba1) | 253 ms | 0.37 s; 0 | 1.64 s; 1 | 5.6 s; 17 s; 92,000 |
+
+At dea4730 a standby's 399 handshakes in 3 s kept its core over 90% busy, and a recoverer that offered to 399 successors at once was sealed as slow. Both now go one peer at a time.
+
+**The loss of a third has a worse p99 than before.** The probable cause is the deleted lookup: a takeover whose recoverer is slow now waits 3 s and then reads
+a whole index on a saturated core. That was not isolated. The slowest machines stay saturated for over 15 s in all three builds.
+
+## On 100 machines
+
+[Performance](../docs/performance.md) has the figures of dea4730. Its first run showed two things that the simulator had not:
+
+- **All 18 handoff writes over 750 ms were sent as a standby became a joiner.** Most were for keys that had just been drained to an earlier joiner. Their route did not hold them
+  and forwarded them to the target, whose cold JVM read a head for the first time. Two functions are not enough when moves overlap, so `findNextHop` follows the
+  key's path (37aca09). Its effect on real machines is not measured.
+- **A join at 61% busy had a p99 of 200 to 208 ms**, against 173 to 177 ms at its end, with under 115 moves a second. A target of 50% was tried only in the simulator: the `handoff` p99 went from
+  161 to 158 ms, a join from 25 to 34 s, and the drain followed its deadline. It stays at 60% until a run on real machines decides.
 
 ## What was deleted
 
@@ -101,4 +124,5 @@ The scenarios give the successor a load of 90%, so that its pace is the minimum.
 
 - Succession was not built. Whether 400 machines need it is not measured.
 - The standby compiles only the paths that forward. The command's own warm-up covers the rest; an embedded replica has none.
+- The loss of a third at 400 replicas misses its target of 3 s in the simulator, and a pause its 1.5 s.
 - A crash takeover still has up to six serial round trips.
