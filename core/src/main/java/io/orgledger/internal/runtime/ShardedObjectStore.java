@@ -32,13 +32,13 @@ final class ShardedObjectStore implements ObjectStore {
 
   @Override
   public void get(GetRequest request, Consumer<GetResult> callback) {
-    shards.get(getObjectShard(request.name())).get(request, callback);
+    shards.get(getShardIndex(request.name())).get(request, callback);
   }
 
   @Override
   public void put(
       String name, ByteString body, PutCondition condition, Consumer<PutResult> callback) {
-    shards.get(getObjectShard(name)).put(name, body, condition, callback);
+    shards.get(getShardIndex(name)).put(name, body, condition, callback);
   }
 
   /** A listing of several shards visits them in turn, so it is sorted only within each shard. */
@@ -69,7 +69,7 @@ final class ShardedObjectStore implements ObjectStore {
   public void delete(List<String> names, Consumer<DeleteResult> callback) {
     Map<Integer, List<String>> namesByShard = new TreeMap<>();
     for (String name : names) {
-      namesByShard.computeIfAbsent(getObjectShard(name), unused -> new ArrayList<>()).add(name);
+      namesByShard.computeIfAbsent(getShardIndex(name), unused -> new ArrayList<>()).add(name);
     }
     if (namesByShard.isEmpty()) {
       shards.get(0).delete(names, callback);
@@ -90,14 +90,27 @@ final class ShardedObjectStore implements ObjectStore {
   private Listed convertPage(int index, Listed page) {
     // Each shard has its own cluster object, but only the first is visible through this store.
     List<String> names =
-        page.names().stream().filter(name -> getObjectShard(name) == index).toList();
+        page.names().stream()
+            .filter(name -> getShardIndex(name) == index || isForeignObject(name))
+            .toList();
     if (page.continuationToken() != null) {
       return new Listed(names, index + ":" + page.continuationToken());
     }
     return new Listed(names, index + 1 < shards.size() ? (index + 1) + ":" : null);
   }
 
-  private int getObjectShard(String name) {
+  /** Such an object can be in any shard, and fsck must see it there. */
+  private static boolean isForeignObject(String name) {
+    return name.startsWith(ObjectNames.HEAD_PREFIX) && !ObjectNames.isHeadName(name);
+  }
+
+  @Override
+  public int getShardCount() {
+    return shards.size();
+  }
+
+  @Override
+  public int getShardIndex(String name) {
     return Math.max(0, findPrefixShard(name));
   }
 

@@ -51,16 +51,22 @@ public final class ObjectNames {
     return decodeBase64(joinSegments(encoded));
   }
 
+  /** Returns false for a foreign object, such as a folder marker that an S3 console created. */
+  public static boolean isHeadName(String name) {
+    try {
+      return name.equals(getHeadName(parseHeadName(name)));
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      return false;
+    }
+  }
+
   public static String getPauseMarkerName(String key) {
     return PAUSE_MARKER_PREFIX + encodeText(key);
   }
 
   public static boolean isPauseMarkerName(String name) {
-    try {
-      return name.equals(getPauseMarkerName(parsePauseMarkerName(name)));
-    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
-      return false;
-    }
+    return name.startsWith(PAUSE_MARKER_PREFIX)
+        && isHeadName(HEAD_PREFIX + name.substring(PAUSE_MARKER_PREFIX.length()));
   }
 
   public static String parsePauseMarkerName(String name) {

@@ -20,6 +20,16 @@ public interface ObjectStore {
   /** Deletes up to 1,000 objects. */
   void delete(List<String> names, Consumer<DeleteResult> callback);
 
+  /** Returns the number of shards, which throttle requests independently. */
+  default int getShardCount() {
+    return 1;
+  }
+
+  /** Returns the shard of the object {@code name}; 0 for a prefix that spans several. */
+  default int getShardIndex(String name) {
+    return 0;
+  }
+
   /**
    * A read of a whole object if {@code length} is 0, and of a byte range otherwise. The part of a
    * range beyond the object's end is omitted, so that a truncated object is reported as corrupt.

@@ -1,13 +1,13 @@
 package io.orgledger.internal.store;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -15,21 +15,15 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders one replica's store requests by priority and bounds their concurrency. The bound halves
- * when the store throttles, and grows again with each success. The queues are bounded by their
- * callers, which each limit their own outstanding work.
+ * Orders one replica's store requests by priority and bounds their concurrency: in total, and for
+ * each shard by an {@link AdaptiveLimit}. The queues are bounded by their callers, which each limit
+ * their own outstanding work.
  */
 public final class StoreScheduler {
-  private static final int MAX_CONCURRENCY = 256;
-  private static final int MIN_CONCURRENCY = 4;
-  private static final double INCREASE_PER_SUCCESS = 0.25;
-  private static final long DECREASE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
-
   private final ObjectStore store;
   private final Scheduler scheduler;
   private final Map<Priority, RequestQueue> queues = new EnumMap<>(Priority.class);
-  private double concurrencyLimit = MAX_CONCURRENCY;
-  private long lastDecreaseNanos;
+  private final List<Shard> shards = new ArrayList<>();
   private int activeCount;
   private long responseCount;
 
@@ -51,14 +45,19 @@ public final class StoreScheduler {
   public StoreScheduler(ObjectStore store, Scheduler scheduler, Metrics metrics) {
     this.store = store;
     this.scheduler = scheduler;
-    lastDecreaseNanos = scheduler.getNanos() - DECREASE_INTERVAL_NANOS;
+    for (int index = 0; index < store.getShardCount(); index++) {
+      shards.add(new Shard());
+    }
     for (Priority priority : Priority.values()) {
       queues.put(priority, new RequestQueue(priority));
     }
-    metrics.setGauge("store_concurrency_limit", () -> (long) concurrencyLimit);
+    metrics.setGauge(
+        "store_concurrency_limit",
+        () ->
+            shards.stream().mapToLong(shard -> (long) shard.limit.getLimit()).min().orElseThrow());
     metrics.setGauge(
         "store_queued_requests",
-        () -> queues.values().stream().mapToLong(queue -> queue.waiting.size()).sum());
+        () -> queues.values().stream().mapToLong(queue -> queue.waitingCount).sum());
   }
 
   /** Returns the store whose requests have {@code priority}. */
@@ -76,78 +75,118 @@ public final class StoreScheduler {
     return responseCount;
   }
 
-  private void dispatchRequests() {
+  private void dispatchAllRequests() {
     for (RequestQueue queue : queues.values()) {
-      while (!queue.waiting.isEmpty() && queue.hasCapacity()) {
-        activeCount++;
-        queue.queueActiveCount++;
-        queue.waiting.remove().run();
-      }
+      queue.dispatchRequests();
     }
   }
 
-  private void adaptLimit(Object result) {
-    if (!(result instanceof ObjectStore.Failed failure)) {
-      concurrencyLimit = Math.min(MAX_CONCURRENCY, concurrencyLimit + INCREASE_PER_SUCCESS);
-    } else if (failure.kind() == ObjectStore.FailureKind.THROTTLED
-        && scheduler.getNanos() - lastDecreaseNanos >= DECREASE_INTERVAL_NANOS) {
-      lastDecreaseNanos = scheduler.getNanos();
-      concurrencyLimit = Math.max(MIN_CONCURRENCY, concurrencyLimit / 2);
+  private final class Shard {
+    final AdaptiveLimit limit = new AdaptiveLimit(scheduler::getWallMillis);
+    int activeCount;
+  }
+
+  /** The requests of one priority to one shard. */
+  private static final class ShardQueue {
+    final Shard shard;
+    final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+    int activeCount;
+
+    ShardQueue(Shard shard) {
+      this.shard = shard;
     }
   }
 
   private final class RequestQueue implements ObjectStore {
     private final Priority priority;
-    private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+    private final List<ShardQueue> shardQueues = shards.stream().map(ShardQueue::new).toList();
+    private int nextShardIndex;
+    private int waitingCount;
     private int queueActiveCount;
 
     RequestQueue(Priority priority) {
       this.priority = priority;
     }
 
+    /** Takes the shards in turn, so that a throttled one does not delay the others' requests. */
+    void dispatchRequests() {
+      int skippedCount = 0;
+      while (waitingCount > 0
+          && skippedCount < shardQueues.size()
+          && hasCapacity(AdaptiveLimit.MAX_LIMIT, activeCount, queueActiveCount)) {
+        ShardQueue queue = shardQueues.get(nextShardIndex);
+        nextShardIndex = (nextShardIndex + 1) % shardQueues.size();
+        if (!queue.waiting.isEmpty()
+            && hasCapacity(
+                queue.shard.limit.getLimit(), queue.shard.activeCount, queue.activeCount)) {
+          skippedCount = 0;
+          waitingCount--;
+          queue.waiting.remove().run();
+        } else {
+          skippedCount++;
+        }
+      }
+    }
+
     /** Each class may always run one request, so checkpoints continue under any foreground load. */
-    boolean hasCapacity() {
+    private boolean hasCapacity(double limit, int totalCount, int classCount) {
       return priority == Priority.COMMIT
-          || queueActiveCount == 0
-          || (activeCount < concurrencyLimit
-              && queueActiveCount < concurrencyLimit * priority.share);
+          || classCount == 0
+          || (totalCount < limit && classCount < limit * priority.share);
     }
 
     @Override
     public void get(GetRequest request, Consumer<GetResult> callback) {
-      enqueueRequest(done -> store.get(request, done), callback);
+      enqueueRequest(request.name(), done -> store.get(request, done), callback);
     }
 
     @Override
     public void put(
         String name, ByteString body, PutCondition condition, Consumer<PutResult> callback) {
-      enqueueRequest(done -> store.put(name, body, condition, done), callback);
+      enqueueRequest(name, done -> store.put(name, body, condition, done), callback);
     }
 
     @Override
     public void list(
         String prefix, @Nullable String continuationToken, Consumer<ListResult> callback) {
-      enqueueRequest(done -> store.list(prefix, continuationToken, done), callback);
+      enqueueRequest(prefix, done -> store.list(prefix, continuationToken, done), callback);
     }
 
     @Override
     public void delete(List<String> names, Consumer<DeleteResult> callback) {
-      enqueueRequest(done -> store.delete(names, done), callback);
+      enqueueRequest(
+          names.isEmpty() ? "" : names.get(0), done -> store.delete(names, done), callback);
     }
 
-    private <T> void enqueueRequest(Consumer<Consumer<T>> request, Consumer<T> callback) {
-      waiting.add(
-          () ->
-              request.accept(
-                  result -> {
-                    activeCount--;
-                    queueActiveCount--;
-                    responseCount += ObjectStore.isResponse(result) ? 1 : 0;
-                    adaptLimit(result);
-                    dispatchRequests();
-                    callback.accept(result);
-                  }));
-      dispatchRequests();
+    private <T> void enqueueRequest(
+        String name, Consumer<Consumer<T>> request, Consumer<T> callback) {
+      ShardQueue queue = shardQueues.get(store.getShardIndex(name));
+      queue.waiting.add(() -> sendRequest(queue, request, callback));
+      waitingCount++;
+      dispatchAllRequests();
+    }
+
+    private <T> void sendRequest(
+        ShardQueue queue, Consumer<Consumer<T>> request, Consumer<T> callback) {
+      int otherActiveCount = queue.shard.activeCount;
+      addActiveCount(queue, 1);
+      request.accept(
+          result -> {
+            addActiveCount(queue, -1);
+            if (ObjectStore.isResponse(result)) {
+              responseCount++;
+              queue.shard.limit.recordResponse(otherActiveCount, result instanceof Failed);
+            }
+            dispatchAllRequests();
+            callback.accept(result);
+          });
+    }
+
+    private void addActiveCount(ShardQueue queue, int delta) {
+      activeCount += delta;
+      queueActiveCount += delta;
+      queue.shard.activeCount += delta;
+      queue.activeCount += delta;
     }
   }
 }
