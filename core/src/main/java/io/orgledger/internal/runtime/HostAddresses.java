@@ -4,28 +4,39 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.vertx.core.Future;
 import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects the IP address of a store's host. Store thread only.
+ * Selects the IP address of a store's host for each request. Store thread only.
  *
  * <p>Vert.x would use the first address for 5 minutes, whatever its TTL and even if it is dead.
- * Here an address is used until a request to it fails or DNS stops listing it, so that its
- * connections are reused. Only the first lookup delays requests, and a failed lookup keeps the
- * known addresses.
+ * Here a request goes to the working address with the fewest pending requests, and to the first of
+ * equals, so that spreading needs hardly more connections than one address would. Only the first
+ * lookup delays requests, and a failed lookup keeps the known addresses.
  */
 final class HostAddresses {
   private static final long REFRESH_INTERVAL_NANOS = SECONDS.toNanos(60);
   private static final long MIN_LOOKUP_INTERVAL_NANOS = SECONDS.toNanos(1);
+  private static final long SUSPENSION_NANOS = SECONDS.toNanos(60);
+
+  /**
+   * Counted in pending attempts of the same request. A first hedge is not wasted on a suspended
+   * address, but a second one goes there, since the working address may have just gone silent.
+   */
+  private static final double SUSPENSION_COST = 1.5;
 
   private final Supplier<Future<List<InetAddress>>> resolver;
   private final LongSupplier clockNanos;
 
-  private List<InetAddress> addresses = List.of();
-  private int selectedIndex;
+  /** The address that failed last is at the end. */
+  private final List<AddressState> states = new ArrayList<>();
+
   private @Nullable Future<?> lookup;
   private long lookupStartNanos;
 
@@ -35,20 +46,32 @@ final class HostAddresses {
     this.clockNanos = clockNanos;
   }
 
-  Future<InetAddress> selectAddress() {
-    if (addresses.isEmpty()) {
-      return refreshAddresses(0).map(unused -> addresses.get(selectedIndex));
+  /**
+   * Selects the address of one attempt, which the caller must finish or cancel.
+   *
+   * @param requestKey is equal for the attempts of one request, which go to different addresses
+   */
+  Future<Attempt> startAttempt(Object requestKey) {
+    if (states.isEmpty()) {
+      return refreshAddresses(0).map(unused -> new Attempt(selectAddress(requestKey), requestKey));
     }
     refreshAddresses(REFRESH_INTERVAL_NANOS);
-    return Future.succeededFuture(addresses.get(selectedIndex));
+    return Future.succeededFuture(new Attempt(selectAddress(requestKey), requestKey));
   }
 
-  /** Reports that a request to {@code address} got no response. */
-  void reportFailure(InetAddress address) {
-    if (address.equals(addresses.get(selectedIndex))) {
-      selectedIndex = (selectedIndex + 1) % addresses.size();
-      refreshAddresses(MIN_LOOKUP_INTERVAL_NANOS);
+  private AddressState selectAddress(Object requestKey) {
+    AddressState best = states.get(0);
+    double bestCost = Double.MAX_VALUE;
+    for (AddressState state : states) {
+      double cost =
+          state.attemptCounts.getOrDefault(requestKey, 0)
+              + (state.isSuspended() ? SUSPENSION_COST : 0);
+      if (cost < bestCost || (cost == bestCost && state.pendingCount < best.pendingCount)) {
+        best = state;
+        bestCost = cost;
+      }
     }
+    return best;
   }
 
   /**
@@ -63,10 +86,68 @@ final class HostAddresses {
     return lookup;
   }
 
+  /** Keeps the order of the addresses that are still listed, and so their connections in use. */
   private List<InetAddress> replaceAddresses(List<InetAddress> resolved) {
-    selectedIndex =
-        addresses.isEmpty() ? 0 : Math.max(0, resolved.indexOf(addresses.get(selectedIndex)));
-    addresses = resolved;
+    states.removeIf(state -> !resolved.contains(state.address));
+    for (InetAddress address : resolved) {
+      if (states.stream().noneMatch(state -> state.address.equals(address))) {
+        states.add(new AddressState(address));
+      }
+    }
     return resolved;
+  }
+
+  /** One request in flight to one address. */
+  final class Attempt {
+    private final AddressState state;
+    private final Object requestKey;
+
+    private Attempt(AddressState state, Object requestKey) {
+      this.state = state;
+      this.requestKey = requestKey;
+      state.pendingCount++;
+      state.attemptCounts.merge(requestKey, 1, Integer::sum);
+    }
+
+    InetAddress getAddress() {
+      return state.address;
+    }
+
+    /** Ends this attempt without an outcome. */
+    void cancel() {
+      state.pendingCount--;
+      state.attemptCounts.computeIfPresent(
+          requestKey, (key, count) -> count > 1 ? count - 1 : null);
+    }
+
+    /** Ends this attempt. A failure suspends the address, so that the retry goes to another. */
+    void finish(boolean failed) {
+      cancel();
+      state.isWorking = !failed;
+      if (failed) {
+        state.nextTrialNanos = clockNanos.getAsLong() + SUSPENSION_NANOS;
+        if (states.remove(state)) {
+          states.add(state);
+        }
+        refreshAddresses(MIN_LOOKUP_INTERVAL_NANOS);
+      }
+    }
+  }
+
+  private final class AddressState {
+    final InetAddress address;
+    final Map<Object, Integer> attemptCounts = new HashMap<>();
+    int pendingCount;
+    boolean isWorking;
+    long nextTrialNanos = clockNanos.getAsLong();
+
+    AddressState(InetAddress address) {
+      this.address = address;
+    }
+
+    /** An address that is new, or whose suspension has ended, gets one request until it answers. */
+    boolean isSuspended() {
+      return !isWorking && (pendingCount > 0 || clockNanos.getAsLong() - nextTrialNanos < 0);
+    }
   }
 }

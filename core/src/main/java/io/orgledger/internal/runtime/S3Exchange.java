@@ -38,6 +38,7 @@ final class S3Exchange {
   private final HttpClient client;
   private final HostAddresses addresses;
   private final Promise<Reply> promise = Promise.promise();
+  private HostAddresses.@Nullable Attempt attempt;
   private @Nullable HttpClientRequest request;
   private @Nullable ScheduledFuture<?> timer;
 
@@ -50,7 +51,11 @@ final class S3Exchange {
     this.addresses = addresses;
   }
 
-  Future<Reply> sendRequest(SdkHttpRequest signed, ByteString body, long baseTimeoutMillis) {
+  /**
+   * Sends the request. Once the result is complete, the caller must call {@link #finishAttempt}.
+   */
+  Future<Reply> sendRequest(
+      SdkHttpRequest signed, Object requestKey, ByteString body, long baseTimeoutMillis) {
     String query = signed.encodedQueryParameters().map(text -> "?" + text).orElse("");
     RequestOptions options =
         new RequestOptions()
@@ -63,15 +68,28 @@ final class S3Exchange {
     signed.forEachHeader((name, values) -> options.putHeader(name, values.get(0)));
     setDeadline(baseTimeoutMillis, body.size());
     addresses
-        .selectAddress()
-        .compose(address -> openRequest(options, address))
+        .startAttempt(requestKey)
+        .compose(started -> openRequest(options, started))
         .onSuccess(opened -> writeRequest(opened, body, baseTimeoutMillis))
         .onFailure(promise::tryFail);
     return promise.future().andThen(result -> cancelDeadline());
   }
 
-  private Future<HttpClientRequest> openRequest(RequestOptions options, InetAddress address) {
-    promise.future().onFailure(error -> addresses.reportFailure(address));
+  /** Reports the outcome to the address that the request went to, if it had one. */
+  void finishAttempt(boolean failed) {
+    if (attempt != null) {
+      attempt.finish(failed);
+    }
+  }
+
+  private Future<HttpClientRequest> openRequest(
+      RequestOptions options, HostAddresses.Attempt started) {
+    if (promise.future().isComplete()) {
+      started.cancel();
+      return Future.failedFuture("the deadline passed during the DNS lookup");
+    }
+    attempt = started;
+    InetAddress address = started.getAddress();
     String literal = NetUtil.toAddressString(address);
     String host = address instanceof Inet6Address ? "[" + literal + "]" : literal;
     // The host of the options remains the name for TLS.

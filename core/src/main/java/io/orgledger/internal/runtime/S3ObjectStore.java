@@ -118,6 +118,7 @@ final class S3ObjectStore implements ObjectStore {
   public void get(GetRequest request, Consumer<GetResult> callback) {
     sendRequest(
         getCounter,
+        request,
         OBJECT_TIMEOUT_MILLIS,
         // A handshake waits for this, and so does the first ping of a connection.
         request.name().startsWith(ObjectNames.PEER_KEY_PREFIX) ? loop::executeUrgently : loop,
@@ -143,6 +144,7 @@ final class S3ObjectStore implements ObjectStore {
       String name, ByteString body, PutCondition condition, Consumer<PutResult> callback) {
     sendRequest(
         putCounter,
+        new PutKey(name, condition),
         OBJECT_TIMEOUT_MILLIS,
         // A root that stops advancing gets its replica sealed.
         ObjectNames.isRootName(name) ? loop::executeUrgently : loop,
@@ -166,6 +168,7 @@ final class S3ObjectStore implements ObjectStore {
       String prefix, @Nullable String continuationToken, Consumer<ListResult> callback) {
     sendRequest(
         listCounter,
+        prefix,
         BATCH_TIMEOUT_MILLIS,
         loop,
         () -> {
@@ -193,6 +196,7 @@ final class S3ObjectStore implements ObjectStore {
         S3Xml.encodeDeleteRequest(names.stream().map(name -> shard.prefix() + name).toList());
     sendRequest(
         deleteCounter,
+        names.get(0),
         BATCH_TIMEOUT_MILLIS,
         loop,
         () ->
@@ -219,9 +223,13 @@ final class S3ObjectStore implements ObjectStore {
         .encodedPath(objectPathPrefix + SdkHttpUtils.urlEncodeIgnoreSlashes(name));
   }
 
-  /** Sends one request. {@code replyParser} returns null for a reply that is a failure. */
+  /**
+   * Sends one request. {@code requestKey} is equal for a request and its hedges. {@code
+   * replyParser} returns null for a reply that is a failure.
+   */
   private <T> void sendRequest(
       Metrics.Counter requestCounter,
+      Object requestKey,
       long timeoutMillis,
       Executor callbackExecutor,
       Supplier<SdkHttpRequest.Builder> requestFactory,
@@ -231,6 +239,7 @@ final class S3ObjectStore implements ObjectStore {
       Consumer<T> callback) {
 
     ContextInternal context = loop.getStoreContext();
+    S3Exchange exchange = new S3Exchange(context, client, addresses);
     // Inside compose and map, an exception becomes a failure, so the callback always runs.
     context.runOnContext(
         unused ->
@@ -239,16 +248,16 @@ final class S3ObjectStore implements ObjectStore {
                     factory ->
                         signer.signRequest(
                             factory.get().build(), body.isEmpty() ? null : body::newInput))
-                .compose(
-                    signed ->
-                        new S3Exchange(context, client, addresses)
-                            .sendRequest(signed, body, timeoutMillis))
+                .compose(signed -> exchange.sendRequest(signed, requestKey, body, timeoutMillis))
                 .map(reply -> parseOutcome(reply, replyParser, failureMapper))
                 .otherwise(
                     e ->
                         reportFailure(
                             new Failed(FailureKind.TRANSIENT, Futures.describeError(e)),
                             failureMapper))
+                .andThen(
+                    outcome ->
+                        exchange.finishAttempt(outcome.failed() || outcome.result().failed()))
                 .onSuccess(
                     outcome ->
                         callbackExecutor.execute(
@@ -276,6 +285,8 @@ final class S3ObjectStore implements ObjectStore {
     }
     return new Outcome<>(failureMapper.apply(failure), 0, isStoreFailure);
   }
+
+  private record PutKey(String name, PutCondition condition) {}
 
   private record Outcome<T>(T result, int receivedBytes, boolean failed) {}
 }

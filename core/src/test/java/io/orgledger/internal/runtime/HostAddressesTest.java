@@ -4,10 +4,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.util.NetUtil;
+import io.orgledger.internal.runtime.HostAddresses.Attempt;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import java.net.InetAddress;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class HostAddressesTest {
@@ -24,8 +27,8 @@ class HostAddressesTest {
   void selectsTheNextAddressOnceWhenSeveralRequestsFail() {
     assertSelected(FIRST);
     nowNanos += SECONDS.toNanos(1);
-    addresses.reportFailure(FIRST);
-    addresses.reportFailure(FIRST);
+    List<Attempt> attempts = List.of(startAttempt("a"), startAttempt("b"), startAttempt("c"));
+    attempts.forEach(attempt -> attempt.finish(attempt.getAddress().equals(FIRST)));
     assertSelected(SECOND);
   }
 
@@ -35,7 +38,7 @@ class HostAddressesTest {
     assertSelected(FIRST);
     answer = Future.succeededFuture(List.of(SECOND));
     nowNanos += SECONDS.toNanos(1);
-    addresses.reportFailure(FIRST);
+    startAttempt("a").finish(true);
     assertSelected(SECOND);
   }
 
@@ -64,12 +67,79 @@ class HostAddressesTest {
   @Test
   void repeatsAFirstLookupThatFailed() {
     answer = Future.failedFuture("NXDOMAIN");
-    assertThat(addresses.selectAddress().cause()).hasMessage("NXDOMAIN");
+    assertThat(addresses.startAttempt("a").cause()).hasMessage("NXDOMAIN");
     answer = Future.succeededFuture(List.of(FIRST));
     assertSelected(FIRST);
   }
 
+  @Test
+  void spreadsConcurrentRequestsEvenly() {
+    verifyBothAddresses();
+
+    assertThat(startAttempts(6)).containsExactly(FIRST, SECOND, FIRST, SECOND, FIRST, SECOND);
+  }
+
+  @Test
+  void sendsHedgeToAnotherAddressEvenIfThatIsBusier() {
+    verifyBothAddresses();
+    List<Attempt> others = IntStream.range(0, 8).mapToObj(this::startAttempt).toList();
+    others.stream()
+        .filter(attempt -> attempt.getAddress().equals(FIRST))
+        .forEach(attempt -> attempt.finish(false));
+
+    assertThat(startAttempt("root").getAddress()).isEqualTo(FIRST);
+    assertThat(startAttempt("root").getAddress()).isEqualTo(SECOND);
+  }
+
+  @Test
+  void sendsOnlySecondHedgeToAddressThatFailed() {
+    startAttempt("a").finish(true);
+    assertSelected(SECOND);
+
+    assertThat(startAttempt("root").getAddress()).isEqualTo(SECOND);
+    assertThat(startAttempt("root").getAddress()).isEqualTo(SECOND);
+    assertThat(startAttempt("root").getAddress()).isEqualTo(FIRST);
+  }
+
+  @Test
+  void sendsOneTrialRequestToFailedAddressAfterOneMinute() {
+    startAttempt("a").finish(true);
+    assertSelected(SECOND);
+    assertThat(startAttempts(4)).containsOnly(SECOND);
+
+    nowNanos += SECONDS.toNanos(60);
+
+    Attempt trial = startAttempt("trial");
+    assertThat(trial.getAddress()).isEqualTo(FIRST);
+    assertThat(startAttempts(4)).containsOnly(SECOND);
+    trial.finish(false);
+    assertThat(startAttempts(4)).containsOnly(FIRST);
+  }
+
+  @Test
+  void alternatesRetriesWhenAllAddressesFail() {
+    for (InetAddress expected : List.of(FIRST, SECOND, FIRST, SECOND)) {
+      Attempt attempt = startAttempt("a");
+      assertThat(attempt.getAddress()).isEqualTo(expected);
+      attempt.finish(true);
+    }
+  }
+
+  private void verifyBothAddresses() {
+    List.of(startAttempt("a"), startAttempt("b")).forEach(attempt -> attempt.finish(false));
+  }
+
+  private List<InetAddress> startAttempts(int count) {
+    return Stream.generate(() -> startAttempt(new Object()).getAddress()).limit(count).toList();
+  }
+
+  private Attempt startAttempt(Object requestKey) {
+    return addresses.startAttempt(requestKey).result();
+  }
+
   private void assertSelected(InetAddress expected) {
-    assertThat(addresses.selectAddress().result()).isEqualTo(expected);
+    Attempt attempt = startAttempt("any");
+    assertThat(attempt.getAddress()).isEqualTo(expected);
+    attempt.finish(false);
   }
 }

@@ -1,6 +1,7 @@
 package io.orgledger.internal.runtime;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
@@ -18,6 +19,7 @@ import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.ObjectStore.ListResult;
 import io.orgledger.internal.store.ObjectStore.PutCondition;
 import io.orgledger.internal.store.ObjectStore.PutResult;
+import io.orgledger.internal.store.StoreClient;
 import io.vertx.core.Handler;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
@@ -45,6 +47,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 
@@ -248,6 +251,39 @@ class S3ResponseTest {
         .contains("no cluster exists");
   }
 
+  /** Status 0 is an address that never answers. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500, 503})
+  void sendsHedgeOrRetryToAnotherAddress(int firstStatus, @TempDir Path directory)
+      throws Exception {
+    int port = startServer(new HttpServerOptions());
+    handler = request -> request.response().putHeader("ETag", "1").end();
+    AtomicInteger firstAddressRequestCount = new AtomicInteger();
+    loop.getStoreContext()
+        .owner()
+        .createHttpServer()
+        .requestHandler(
+            request -> {
+              firstAddressRequestCount.incrementAndGet();
+              if (firstStatus != 0) {
+                request.response().setStatusCode(firstStatus).end();
+              }
+            })
+        .listen(port, "127.0.0.2")
+        .await();
+    Files.writeString(directory.resolve("hosts"), "127.0.0.2 ledger.s3.test\n");
+
+    Process process =
+        startChildProcess(
+            directory,
+            HedgedPutProcess.class,
+            "http://s3.test:" + port,
+            Map.of("AWS_ACCESS_KEY_ID", "id", "AWS_SECRET_ACCESS_KEY", "secret"));
+
+    assertThat(new String(process.getInputStream().readAllBytes(), UTF_8)).contains("Swapped");
+    assertThat(firstAddressRequestCount).hasValue(1);
+  }
+
   @Test
   void usesTlsAndRenewedCredentials(@TempDir Path directory) throws Exception {
     TestCertificate files = TestCertificate.createCertificate(directory, "localhost");
@@ -437,6 +473,29 @@ class S3ResponseTest {
       try {
         System.out.println(
             getObject(test.createStore(newLocation(arguments[0]).setPathStyle(false))));
+      } finally {
+        test.closeLoop();
+      }
+    }
+  }
+
+  /** Prints the outcome of one compare-and-swap that is hedged before its first timeout. */
+  static final class HedgedPutProcess {
+    public static void main(String[] arguments) throws Exception {
+      var test = new S3ResponseTest();
+      try {
+        ObjectStore store = test.createStore(newLocation(arguments[0]).setPathStyle(false));
+        var client = new StoreClient(store, test.loop, () -> true);
+        var result = new CompletableFuture<StoreClient.SwapResult>();
+        test.loop.execute(
+            () ->
+                client.compareAndSwap(
+                    "a",
+                    ByteString.copyFromUtf8("body"),
+                    "0",
+                    SECONDS.toNanos(1),
+                    result::complete));
+        System.out.println(result.get(10, SECONDS));
       } finally {
         test.closeLoop();
       }
