@@ -3,6 +3,7 @@ package io.orgledger.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.api.Empty;
+import io.orgledger.api.KeyPage;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.api.StoreReader;
 import io.orgledger.api.StoreWriter;
@@ -54,13 +55,16 @@ class FsckCommandTest {
     return Main.execute(arguments, Map.of(), writer, writer);
   }
 
+  private StoreLocation createLocation() {
+    return StoreLocation.newBuilder()
+        .addUrl(STORE)
+        .addEndpoint(emulator.getEndpoint().toString())
+        .build();
+  }
+
   /** Returns the round of the imported key. */
   private long importKey(String key) {
-    StoreLocation location =
-        StoreLocation.newBuilder()
-            .addUrl(STORE)
-            .addEndpoint(emulator.getEndpoint().toString())
-            .build();
+    StoreLocation location = createLocation();
     try (StoreWriter writer = StoreWriter.open(location)) {
       writer.importKey(key, transaction -> transaction.put("large", new byte[100_000])).join();
     }
@@ -105,6 +109,41 @@ class FsckCommandTest {
             "detail":"truncated to 1 bytes"}]}\
             """
                 .formatted(head));
+  }
+
+  @Test
+  void reportsForeignObjectsThatKeyListingsSkip() throws Exception {
+    importKey("acme");
+    importKey("globex");
+    String head = ObjectNames.getHeadName("acme");
+    // The last name decodes to the key acme, but does not have its hash.
+    List<String> names =
+        List.of("heads/", "heads/.DS_Store", "heads/zz/", head + ".bak", "heads/00000000-YWNtZQ");
+    for (String name : names) {
+      putText(name);
+    }
+    putText("pages/");
+
+    List<String> keys = new ArrayList<>();
+    try (StoreReader reader = StoreReader.open(createLocation())) {
+      String cursor = null;
+      do {
+        KeyPage page = reader.listKeys(cursor, 1).join();
+        keys.addAll(page.keys());
+        cursor = page.nextCursor();
+      } while (cursor != null);
+    }
+    assertThat(keys).containsExactlyInAnyOrder("acme", "globex");
+
+    assertThat(executeFsck("--collect")).isZero();
+    assertThat(output.toString().lines())
+        .hasSize(names.size() + 2)
+        .containsAll(
+            names.stream()
+                .map(name -> "unreferenced " + name + ": not the name of a head")
+                .toList())
+        .contains("unreferenced pages/: not the name of a page")
+        .endsWith("checked 2 keys, 4 pages, 0 logs and 0 runs: 0 damaged, 0 deleted");
   }
 
   @Test

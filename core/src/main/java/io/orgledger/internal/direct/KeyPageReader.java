@@ -48,7 +48,8 @@ final class KeyPageReader {
   }
 
   private void addPage(StoreOperation<KeyPage> operation, Listed page) {
-    List<String> names = page.names();
+    // A foreign object may be deleted, so it must not become the position of a cursor either.
+    List<String> names = page.names().stream().filter(ObjectNames::isHeadName).toList();
     for (int index = 0; index < names.size(); index++) {
       String name = names.get(index);
       if (!lastName.isEmpty()) {
@@ -56,8 +57,8 @@ final class KeyPageReader {
       } else if (keys.size() == limit) {
         operation.complete(new KeyPage(keys, encodeCursor(names.get(index - 1), token)));
         return;
-      } else if (!addKey(operation, name)) {
-        return;
+      } else {
+        keys.add(ObjectNames.parseHeadName(name));
       }
     }
     token = page.continuationToken();
@@ -66,16 +67,6 @@ final class KeyPageReader {
     } else {
       operation.reportProgress();
       start(operation);
-    }
-  }
-
-  private boolean addKey(StoreOperation<KeyPage> operation, String name) {
-    try {
-      keys.add(ObjectNames.parseHeadName(name));
-      return true;
-    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
-      operation.failAsCorrupt("object " + name + " does not have the name of a head");
-      return false;
     }
   }
 

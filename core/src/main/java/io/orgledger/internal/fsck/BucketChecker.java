@@ -126,7 +126,7 @@ public final class BucketChecker {
         (digits, next) -> keys.checkPartition(digits, parallelism / getListingCount(), next),
         () -> {
           logs.reportMissingHeads();
-          onDone.run();
+          keys.checkUnpartitionedNames(onDone);
         });
   }
 }

@@ -14,10 +14,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Checks heads, the pages that they reach, and the replay of each key from its log. */
 final class KeyChecker {
+  private static final Pattern PARTITION_DIGITS = Pattern.compile("[0-9a-f]{2}");
+  private static final String NOT_A_HEAD = "not the name of a head";
+
   private final CheckRun run;
   private final LogChecker logs;
   private final PagedStateStore stateStore;
@@ -42,6 +46,36 @@ final class KeyChecker {
                 headNames -> checkObjects(headNames, pageNames, parallelism, onDone)));
   }
 
+  /** Reports the objects that no partition lists, since their names do not start with a hash. */
+  void checkUnpartitionedNames(Runnable onDone) {
+    checkUnpartitionedNames(
+        ObjectNames.HEAD_PREFIX,
+        null,
+        NOT_A_HEAD,
+        () ->
+            checkUnpartitionedNames(
+                ObjectNames.PAGE_PREFIX, null, "not the name of a page", onDone));
+  }
+
+  private void checkUnpartitionedNames(
+      String prefix, @Nullable String token, String detail, Runnable onDone) {
+    run.store.listPage(
+        prefix,
+        token,
+        page -> {
+          for (String name : page.names()) {
+            if (!PARTITION_DIGITS.matcher(name.substring(prefix.length())).lookingAt()) {
+              run.report(Finding.Kind.UNREFERENCED, name, detail);
+            }
+          }
+          if (page.continuationToken() == null) {
+            onDone.run();
+          } else {
+            checkUnpartitionedNames(prefix, page.continuationToken(), detail, onDone);
+          }
+        });
+  }
+
   private void checkObjects(
       List<String> headNames, List<String> pageNames, int parallelism, Runnable onDone) {
     run.pageCount += pageNames.size();
@@ -52,12 +86,12 @@ final class KeyChecker {
     }
     BiConsumer<String, Runnable> checkHead =
         (headName, next) -> {
-          String key = parseKey(headName);
-          if (key == null) {
-            run.report(Finding.Kind.UNREFERENCED, headName, "not the name of a head");
+          if (!ObjectNames.isHeadName(headName)) {
+            run.report(Finding.Kind.UNREFERENCED, headName, NOT_A_HEAD);
             next.run();
             return;
           }
+          String key = ObjectNames.parseHeadName(headName);
           List<String> keyPages = pagesByPrefix.remove(ObjectNames.getPagePrefix(key));
           new KeyCheck(key, keyPages == null ? List.of() : keyPages, next).start();
         };
@@ -69,15 +103,6 @@ final class KeyChecker {
           onDone.run();
         };
     run.runAll(headNames, parallelism, checkHead, reportHeadless);
-  }
-
-  private static @Nullable String parseKey(String headName) {
-    try {
-      String key = ObjectNames.parseHeadName(headName);
-      return ObjectNames.getHeadName(key).equals(headName) ? key : null;
-    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
-      return null;
-    }
   }
 
   /** The check of one key, whose {@code listedPages} were listed before its head is read. */
