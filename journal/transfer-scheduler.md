@@ -58,9 +58,25 @@ a whole index on a saturated core. That was not isolated. The slowest machines s
 
 - **All 18 handoff writes over 750 ms were sent as a standby became a joiner.** Most were for keys that had just been drained to an earlier joiner. Their route did not hold them
   and forwarded them to the target, whose cold JVM read a head for the first time. Two functions are not enough when moves overlap, so `findNextHop` follows the
-  key's path (37aca09). Its effect on real machines is not measured.
+  key's path (37aca09).
 - **A join at 61% busy had a p99 of 200 to 208 ms**, against 173 to 177 ms at its end, with under 115 moves a second. A target of 50% was tried only in the simulator: the `handoff` p99 went from
-  161 to 158 ms, a join from 25 to 34 s, and the drain followed its deadline. It stays at 60% until a run on real machines decides.
+  161 to 158 ms, a join from 25 to 34 s, and the drain followed its deadline.
+
+One more `rolling-restart`, on another 100 machines, had `findNextHop` and a target of 50%:
+
+| | dea4730, 60% | With `findNextHop`, 50% |
+| --- | --- | --- |
+| Bracketed p99; steady p99; their ratio | 204.8; 152.6 ms; 1.34 | 192.5; 147.5 ms; 1.31 |
+| `handoff` p99; its ratio | 193.5 ms; 1.27 | 183.3 ms; 1.24 |
+| Slowest write; `handoff` writes over 750 ms | 1.11 s; 18 | 1.07 s; 12 |
+| Of those, for a key that the new joiner later took | 14 | 0 |
+| Median exit; median join | 7.6; 37 s | 12.6; 81 s, and the last joins outlasted the run |
+
+**The target stays at 60%.** 50% doubles a join and puts most drains on their deadline, for a gain that one run cannot tell from noise, and it still misses 1.3.
+
+**`findNextHop` removed the case that it was written for, but not the peak.** All 12 writes were again sent as a standby became a joiner, and that second is still the joiner's only
+hot one (80% busy, 95% at the 90th percentile). All 12 were for keys that the previous process on that same machine had drained to an earlier joiner,
+so their path probably still leads through the cold JVM. That was not traced, and is the next thing to examine.
 
 ## What was deleted
 
@@ -122,6 +138,7 @@ The scenarios give the successor a load of 90%, so that its pace is the minimum.
 
 ## Open
 
+- The slowest write of a deploy misses its 0.75 s, in the first second of a join.
 - Succession was not built. Whether 400 machines need it is not measured.
 - The standby compiles only the paths that forward. The command's own warm-up covers the rest; an embedded replica has none.
 - The loss of a third at 400 replicas misses its target of 3 s in the simulator, and a pause its 1.5 s.
