@@ -76,7 +76,8 @@ One more `rolling-restart`, on another 100 machines, had `findNextHop` and a tar
 
 **`findNextHop` removed the case that it was written for, but not the peak.** All 12 writes were again sent as a standby became a joiner, and that second is still the joiner's only
 hot one (80% busy, 95% at the 90th percentile). All 12 were for keys that the previous process on that same machine had drained to an earlier joiner,
-so their path probably still leads through the cold JVM. That was not traced, and is the next thing to examine.
+so the new joiner ranks between their route and their holder, and `findNextHop` passes through it. That is read from the code, not traced.
+The next thing to change is the CPU that a joiner needs in that second.
 
 ## What was deleted
 
