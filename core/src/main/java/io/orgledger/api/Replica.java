@@ -3,6 +3,7 @@ package io.orgledger.api;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -43,10 +44,15 @@ public interface Replica extends AutoCloseable {
   void start();
 
   /**
-   * Returns whether the replica serves, is not draining, and is not cut off from the store. Use it
-   * for a readiness probe. It stays true in a store outage that its peers share.
+   * Returns whether the replica serves, is not draining, and has no fault that its peers lack. Use
+   * it for a readiness probe. It stays true in a store outage that its peers share.
    */
   boolean isReady();
+
+  /**
+   * Returns why {@link #isReady} is false, as text for operators; empty if the replica is ready.
+   */
+  Optional<String> getUnreadyReason();
 
   /** Returns the replica's name. */
   String getName();

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -91,8 +92,13 @@ public final class EmbeddedReplica implements Replica {
 
   @Override
   public boolean isReady() {
+    return getUnreadyReason().isEmpty();
+  }
+
+  @Override
+  public Optional<String> getUnreadyReason() {
     RunningReplica replica = running;
-    return replica != null && replica.isReady();
+    return Optional.ofNullable(replica == null ? "it is starting" : replica.findUnreadyReason());
   }
 
   @Override

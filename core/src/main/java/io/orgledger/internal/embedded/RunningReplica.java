@@ -65,7 +65,7 @@ final class RunningReplica implements Engine.Listener {
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private final PendingFutures inspections;
-  private volatile boolean ready;
+  private volatile @Nullable String engineUnreadyReason = "it is starting";
   private volatile boolean draining;
 
   // Confined to the protocol thread.
@@ -124,8 +124,12 @@ final class RunningReplica implements Engine.Listener {
     loop.execute(pausedImports::pollMarkers);
   }
 
-  boolean isReady() {
-    return ready && !draining && !stopped.isDone();
+  /** Returns null if the replica is ready. Callable from any thread. */
+  @Nullable String findUnreadyReason() {
+    if (stopped.isDone()) {
+      return "it has stopped";
+    }
+    return draining ? "it is draining" : engineUnreadyReason;
   }
 
   void handOffKeys(Duration timeout) {
@@ -174,7 +178,7 @@ final class RunningReplica implements Engine.Listener {
 
   @Override
   public void onReady() {
-    ready = true;
+    engineUnreadyReason = null;
     started.complete(null);
     loop.repeatUrgently(HeapMonitor.POLL_INTERVAL.toNanos(), this::pollHeap);
     loop.schedule(READINESS_POLL_INTERVAL.toNanos(), this::pollReadiness);
@@ -197,7 +201,7 @@ final class RunningReplica implements Engine.Listener {
 
   /** The engine is not ready while it is fenced or cut off, and has no event for that. */
   private void pollReadiness() {
-    ready = engine.isReady();
+    engineUnreadyReason = engine.findUnreadyReason();
     loop.schedule(READINESS_POLL_INTERVAL.toNanos(), this::pollReadiness);
   }
 

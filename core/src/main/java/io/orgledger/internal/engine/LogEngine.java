@@ -9,7 +9,6 @@ import io.orgledger.internal.execution.OperationRunner;
 import io.orgledger.internal.key.KeyTable;
 import io.orgledger.internal.key.RoundHistory;
 import io.orgledger.internal.log.LogWriter;
-import io.orgledger.internal.membership.Connectivity;
 import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
@@ -296,10 +295,19 @@ public final class LogEngine implements Engine {
 
   @Override
   public boolean isReady() {
-    return serving
-        && hasServed
-        && state == State.RUNNING
-        && membership.getConnectivity() == Connectivity.NORMAL;
+    return findUnreadyReason() == null;
+  }
+
+  /** Returns null if the replica is ready. */
+  public @Nullable String findUnreadyReason() {
+    if (state != State.RUNNING) {
+      return "it is draining";
+    }
+    return switch (membership.getConnectivity()) {
+      case NORMAL -> serving && hasServed ? null : "it is joining with a new log";
+      case STORE_LOST -> "the store answers its peers and not this replica";
+      case CUT_OFF -> "it is cut off from its peers";
+    };
   }
 
   @Override

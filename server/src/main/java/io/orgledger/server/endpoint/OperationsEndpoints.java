@@ -11,6 +11,7 @@ import io.orgledger.server.json.ClusterJson;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.Optional;
 
 /** Probes, membership, ownership and the API's description. */
 final class OperationsEndpoints {
@@ -59,9 +60,9 @@ final class OperationsEndpoints {
   }
 
   static void requireReady(Replica replica) {
-    if (!replica.isReady()) {
-      throw new Problem(
-          503, ErrorCodes.UNAVAILABLE, "the replica is starting, rejoining or draining");
+    Optional<String> reason = replica.getUnreadyReason();
+    if (reason.isPresent()) {
+      throw new Problem(503, ErrorCodes.UNAVAILABLE, "the replica is not ready: " + reason.get());
     }
   }
 
