@@ -1,5 +1,6 @@
 package io.orgledger.api;
 
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.embedded.EmbeddedReplica;
 import io.orgledger.internal.embedded.NetworkedEnvironment;
@@ -277,6 +278,9 @@ public final class ReplicaBuilder {
         maxViewDelay,
         new ExecutionSettings(slowCommandNanos, maxConcurrentDeliveries),
         new EngineSettings(
-            logSettings, ownershipSettings, StateSettings.DEFAULT.withCacheBytes(pageCacheBytes)));
+            logSettings,
+            ownershipSettings,
+            StateSettings.DEFAULT.withCacheBytes(pageCacheBytes),
+            MemoryBudget.getLimitForHeap(Runtime.getRuntime().maxMemory())));
   }
 }

@@ -1,9 +1,11 @@
 package io.orgledger.internal.base;
 
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * One replica's counters and gauges, confined to the protocol thread. A series has a Prometheus
@@ -12,6 +14,7 @@ import java.util.function.LongSupplier;
 public final class Metrics {
   private final Map<String, Counter> counters = new TreeMap<>();
   private final Map<String, LongSupplier> gauges = new TreeMap<>();
+  private Supplier<List<MemoryBudget.Account>> accounts = List::of;
 
   /** A value that only grows. */
   public static final class Counter {
@@ -36,10 +39,21 @@ public final class Metrics {
     gauges.put(series, source);
   }
 
+  /** Adds the series of {@code memory}, including those of accounts that are created later. */
+  public void setMemoryBudget(MemoryBudget memory) {
+    setGauge("memory_limit_bytes", memory::getLimitBytes);
+    accounts = memory::getAccounts;
+  }
+
   public SortedMap<String, Long> getValues() {
     SortedMap<String, Long> values = new TreeMap<>();
     counters.forEach((series, counter) -> values.put(series, counter.value));
     gauges.forEach((series, source) -> values.put(series, source.getAsLong()));
+    for (MemoryBudget.Account account : accounts.get()) {
+      String labels = "{account=\"" + account.getName() + "\"}";
+      values.put("memory_reserved_bytes" + labels, account.getHeldBytes());
+      values.put("memory_refusals_total" + labels, account.getRefusalCount());
+    }
     return values;
   }
 }

@@ -15,6 +15,7 @@ import io.orgledger.api.StoreReader;
 import io.orgledger.api.Write;
 import io.orgledger.api.WriteListener;
 import io.orgledger.api.WriteResult;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.embedded.SubmissionQueue.Submission;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.proto.Request;
@@ -51,6 +52,7 @@ public final class EmbeddedReplica implements Replica {
   private final ReplicaSettings settings;
   private final Environment environment;
   private final Executor callbackExecutor;
+  private final MemoryBudget memory;
   private final ResultCallbacks resultCallbacks = new ResultCallbacks();
   private volatile @Nullable RunningReplica running;
   private volatile boolean handedOff;
@@ -62,9 +64,15 @@ public final class EmbeddedReplica implements Replica {
   public EmbeddedReplica(ReplicaSettings settings, Environment environment) {
     this.settings = settings;
     this.environment = environment;
+    memory = new MemoryBudget(settings.engine().memoryBytes());
     Executor executor =
         Objects.requireNonNullElseGet(settings.callbackExecutor(), Callbacks::createPool);
     callbackExecutor = callback -> Callbacks.execute(executor, callback);
+  }
+
+  /** Returns the budget that a server in front of this replica shares, also before the start. */
+  public MemoryBudget getMemoryBudget() {
+    return memory;
   }
 
   @Override
@@ -76,7 +84,8 @@ public final class EmbeddedReplica implements Replica {
     long startNanos = System.nanoTime();
     RunningReplica replica;
     try {
-      replica = new RunningReplica(settings, environment, callbackExecutor, resultCallbacks);
+      replica =
+          new RunningReplica(settings, environment, callbackExecutor, resultCallbacks, memory);
     } catch (UncheckedIOException e) {
       throw new OrgledgerException(
           Reason.STOPPED, "replica " + getName() + " cannot start: " + e.getMessage(), e);

@@ -1,6 +1,7 @@
 package io.orgledger.internal.embedded;
 
 import io.orgledger.api.Application;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.engine.EngineSettings;
@@ -40,10 +41,11 @@ public final class EngineFactory {
       Application application,
       Executor callbackExecutor,
       ExecutionSettings execution,
-      EngineSettings settings) {
+      EngineSettings settings,
+      MemoryBudget memory) {
     var runner =
         new ApplicationRunner(application, scheduler, metrics, callbackExecutor, execution);
-    var engine = new LogEngine(scheduler, store, membership, runner, metrics, settings);
+    var engine = new LogEngine(scheduler, store, membership, runner, metrics, settings, memory);
     runner.setSubmitter(engine::submit);
     return engine;
   }

@@ -8,6 +8,7 @@ import io.orgledger.api.OrgledgerException.Reason;
 import io.orgledger.api.OwnershipListener;
 import io.orgledger.api.StoreAccessSettings;
 import io.orgledger.api.StoreReader;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.direct.DirectStoreReader;
 import io.orgledger.internal.direct.StoreWorker;
@@ -79,7 +80,8 @@ final class RunningReplica implements Engine.Listener {
       ReplicaSettings settings,
       Environment environment,
       Executor callbackExecutor,
-      ResultCallbacks resultCallbacks) {
+      ResultCallbacks resultCallbacks,
+      MemoryBudget memory) {
     this.settings = settings;
     this.callbackExecutor = callbackExecutor;
     inspections = new PendingFutures(callbackExecutor);
@@ -98,7 +100,8 @@ final class RunningReplica implements Engine.Listener {
               settings.application(),
               callbackExecutor,
               settings.execution().withRestored(() -> firstRound.getAsLong() != 0),
-              settings.engine());
+              settings.engine(),
+              memory);
       engine.setFirstRound(firstRound);
       pausedImports = new PausedImportMonitor(adapters.scheduler(), adapters.store(), metrics);
     } catch (RuntimeException e) {

@@ -1,8 +1,20 @@
 package io.orgledger.internal.engine;
 
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.log.LogSettings;
 import io.orgledger.internal.state.StateSettings;
 
-/** The settings of a {@link LogEngine}. */
-public record EngineSettings(LogSettings log, OwnershipSettings ownership, StateSettings state) {}
+/**
+ * The settings of a {@link LogEngine}.
+ *
+ * @param memoryBytes the limit of the replica's {@link MemoryBudget}
+ */
+public record EngineSettings(
+    LogSettings log, OwnershipSettings ownership, StateSettings state, long memoryBytes) {
+
+  /** Creates settings with the memory budget of a 512 MB heap. */
+  public EngineSettings(LogSettings log, OwnershipSettings ownership, StateSettings state) {
+    this(log, ownership, state, MemoryBudget.getLimitForHeap(512L << 20));
+  }
+}

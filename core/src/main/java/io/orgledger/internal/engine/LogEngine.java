@@ -3,6 +3,7 @@ package io.orgledger.internal.engine;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.execution.OperationRunner;
@@ -95,12 +96,14 @@ public final class LogEngine implements Engine {
       Membership membership,
       OperationRunner runner,
       Metrics metrics,
-      EngineSettings settings) {
+      EngineSettings settings,
+      MemoryBudget memory) {
     this.scheduler = scheduler;
     this.membership = membership;
     this.settings = settings;
     this.metrics = metrics;
     deliveries = runner.getDeliveries();
+    metrics.setMemoryBudget(memory);
     stores = new StoreScheduler(store, scheduler, metrics);
     BooleanSupplier isRunning = () -> state != State.STOPPED;
     router = new Router(scheduler, membership, settings.ownership().maxPendingRequests(), metrics);

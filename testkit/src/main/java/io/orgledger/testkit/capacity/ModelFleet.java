@@ -1,5 +1,6 @@
 package io.orgledger.testkit.capacity;
 
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.embedded.EngineFactory;
 import io.orgledger.internal.engine.Engine;
@@ -39,7 +40,8 @@ final class ModelFleet {
             Ledger.newApplication(),
             process::execute,
             ExecutionSettings.DEFAULT,
-            settings);
+            settings,
+            new MemoryBudget(settings.memoryBytes()));
     process.execute(() -> engine.start(new FailOnErrorListener()));
     return new Node(name, process, engine, metrics);
   }

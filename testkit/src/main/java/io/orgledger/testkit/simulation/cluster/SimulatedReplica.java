@@ -1,6 +1,7 @@
 package io.orgledger.testkit.simulation.cluster;
 
 import io.orgledger.api.Application;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.embedded.EngineFactory;
 import io.orgledger.internal.engine.Engine;
@@ -57,7 +58,8 @@ public final class SimulatedReplica {
             application,
             process::execute,
             ExecutionSettings.DEFAULT,
-            settings.engine());
+            settings.engine(),
+            new MemoryBudget(settings.engine().memoryBytes()));
     process.execute(() -> engine.start(new Listener()));
   }
 

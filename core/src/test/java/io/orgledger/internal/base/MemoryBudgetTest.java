@@ -1,0 +1,114 @@
+package io.orgledger.internal.base;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.internal.base.MemoryBudget.Account;
+import io.orgledger.internal.base.MemoryBudget.Priority;
+import io.orgledger.internal.base.MemoryBudget.Reservation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class MemoryBudgetTest {
+  private static final long MEGABYTE = 1 << 20;
+
+  private final MemoryBudget budget = new MemoryBudget(320 * MEGABYTE);
+  private final Account requests = budget.getAccount("requests", Priority.REQUEST);
+  private final Account jobs = budget.getAccount("jobs", Priority.BACKGROUND);
+  private final Account checkpoints = budget.getAccount("checkpoints", Priority.RECLAIM);
+
+  @Test
+  void grantsSmallReservationsAfterLargeOnesAreRefused() {
+    fillAccount(requests, MEGABYTE);
+
+    assertThat(fillAccount(requests, 512)).hasSizeGreaterThan(1000);
+    assertThat(jobs.tryReserve(512)).isNotNull();
+    assertThat(budget.getReservedBytes()).isLessThanOrEqualTo(budget.getWorkLimitBytes());
+  }
+
+  @Test
+  void backgroundWorkLeavesMostMemoryToRequests() {
+    fillAccount(jobs, MEGABYTE);
+    fillAccount(requests, MEGABYTE);
+
+    assertThat(requests.getHeldBytes()).isGreaterThan(budget.getWorkLimitBytes() / 2);
+  }
+
+  @Test
+  void grantsOneReclaimReservationWhenMemoryIsExhausted() {
+    requests.createReservation().resize(budget.getLimitBytes());
+
+    assertThat(fillAccount(checkpoints, 20 * MEGABYTE)).hasSize(1);
+  }
+
+  @Test
+  void grantsOneItemAboveTheLimit() {
+    assertThat(fillAccount(jobs, 1000 * MEGABYTE)).hasSize(1);
+  }
+
+  @Test
+  void keepsSizeWhenResizeIsRefused() {
+    Reservation reservation = requireNonNull(requests.tryReserve(100));
+    fillAccount(requests, MEGABYTE);
+    long reservedBytes = budget.getReservedBytes();
+
+    assertThat(reservation.tryResize(2 * MEGABYTE)).isFalse();
+    reservation.release();
+    reservation.release();
+
+    assertThat(budget.getReservedBytes()).isEqualTo(reservedBytes - 100);
+  }
+
+  @Test
+  void grantsWaitersByPriorityAndThenInOrder() {
+    Reservation blocker = requests.createReservation();
+    blocker.resize(budget.getLimitBytes());
+    List<String> grants = new ArrayList<>();
+    jobs.reserveAsync(MEGABYTE, Runnable::run, unused -> grants.add("large job"));
+    jobs.reserveAsync(1, Runnable::run, unused -> grants.add("small job"));
+    requests.reserveAsync(MEGABYTE, Runnable::run, unused -> grants.add("request"));
+    assertThat(grants).isEmpty();
+
+    blocker.release();
+
+    assertThat(grants).containsExactly("request", "large job", "small job");
+  }
+
+  @Test
+  void ignoresReservationsAfterTheirAccountIsReleased() {
+    List<Reservation> reservations = fillAccount(jobs, MEGABYTE);
+    jobs.reserveAsync(MEGABYTE, Runnable::run, reservations::add);
+
+    jobs.releaseAll();
+    reservations.get(0).release();
+
+    assertThat(budget.getReservedBytes()).isZero();
+  }
+
+  @Test
+  @Timeout(30)
+  void losesNoWaiterAndNoBytesUnderConcurrency() {
+    IntStream.range(0, 20_000)
+        .parallel()
+        .forEach(
+            index -> {
+              CompletableFuture<Reservation> grant = new CompletableFuture<>();
+              jobs.reserveAsync(60 * MEGABYTE, Runnable::run, grant::complete);
+              grant.join().release();
+            });
+
+    assertThat(budget.getReservedBytes()).isZero();
+  }
+
+  private static List<Reservation> fillAccount(Account account, long itemBytes) {
+    List<Reservation> reservations = new ArrayList<>();
+    for (Reservation next; (next = account.tryReserve(itemBytes)) != null; ) {
+      reservations.add(next);
+    }
+    return reservations;
+  }
+}
