@@ -28,7 +28,8 @@ public final class InMemoryEnvironment implements Environment {
   private final AtomicLong clockOffsetMillis = new AtomicLong();
 
   public ObjectStore openStore(EventLoop loop) {
-    return new InMemoryObjectStore(objects, loop, LIST_PAGE_SIZE);
+    return new InMemoryObjectStore(
+        objects, loop, LIST_PAGE_SIZE, () -> loop.getWallMillis() + clockOffsetMillis.get());
   }
 
   public void advanceClock(long millis) {

@@ -43,7 +43,7 @@ final class S3Exchange {
   private @Nullable ScheduledFuture<?> timer;
 
   /** A complete HTTP response. */
-  record Reply(int status, @Nullable String etag, ByteString body) {}
+  record Reply(int status, @Nullable String etag, @Nullable String date, ByteString body) {}
 
   S3Exchange(ContextInternal context, HttpClient client, HostAddresses addresses) {
     this.context = context;
@@ -139,6 +139,7 @@ final class S3Exchange {
                     new Reply(
                         response.statusCode(),
                         response.getHeader(HttpHeaders.ETAG),
+                        response.getHeader(HttpHeaders.DATE),
                         UnsafeByteOperations.unsafeWrap(body.array(), 0, body.writerIndex()))));
   }
 

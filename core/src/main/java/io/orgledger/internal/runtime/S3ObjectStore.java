@@ -51,6 +51,7 @@ final class S3ObjectStore implements ObjectStore {
   private final HostAddresses addresses;
   private final SdkHttpRequest bucketRequest;
   private final String objectPathPrefix;
+  private final ServerClock clock = new ServerClock();
   private final WarningLog warningLog = new WarningLog(S3ObjectStore.class);
   private final Metrics.Counter getCounter;
   private final Metrics.Counter putCounter;
@@ -112,6 +113,11 @@ final class S3ObjectStore implements ObjectStore {
         .port(endpoint.getPort())
         .encodedPath(bucketInPath ? "/" + shard.bucket() : "/")
         .build();
+  }
+
+  @Override
+  public long getClockMillis() {
+    return clock.getMillis(loop.getNanos());
   }
 
   @Override
@@ -273,6 +279,7 @@ final class S3ObjectStore implements ObjectStore {
   private <T> Outcome<T> parseOutcome(
       Reply reply, Function<Reply, @Nullable T> replyParser, Function<Failed, T> failureMapper) {
     T result = replyParser.apply(reply);
+    clock.recordDate(reply.date(), loop.getNanos());
     return result == null
         ? reportFailure(S3Replies.describeReply(reply), failureMapper)
         : new Outcome<>(result, reply.body().size(), false);

@@ -31,6 +31,11 @@ final class ShardedObjectStore implements ObjectStore {
   }
 
   @Override
+  public long getClockMillis() {
+    return shards.get(0).getClockMillis();
+  }
+
+  @Override
   public void get(GetRequest request, Consumer<GetResult> callback) {
     shards.get(getShardIndex(request.name())).get(request, callback);
   }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A store with the semantics of S3, including content-hash ETags, over a map that it locks. */
@@ -13,13 +14,29 @@ public final class InMemoryObjectStore implements ObjectStore {
   private final NavigableMap<String, Found> objects;
   private final Executor callbackExecutor;
   private final int listPageSize;
+  private final LongSupplier clockMillis;
 
   /** Creates one client of the bucket {@code objects}, which several clients may share. */
   public InMemoryObjectStore(
       NavigableMap<String, Found> objects, Executor callbackExecutor, int listPageSize) {
+    this(objects, callbackExecutor, listPageSize, () -> 0);
+  }
+
+  /** Creates a client of a bucket that has a clock. */
+  public InMemoryObjectStore(
+      NavigableMap<String, Found> objects,
+      Executor callbackExecutor,
+      int listPageSize,
+      LongSupplier clockMillis) {
+    this.clockMillis = clockMillis;
     this.objects = objects;
     this.callbackExecutor = callbackExecutor;
     this.listPageSize = listPageSize;
+  }
+
+  @Override
+  public long getClockMillis() {
+    return clockMillis.getAsLong();
   }
 
   @Override

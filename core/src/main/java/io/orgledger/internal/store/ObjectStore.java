@@ -20,6 +20,11 @@ public interface ObjectStore {
   /** Deletes up to 1,000 objects. */
   void delete(List<String> names, Consumer<DeleteResult> callback);
 
+  /** Returns the store's own clock in epoch milliseconds, to a few seconds, or 0 if unknown. */
+  default long getClockMillis() {
+    return 0;
+  }
+
   /** Returns the number of shards, which throttle requests independently. */
   default int getShardCount() {
     return 1;

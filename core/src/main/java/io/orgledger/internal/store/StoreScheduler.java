@@ -136,6 +136,11 @@ public final class StoreScheduler {
     }
 
     @Override
+    public long getClockMillis() {
+      return store.getClockMillis();
+    }
+
+    @Override
     public void get(GetRequest request, Consumer<GetResult> callback) {
       enqueueRequest(request.name(), done -> store.get(request, done), callback);
     }

@@ -84,6 +84,22 @@ class S3ResponseTest {
   }
 
   @Test
+  void followsTheLatestValidDateHeader() throws Exception {
+    ObjectStore store =
+        createStore(newLocation("http://127.0.0.1:" + startServer(new HttpServerOptions())));
+    setResponse(404, NO_SUCH_KEY);
+    getObject(store);
+    assertThat(store.getClockMillis()).isZero();
+
+    long expectedMillis = Instant.parse("2027-01-07T10:00:00Z").toEpochMilli();
+    for (String date : List.of("Thu, 07 Jan 2027 10:00:00 GMT", "not a date")) {
+      handler = request -> request.response().setStatusCode(404).putHeader("Date", date).end();
+      getObject(store);
+      assertThat(store.getClockMillis()).isBetween(expectedMillis, expectedMillis + 60_000);
+    }
+  }
+
+  @Test
   void reusesConnectionAfterRejectedPutUnlessServerIsMinio() throws Exception {
     ObjectStore store =
         createStore(newLocation("http://127.0.0.1:" + startServer(new HttpServerOptions())));

@@ -7,10 +7,13 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
+import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.Date;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -84,6 +87,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     if (!isAdminRequest) {
       counters.recordResponse(response.status().code(), response.content().readableBytes());
     }
+    response.headers().set(HttpHeaderNames.DATE, Date.from(Instant.now()));
     if (!keepAlive) {
       channel.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
       return;

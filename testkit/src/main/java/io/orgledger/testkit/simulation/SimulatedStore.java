@@ -236,6 +236,11 @@ public final class SimulatedStore {
     }
 
     @Override
+    public long getClockMillis() {
+      return world.getWallMillis();
+    }
+
+    @Override
     public void get(GetRequest get, Consumer<GetResult> callback) {
       sendRequest(
           createRequest(Method.GET, get.name()),
