@@ -57,3 +57,18 @@ when the holder was killed right after the answer. The allowance for large keys 
 In 10 of 40,000 seeds a retry got its first result after the erasure was saved. In the two that were traced, it had reached a paused replica.
 Rule 7 exempted duplicates from the confirmation, since a saved result never changed. An erasure changes it, so a duplicate with a result
 or a rejection is now confirmed like a read. That costs it one store round trip. A duplicate without a result, such as an event, is still answered at once.
+
+## Uploads of a resumed holder
+
+An acceptance run found a log run with erased content, stored by a holder that had just resumed from a pause. I had taken such puts for
+ones that were already on their way, and only made the holder collect sooner. A scenario showed the larger cause: on resuming, the holder
+retries every put that has timed out and starts the spills and checkpoints that are due, all before its first commit is rejected.
+
+| Option | Verdict |
+| --- | --- |
+| Create each run and page empty, and fill it with `If-Match` | The store would reject a late put, but these puts would cost twice as much |
+| Encrypt runs with a key in the root, and pages with a key in the head | Complete, but a cipher on every read and write of a one-core replica |
+| Send an unconditional put only if a request that began in the last 500 ms showed the log open | Chosen (`UploadGate`). Commits keep that true from 2 writes/s on. An idle replica pays one conditional GET |
+
+The pages of a discarded state are abandoned too, or they would pass under the replica's next log. A put remains unstoppable from that
+check until its last byte has left the process, so the collection after a fence stays.

@@ -10,6 +10,7 @@ import io.orgledger.internal.execution.OperationRunner;
 import io.orgledger.internal.key.KeyTable;
 import io.orgledger.internal.key.RoundHistory;
 import io.orgledger.internal.log.LogWriter;
+import io.orgledger.internal.log.UploadGate;
 import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
@@ -72,6 +73,7 @@ public final class LogEngine implements Engine {
   private final RoundHistory history;
   private final KeyTable.Factory keyTables;
   private final KeyMover.Factory movers;
+  private final UploadGate uploads;
   private final StoreScheduler stores;
   private final Metrics metrics;
   private final List<Runnable> stopCallbacks = new ArrayList<>();
@@ -104,7 +106,8 @@ public final class LogEngine implements Engine {
     this.metrics = metrics;
     deliveries = runner.getDeliveries();
     metrics.setMemoryBudget(memory);
-    stores = new StoreScheduler(store, scheduler, metrics);
+    uploads = new UploadGate(store, scheduler);
+    stores = new StoreScheduler(uploads, scheduler, metrics);
     BooleanSupplier isRunning = () -> state != State.STOPPED;
     router = new Router(scheduler, membership, settings.ownership().maxPendingRequests(), metrics);
     stateStore =
@@ -273,6 +276,7 @@ public final class LogEngine implements Engine {
     current = null;
     serving = false;
     if (closed != null) {
+      uploads.setLog(null);
       closed.writer().close();
       closed.keys().close();
     }
@@ -337,6 +341,7 @@ public final class LogEngine implements Engine {
       closeLog();
       LogWriter writer =
           new LogWriter(self.logId(), scheduler, stores, settings.log(), metrics, this);
+      uploads.setLog(writer);
       writer.setReachability(reachability);
       KeyTable keys = keyTables.createTable(writer, self.name(), membership::getView);
       KeyMover mover = movers.createMover(self, writer, keys);

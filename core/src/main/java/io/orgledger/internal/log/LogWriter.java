@@ -1,6 +1,7 @@
 package io.orgledger.internal.log;
 
 import static io.orgledger.internal.base.Invariants.checkInvariant;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.base.CpuCache;
 import io.orgledger.internal.base.Lifetime;
@@ -25,9 +26,11 @@ import io.orgledger.internal.store.ObjectStore.NotModified;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreScheduler;
 import io.orgledger.internal.store.StoreScheduler.Priority;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 public final class LogWriter {
   /** Beyond this size of the root's batches, all new writes wait for a spill. */
   private static final int MAX_ROOT_BYTES = 8 << 20;
+
+  /** Shorter than the time for which a replica must be silent before its peers seal its log. */
+  private static final long RECENTLY_OPEN_NANOS = MILLISECONDS.toNanos(500);
 
   private final long logId;
   private final String rootName;
@@ -55,6 +61,7 @@ public final class LogWriter {
   private final Metrics.Counter commitNanos;
   private final Metrics.Counter savedWriteCount;
   private final List<DeferredWrites> storedDeferredWrites = new ArrayList<>();
+  private final Queue<Runnable> recentlyOpenCallbacks = new ArrayDeque<>();
   private WireBuffer recordCache = new WireBuffer(0);
   private List<ListedKey> dirtyKeys = new ArrayList<>();
   private List<PendingWrite> pendingWrites = new ArrayList<>();
@@ -64,6 +71,9 @@ public final class LogWriter {
   private Scheduler.@Nullable Cancellable timer;
   private StoredRoot savedRoot;
   private StoreClient.@Nullable PendingSwap rootSwap;
+
+  /** The start of the latest request that showed the log open. */
+  private long confirmedNanos;
 
   private boolean committing;
   private boolean confirming;
@@ -94,6 +104,7 @@ public final class LogWriter {
     this.listener = listener;
     rootName = ObjectNames.getRootName(logId);
     savedRoot = StoredRoot.ofAbsent(logId);
+    confirmedNanos = scheduler.getNanos();
     store = stores.createClient(Priority.COMMIT, lifetime);
     register = new RootRegister(store);
     pacer = new CommitPacer(settings, scheduler.getNanos());
@@ -186,6 +197,22 @@ public final class LogWriter {
   public void confirmOpen(Runnable onOpen) {
     confirmCallbacks.add(onOpen);
     scheduleCommit();
+  }
+
+  /** Runs {@code task} once a recent request has shown the log open, which under load is now. */
+  void runWhenRecentlyOpen(Runnable task) {
+    if (isRecentlyOpen()) {
+      task.run();
+      return;
+    }
+    recentlyOpenCallbacks.add(task);
+    if (!committing && !confirming) {
+      confirmOpen(() -> {});
+    }
+  }
+
+  private boolean isRecentlyOpen() {
+    return scheduler.getNanos() - confirmedNanos < RECENTLY_OPEN_NANOS;
   }
 
   /**
@@ -311,7 +338,7 @@ public final class LogWriter {
               runSet.deleteRuns(droppedRuns);
               completeWrites(keys, writes);
               committing = false;
-              runCallbacks(callbacks);
+              runCallbacks(callbacks, pacer.getLastStartNanos());
             });
     if (nextCommitUrgent) {
       nextCommitUrgent = false;
@@ -398,6 +425,7 @@ public final class LogWriter {
 
   private void startConfirmation(String etag) {
     confirming = true;
+    long startNanos = scheduler.getNanos();
     List<Runnable> callbacks = confirmCallbacks;
     confirmCallbacks = new ArrayList<>();
     store.get(
@@ -407,14 +435,21 @@ public final class LogWriter {
           Found found = result instanceof Found current ? current : null;
           // A changed root that is still open is a later commit of this writer.
           if (result instanceof NotModified || (found != null && isOpenRoot(found))) {
-            runCallbacks(callbacks);
+            runCallbacks(callbacks, startNanos);
           } else {
             handleForeignRoot(found);
           }
         });
   }
 
-  private void runCallbacks(List<Runnable> callbacks) {
+  /** Continues after a request that began at {@code startNanos} has shown the log open. */
+  private void runCallbacks(List<Runnable> callbacks, long startNanos) {
+    confirmedNanos = startNanos;
+    while (!recentlyOpenCallbacks.isEmpty()) {
+      Runnable task = recentlyOpenCallbacks.remove();
+      // The response may have waited through a pause. On a slow store the next one is as old.
+      callbacks.add(isRecentlyOpen() ? task : () -> confirmOpen(task));
+    }
     for (int i = 0; i < callbacks.size() && lifetime.isActive(); i++) {
       callbacks.get(i).run();
     }

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ final class CheckpointWriter {
   private final List<PageAddress> droppedPages = new ArrayList<>();
   private final Consumer<Result> onWritten;
   private final Consumer<PageFailure> onFailure;
+  private BooleanSupplier isAbandoned = () -> false;
   private Node root;
   private long idFloorMillis;
 
@@ -86,7 +88,9 @@ final class CheckpointWriter {
     this.bufferedItems = capture.items();
   }
 
-  void start() {
+  /** Writes the pages, or fails at the first put after {@code isAbandoned} holds. */
+  void start(BooleanSupplier isAbandoned) {
+    this.isAbandoned = isAbandoned;
     int limitBytes = settings.headBufferBytes();
     long itemBytes = Item.sumPackedBytes(capture.items());
     boolean overflows = itemBytes + capture.idBytes() > limitBytes;
@@ -173,8 +177,14 @@ final class CheckpointWriter {
         new Countdown(
             scheduler,
             rewrite.newPages.size(),
-            unused -> flushItems(remainingItems, new PagePins()));
-    rewrite.newPages.forEach(page -> pages.write(page, writes::succeed));
+            writeFailure -> {
+              if (writeFailure == null) {
+                flushItems(remainingItems, new PagePins());
+              } else {
+                failFlush(writeFailure);
+              }
+            });
+    rewrite.newPages.forEach(page -> pages.write(page, isAbandoned, writes::succeed, writes::fail));
   }
 
   /** Writes the next page of ids as a run. */
@@ -211,7 +221,7 @@ final class CheckpointWriter {
       dropRun(extended);
     }
     writer.addRecords(sorted, capture.ageSeconds());
-    writer.start();
+    writer.start(isAbandoned);
   }
 
   /** Rewriting a small run costs no more PUTs than adding one, and saves a filter. */

@@ -98,7 +98,7 @@ final class IdCompactor {
       Merge merge = new Merge(round, erasedVersion, inputs);
       merges.add(merge);
       inputs.forEach(merge.writer::addRun);
-      merge.writer.start();
+      merge.writer.start(() -> !merges.contains(merge));
     }
   }
 

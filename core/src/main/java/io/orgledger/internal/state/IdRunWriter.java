@@ -10,6 +10,7 @@ import io.orgledger.internal.store.CorruptObjectException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -34,6 +35,7 @@ final class IdRunWriter {
   private long remainingBytes;
   private long targetBytes;
   private long firstResultVersion = Long.MAX_VALUE;
+  private BooleanSupplier isAbandoned = () -> false;
   private boolean cancelled;
 
   private record EncodedPage(IdRun.Page reference, PageStore.NewPage object) {}
@@ -122,7 +124,9 @@ final class IdRunWriter {
     return firstVersion != 0 && firstVersion < erasedVersion;
   }
 
-  void start() {
+  /** Writes the run, or fails at the first put after {@code isAbandoned} holds. */
+  void start(BooleanSupplier isAbandoned) {
+    this.isAbandoned = isAbandoned;
     startPage();
     scheduler.execute(this::advance);
   }
@@ -213,12 +217,7 @@ final class IdRunWriter {
           input.seek(0);
           scheduler.execute(this::advance);
         },
-        failure -> {
-          pages.delete(writtenPages);
-          if (!cancelled) {
-            onFailure.accept(failure);
-          }
-        });
+        this::fail);
   }
 
   private EncodedPage encodePage(long pageId) {
@@ -249,7 +248,14 @@ final class IdRunWriter {
     remainingBytes -= output.getSizeBytes();
     writtenPages.add(page.object().address());
     startPage();
-    pages.write(page.object(), this::advance);
+    pages.write(page.object(), isAbandoned, this::advance, this::fail);
+  }
+
+  private void fail(PageFailure failure) {
+    pages.delete(writtenPages);
+    if (!cancelled) {
+      onFailure.accept(failure);
+    }
   }
 
   /** Returns the block frames of the output, and adds their sizes to {@code filter}. */

@@ -121,7 +121,7 @@ final class PageLifecycle {
         };
     new CheckpointWriter(
             key, round, scheduler, pages, settings, compactor, capture, finishWrite, failWrite)
-        .start();
+        .start(() -> discarded);
   }
 
   /**

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -198,14 +199,35 @@ final class PageStore {
     return scheduler.getRandom().nextLong();
   }
 
-  /** Stores a new page object, and caches it unless it is a large value. */
-  void write(NewPage page, Runnable onStored) {
+  /**
+   * Stores a new page object, and caches it unless it is a large value. Fails once {@code
+   * isAbandoned} holds, since a later holder may have erased the page's content.
+   */
+  void write(
+      NewPage page,
+      BooleanSupplier isAbandoned,
+      Runnable onStored,
+      Consumer<PageFailure> onFailure) {
     writeCount.increment();
     writtenBytes.add(page.body().size());
     if (!(page.contents() instanceof Page.Value)) {
       cache.put(page.address(), page.contents());
     }
-    background.client().put(page.address().getObjectName(), page.body(), onStored);
+    String name = page.address().getObjectName();
+    background
+        .client()
+        .putUnless(
+            isAbandoned,
+            name,
+            page.body(),
+            isStored -> {
+              if (isStored) {
+                onStored.run();
+              } else {
+                onFailure.accept(
+                    new PageFailure("the put of object " + name + " was abandoned", true));
+              }
+            });
   }
 
   /** The {@code body} of a page object, in which {@code address} decodes to {@code contents}. */

@@ -76,10 +76,25 @@ public final class StoreClient {
 
   /** Writes an immutable object whose name is unique to {@code body}. */
   public void put(String name, ByteString body, Runnable onStored) {
-    put(name, body, 0, onStored);
+    putUnless(() -> false, name, body, isStored -> onStored.run());
   }
 
-  private void put(String name, ByteString body, int failureCount, Runnable onStored) {
+  /** Like {@link #put}, but reports false in place of an attempt once {@code isAbandoned} holds. */
+  public void putUnless(
+      BooleanSupplier isAbandoned, String name, ByteString body, Consumer<Boolean> callback) {
+    putUnless(isAbandoned, name, body, 0, callback);
+  }
+
+  private void putUnless(
+      BooleanSupplier isAbandoned,
+      String name,
+      ByteString body,
+      int failureCount,
+      Consumer<Boolean> callback) {
+    if (isAbandoned.getAsBoolean()) {
+      scheduler.execute(() -> callback.accept(false));
+      return;
+    }
     store.put(
         name,
         body,
@@ -87,9 +102,11 @@ public final class StoreClient {
         bindToLifetime(
             result -> {
               if (result instanceof Accepted) {
-                onStored.run();
+                callback.accept(true);
               } else {
-                retryLater(failureCount, () -> put(name, body, failureCount + 1, onStored));
+                retryLater(
+                    failureCount,
+                    () -> putUnless(isAbandoned, name, body, failureCount + 1, callback));
               }
             }));
   }

@@ -102,6 +102,8 @@ class ErasureScenarioTest {
       assertThat(retry.getResponse().getErrorCode()).isEqualTo(ErrorCodes.ERASED);
     }
     assertThat(scenario.audit.getSavedVersion(KEY)).isEqualTo(erasedVersion);
+    // The metrics follow the head at the next tick.
+    scenario.world.runFor(Duration.ofSeconds(1));
     assertThat(a.getMetric("erasures_completed_total")).isEqualTo(1);
     assertThat(a.getMetric("erasures_pending")).isZero();
   }
@@ -209,6 +211,27 @@ class ErasureScenarioTest {
     erase(b);
 
     assertErasedInTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {ObjectNames.PAGE_PREFIX, "/run-"})
+  void startsNoUploadWhenFormerHolderResumes(String namePart) {
+    // The held put is never released, so the holder resumes with an attempt that has timed out.
+    pauseHolderDuringPut(namePart);
+    // Neither a peer nor its root tells the holder of its seal.
+    scenario.world.getNetwork().partition(List.of("a"), List.of("b", "c"));
+    scenario.world.runFor(Duration.ofSeconds(10));
+    erase(b);
+    assertErasedInTime();
+
+    String rootName = ObjectNames.getRootName(a.getLogId());
+    scenario.injectFault(
+        request -> request.name().equals(rootName), Integer.MAX_VALUE, StoreFault.TIME_OUT);
+    a.getProcess().resume();
+    for (int millis = 0; millis < 2000; millis += 100) {
+      scenario.world.runFor(Duration.ofMillis(100));
+      assertThat(listContent()).as("content %d ms after the pause", millis).isEmpty();
+    }
   }
 
   private HeldRequest pauseHolderDuringPut(String namePart) {
