@@ -6,6 +6,8 @@ import io.orgledger.acceptance.fault.FaultDriver;
 import io.orgledger.acceptance.fault.LocalCluster;
 import io.orgledger.acceptance.history.History;
 import io.orgledger.acceptance.history.Recorder;
+import io.orgledger.acceptance.soak.SoakReport;
+import io.orgledger.acceptance.soak.SoakRun;
 import io.orgledger.acceptance.workload.Deployment;
 import io.orgledger.acceptance.workload.MockProvider;
 import io.orgledger.acceptance.workload.Session;
@@ -37,9 +39,15 @@ public final class Main {
                 Reads ORGLEDGER_WEBHOOK_SECRET, ORGLEDGER_API_TOKEN, ORGLEDGER_ADMIN_TOKEN,
                 AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION.
         check   Checks the history in DIR again.
-      local and remote take [--seconds 60] [--seed 1] [--writers 24] [--launcher ./orgledger].\
+        soak    Starts processes, and sends bursts up to the limits of every route.
+                [--replica-count 3] [--tenants 2] [--orgs 15000] [--max-p99-ms 300, or 0 for no bound]
+      All but check take [--seconds 60] [--seed 1] [--launcher ./orgledger].
+      local and remote take [--writers 24].\
       """;
   private static final String HISTORY_FILE_NAME = "history.jsonl.gz";
+
+  private static final InetSocketAddress LOCAL_PROVIDER_ADDRESS =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
   private Main() {}
 
@@ -57,12 +65,21 @@ public final class Main {
       throw new UsageException("MODE is required");
     }
     List<String> rest = arguments.subList(1, arguments.size());
+    if (arguments.get(0).equals("soak")) {
+      return runSoak(parseRunFlags(rest, "--replica-count", "--tenants", "--orgs", "--max-p99-ms"));
+    }
     Path directory =
         switch (arguments.get(0)) {
-          case "local" -> recordLocalRun(parseRunFlags(rest, "--replica-count"));
+          case "local" -> recordLocalRun(parseRunFlags(rest, "--writers", "--replica-count"));
           case "remote" ->
               recordRemoteRun(
-                  parseRunFlags(rest, "--replicas", "--store", "--endpoint", "--provider-listen"));
+                  parseRunFlags(
+                      rest,
+                      "--writers",
+                      "--replicas",
+                      "--store",
+                      "--endpoint",
+                      "--provider-listen"));
           case "check" ->
               Path.of(new Flags(rest, List.of("--output-dir")).requireText("--output-dir"));
           default -> throw new UsageException("unknown MODE " + arguments.get(0));
@@ -70,28 +87,26 @@ public final class Main {
     Checker checker = new Checker();
     History.readGroups(directory.resolve(HISTORY_FILE_NAME), checker::checkGroup);
     checker.checkCoverage();
-    String report = checker.formatReport();
-    Files.writeString(directory.resolve("report.txt"), report);
-    System.out.print(report);
+    writeReport(directory, checker.formatReport());
     return checker.getViolations().isEmpty();
   }
 
   private static Flags parseRunFlags(List<String> arguments, String... modeFlagNames) {
     List<String> names = new ArrayList<>(List.of(modeFlagNames));
-    names.addAll(List.of("--output-dir", "--seconds", "--seed", "--writers", "--launcher"));
+    names.addAll(List.of("--output-dir", "--seconds", "--seed", "--launcher"));
     return new Flags(arguments, names);
   }
 
   private static Path recordLocalRun(Flags flags) throws IOException {
     RunSettings settings = RunSettings.fromFlags(flags);
     int replicaCount = flags.getInteger("--replica-count", 4, 2);
-    String secret = "whsec_" + Base64.getEncoder().encodeToString(SecureRandom.getSeed(32));
-    var providerAddress = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    String secret = createWebhookSecret();
     try (Recorder recorder = settings.openRecorder();
-        MockProvider provider = new MockProvider(providerAddress, secret, recorder);
+        MockProvider provider = new MockProvider(LOCAL_PROVIDER_ADDRESS, secret, recorder);
         LocalCluster cluster =
             new LocalCluster(settings.launcher(), settings.directory(), recorder)) {
-      Deployment deployment = cluster.startProcesses(replicaCount, provider.getPort(), secret);
+      Deployment deployment =
+          cluster.startProcesses(replicaCount, /* isForFaults= */ true, provider.getPort(), secret);
       Session session = new Session(deployment, recorder, provider, settings.seed());
       session.startLoad(settings.writerCount());
       new FaultDriver(cluster, session, recorder, settings.seed())
@@ -102,6 +117,43 @@ public final class Main {
       session.readFinalStore();
     }
     return settings.directory();
+  }
+
+  private static boolean runSoak(Flags flags) throws IOException {
+    RunSettings settings = RunSettings.fromFlags(flags);
+    int replicaCount = flags.getInteger("--replica-count", 3, 2);
+    var soakSettings =
+        new SoakRun.Settings(
+            settings.duration(),
+            settings.seed(),
+            flags.getInteger("--tenants", 2, 1),
+            flags.getInteger("--orgs", 15_000, 1),
+            flags.getInteger("--max-p99-ms", 300, 0));
+    String secret = createWebhookSecret();
+    try (Recorder recorder = settings.openRecorder();
+        MockProvider provider = new MockProvider(LOCAL_PROVIDER_ADDRESS, secret, recorder);
+        LocalCluster cluster =
+            new LocalCluster(settings.launcher(), settings.directory(), recorder);
+        SoakRun run =
+            new SoakRun(
+                cluster,
+                cluster.startProcesses(
+                    replicaCount, /* isForFaults= */ false, provider.getPort(), secret),
+                provider,
+                soakSettings)) {
+      SoakReport report = run.runLoad();
+      writeReport(settings.directory(), report.formatReport());
+      return report.getViolations().isEmpty();
+    }
+  }
+
+  private static void writeReport(Path directory, String report) throws IOException {
+    Files.writeString(directory.resolve("report.txt"), report);
+    System.out.print(report);
+  }
+
+  private static String createWebhookSecret() {
+    return "whsec_" + Base64.getEncoder().encodeToString(SecureRandom.getSeed(32));
   }
 
   private static Path recordRemoteRun(Flags flags) throws IOException {

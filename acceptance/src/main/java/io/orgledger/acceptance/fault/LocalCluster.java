@@ -5,6 +5,7 @@ import io.orgledger.acceptance.history.Kind;
 import io.orgledger.acceptance.history.Recorder;
 import io.orgledger.acceptance.history.Request;
 import io.orgledger.acceptance.workload.Deployment;
+import io.orgledger.acceptance.workload.Session;
 import io.orgledger.acceptance.workload.Tasks;
 import io.orgledger.harness.ChildProcess;
 import io.orgledger.harness.FreePorts;
@@ -52,6 +53,7 @@ public final class LocalCluster implements AutoCloseable {
   private final int storePort;
   private final ManagedProcess store;
   private final List<Replica> replicas = new CopyOnWriteArrayList<>();
+  private final List<String> unrequestedExits = new CopyOnWriteArrayList<>();
   private final LinkProxies links = new LinkProxies();
   private final HttpClient adminClient =
       HttpClient.newBuilder()
@@ -76,28 +78,38 @@ public final class LocalCluster implements AutoCloseable {
             Map.of());
   }
 
-  public Deployment startProcesses(int replicaCount, int providerPort, String webhookSecret)
+  /**
+   * Starts everything. Without {@code isForFaults}, links have no proxies, and checkpoints their
+   * default period.
+   */
+  public Deployment startProcesses(
+      int replicaCount, boolean isForFaults, int providerPort, String webhookSecret)
       throws IOException {
     startStore();
     for (int index = 0; index < replicaCount; index++) {
       String name = "replica-" + index;
       int peerPort = FreePorts.findPort();
       String httpAddress = HOST + ":" + FreePorts.findPort();
-      int advertisedPort = FreePorts.findPort();
-      int storeProxyPort = FreePorts.findPort();
-      links.openPeerProxy(name, advertisedPort, peerPort);
-      links.openStoreProxy(name, storeProxyPort, storePort);
+      int advertisedPort = isForFaults ? FreePorts.findPort() : peerPort;
+      int storeProxyPort = isForFaults ? FreePorts.findPort() : storePort;
+      if (isForFaults) {
+        links.openPeerProxy(name, advertisedPort, peerPort);
+        links.openStoreProxy(name, storeProxyPort, storePort);
+      }
       List<String> arguments =
-          List.of(
-              "replica",
-              "--name=" + name,
-              "--listen=" + HOST + ":" + peerPort,
-              "--advertise=" + HOST + ":" + advertisedPort,
-              "--http=" + httpAddress,
-              "--store=" + STORE_URL,
-              "--endpoint=" + formatEndpoint(storeProxyPort),
-              "--checkpoint-period=" + CHECKPOINT_PERIOD_SECONDS,
-              "--webhook-url=http://" + HOST + ":" + providerPort + "/");
+          new ArrayList<>(
+              List.of(
+                  "replica",
+                  "--name=" + name,
+                  "--listen=" + HOST + ":" + peerPort,
+                  "--advertise=" + HOST + ":" + advertisedPort,
+                  "--http=" + httpAddress,
+                  "--store=" + STORE_URL,
+                  "--endpoint=" + formatEndpoint(storeProxyPort),
+                  "--webhook-url=http://" + HOST + ":" + providerPort + "/"));
+      if (isForFaults) {
+        arguments.add("--checkpoint-period=" + CHECKPOINT_PERIOD_SECONDS);
+      }
 
       ManagedProcess process =
           newProcess(
@@ -134,6 +146,21 @@ public final class LocalCluster implements AutoCloseable {
   public void killProcesses() {
     replicas.forEach(replica -> replica.process().killProcess());
     store.killProcess();
+  }
+
+  public int getReplicaCount() {
+    return replicas.size();
+  }
+
+  /** Sends SIGKILL to a replica, and starts it again. */
+  public void restartReplica(int index) {
+    replicas.get(index).process().killProcess();
+    replicas.get(index).process().startProcess();
+  }
+
+  /** Describes each exit without a signal from here. */
+  public List<String> getUnrequestedExits() {
+    return List.copyOf(unrequestedExits);
   }
 
   List<Replica> getReplicas() {
@@ -178,6 +205,9 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void recordExit(String name, int exitCode) {
+    String description = name + " exited by itself with code " + exitCode;
+    Session.printProgress(description);
+    unrequestedExits.add(description);
     recorder.recordCall(
         Request.ofRead(Kind.UNREQUESTED_EXIT, "", name),
         recorder.getTimeMicros(),

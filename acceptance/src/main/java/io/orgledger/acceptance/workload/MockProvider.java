@@ -48,7 +48,7 @@ public final class MockProvider implements AutoCloseable {
     return server.getAddress().getPort();
   }
 
-  Set<String> getReceivedJobIds() {
+  public Set<String> getReceivedJobIds() {
     return receivedJobIds;
   }
 

@@ -32,7 +32,7 @@ public final class Tasks {
     thread.start();
   }
 
-  static <T> void runInParallel(Collection<T> items, Consumer<T> action) {
+  public static <T> void runInParallel(Collection<T> items, Consumer<T> action) {
     ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT);
     try {
       List<CompletableFuture<Void>> futures = new ArrayList<>();
