@@ -17,6 +17,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
 import io.orgledger.api.Cluster;
 import io.orgledger.api.InMemoryCluster;
+import io.orgledger.api.Quarantine;
 import io.orgledger.api.ReplicaBuilder;
 import io.orgledger.api.StoreReader;
 import io.orgledger.api.StoreWriter;
@@ -37,6 +38,7 @@ class ArchitectureTest {
           "network",
           "store",
           "state",
+          "quarantine",
           "execution",
           "placement",
           "log",
@@ -122,6 +124,7 @@ class ArchitectureTest {
             DescribedPredicate.not(
                 belongToAnyOf(
                     Cluster.class,
+                    Quarantine.class,
                     ReplicaBuilder.class,
                     InMemoryCluster.class,
                     StoreReader.class,

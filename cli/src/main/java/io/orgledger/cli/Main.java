@@ -103,6 +103,7 @@ public final class Main implements Callable<Integer> {
     subcommands.put("explain", ExplainCommand.class);
     subcommands.put("jobs", JobsCommand.class);
     subcommands.put("resume", ResumeCommand.class);
+    subcommands.put("quarantine", QuarantineCommand.class);
     subcommands.put("export", ExportCommand.class);
     subcommands.put("import", ImportCommand.class);
     subcommands.put("fsck", FsckCommand.class);

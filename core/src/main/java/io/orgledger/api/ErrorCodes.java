@@ -24,6 +24,9 @@ public final class ErrorCodes {
   /** Unavailable: the key's holder has not registered this name and version. */
   public static final String UNSUPPORTED_COMMAND = "unsupported_command";
 
+  /** Unavailable: the operation is in the {@link Quarantine}. Retry after its release. */
+  public static final String QUARANTINED = "quarantined";
+
   /**
    * The code of every HTTP answer 429 and 503. A result of the library has one of the specific
    * codes below.

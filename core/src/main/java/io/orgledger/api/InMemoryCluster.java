@@ -1,5 +1,6 @@
 package io.orgledger.api;
 
+import io.orgledger.internal.direct.DirectQuarantine;
 import io.orgledger.internal.direct.DirectStoreReader;
 import io.orgledger.internal.direct.DirectStoreWriter;
 import io.orgledger.internal.direct.StoreWorkers;
@@ -95,6 +96,11 @@ public final class InMemoryCluster implements AutoCloseable {
   /** Returns a writer to the bucket, which is closed with the cluster. */
   public StoreWriter getStoreWriter() {
     return new DirectStoreWriter(storeWorkers.share());
+  }
+
+  /** Returns the quarantine in the bucket, which is closed with the cluster. */
+  public Quarantine getQuarantine() {
+    return new DirectQuarantine(storeWorkers.share());
   }
 
   /** Kills all replicas. */

@@ -17,6 +17,7 @@ import java.util.List;
  * @param commitTime time spent waiting for commits
  * @param forwardTime the round trip of this one request from the asked replica to the holder
  * @param handoffs the key's recent takeovers, newest first
+ * @param quarantine the operations that the holder does not run on this key
  */
 public record KeyExplanation(
     String holder,
@@ -29,4 +30,5 @@ public record KeyExplanation(
     Duration executeTime,
     Duration commitTime,
     Duration forwardTime,
-    List<Handoff> handoffs) {}
+    List<Handoff> handoffs,
+    List<Quarantine.Item> quarantine) {}

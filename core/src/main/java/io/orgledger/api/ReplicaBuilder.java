@@ -46,6 +46,7 @@ public final class ReplicaBuilder {
   private Duration requestTimeout = Duration.ofSeconds(10);
   private Duration standbyDuration = Duration.ofNanos(MembershipSettings.DEFAULT_STANDBY_NANOS);
   private Duration maxViewDelay = Duration.ZERO;
+  private Duration commandTimeout = Duration.ofSeconds(1);
   private long slowCommandNanos = ExecutionSettings.DEFAULT.slowCommandNanos();
   private int maxConcurrentDeliveries = ExecutionSettings.DEFAULT.maxConcurrentDeliveries();
   private LogSettings logSettings = LogSettings.DEFAULT;
@@ -178,6 +179,17 @@ public final class ReplicaBuilder {
   }
 
   /**
+   * Sets for how long a command, query or outbox completion may block the protocol thread on one
+   * key. It is then interrupted, has no effect, and enters the {@link Quarantine}. Garbage
+   * collections and pauses of the process do not count. Default: 1 s, which is shorter than the
+   * time to a takeover. With a longer timeout, one command can block more than two holders.
+   */
+  public ReplicaBuilder setCommandTimeout(Duration commandTimeout) {
+    this.commandTimeout = Arguments.checkPositive("commandTimeout", commandTimeout);
+    return this;
+  }
+
+  /**
    * Sets the length of one run from which a command or query is counted in {@code
    * slow_commands_total} and named in the log. Default: 50 ms.
    */
@@ -274,6 +286,7 @@ public final class ReplicaBuilder {
         fatalErrorHandler,
         startTimeout,
         requestTimeout,
+        commandTimeout,
         standbyDuration,
         maxViewDelay,
         new ExecutionSettings(slowCommandNanos, maxConcurrentDeliveries),

@@ -79,7 +79,8 @@ public final class Call {
       }
       case STATUS_UNAVAILABLE -> {
         lastError = response;
-        yield false;
+        // Only an operator ends a quarantine.
+        yield !mayBeApplied() && response.getErrorCode().equals(ErrorCodes.QUARANTINED);
       }
       case STATUS_UNKNOWN, UNRECOGNIZED -> {
         lastError = response;

@@ -7,6 +7,7 @@ import io.orgledger.api.QueryResult;
 import io.orgledger.api.RejectedException;
 import io.orgledger.api.StateView;
 import io.orgledger.api.StoreReader;
+import io.orgledger.internal.execution.Containment;
 import io.orgledger.internal.execution.Messages;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -16,7 +17,15 @@ import org.jspecify.annotations.Nullable;
 public final class DirectStoreReader implements StoreReader {
   private final StoreWorkers workers;
 
+  private final @Nullable Containment containment;
+
   public DirectStoreReader(StoreWorkers workers) {
+    this(workers, null);
+  }
+
+  /** Creates a reader; {@code containment} is that of the replica whose thread it uses. */
+  public DirectStoreReader(StoreWorkers workers, @Nullable Containment containment) {
+    this.containment = containment;
     this.workers = workers;
   }
 
@@ -26,7 +35,12 @@ public final class DirectStoreReader implements StoreReader {
         key,
         (operation, stored) ->
             stored.read(
-                (view, pins) -> runQuery(query, input, view, stored.round), operation::complete));
+                (view, pins) ->
+                    containment == null
+                        ? runQuery(query, input, view, stored.round)
+                        : containment.runStoreQuery(
+                            key, query.getName(), () -> runQuery(query, input, view, stored.round)),
+                operation::complete));
   }
 
   @Override

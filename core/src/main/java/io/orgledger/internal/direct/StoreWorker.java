@@ -44,6 +44,11 @@ public final class StoreWorker {
     futures.stop(cause);
   }
 
+  /** Fails the pending operations, from any thread. */
+  public void failPending(OrgledgerException cause) {
+    futures.failPending(cause);
+  }
+
   /** After {@link #stop}, blocks until the futures of all operations are complete. */
   void waitUntilComplete() {
     futures.waitUntilComplete();

@@ -5,6 +5,7 @@ import io.orgledger.api.Handoff;
 import io.orgledger.api.KeyExplanation;
 import io.orgledger.api.MemberInfo;
 import io.orgledger.api.QueryResult;
+import io.orgledger.internal.direct.DirectQuarantine;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
@@ -69,6 +70,7 @@ final class Diagnostics {
         Duration.ofNanos(diagnostics.getExecuteNanos()),
         Duration.ofNanos(diagnostics.getCommitNanos()),
         roundTrip,
-        convertHandoffs(diagnostics.getHandoffsList()));
+        convertHandoffs(diagnostics.getHandoffsList()),
+        diagnostics.getQuarantineList().stream().map(DirectQuarantine::convertEntry).toList());
   }
 }

@@ -183,9 +183,15 @@ public final class EmbeddedReplica implements Replica {
             response -> Messages.decodeQueryResult(response, query.getResultCodec()))
         .thenCompose(
             result ->
-                result.status() == QueryResult.Status.UNAVAILABLE
+                result.status() == QueryResult.Status.UNAVAILABLE && !isStalled()
                     ? getStoreReader().query(key, query, input)
                     : CompletableFuture.completedFuture(result));
+  }
+
+  /** The store reader needs the protocol thread too. */
+  private boolean isStalled() {
+    RunningReplica replica = running;
+    return replica != null && replica.isStalled();
   }
 
   @Override

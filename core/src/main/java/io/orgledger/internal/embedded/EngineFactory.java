@@ -7,6 +7,7 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.engine.LogEngine;
 import io.orgledger.internal.execution.ApplicationRunner;
+import io.orgledger.internal.execution.Containment;
 import io.orgledger.internal.execution.ExecutionSettings;
 import io.orgledger.internal.membership.GossipMembership;
 import io.orgledger.internal.membership.Membership;
@@ -21,12 +22,19 @@ public final class EngineFactory {
   private final ObjectStore store;
   private final Network network;
   private final Metrics metrics;
+  private final Containment containment;
 
   public EngineFactory(Scheduler scheduler, ObjectStore store, Network network, Metrics metrics) {
     this.scheduler = scheduler;
     this.store = store;
     this.network = network;
     this.metrics = metrics;
+    containment = Containment.create(scheduler, store, metrics);
+  }
+
+  /** Returns that of the engine. The caller starts its quarantine. */
+  public Containment getContainment() {
+    return containment;
   }
 
   public Membership createMembership(MembershipSettings settings) {
@@ -44,7 +52,8 @@ public final class EngineFactory {
       EngineSettings settings,
       MemoryBudget memory) {
     var runner =
-        new ApplicationRunner(application, scheduler, metrics, callbackExecutor, execution);
+        new ApplicationRunner(
+            application, scheduler, containment, metrics, callbackExecutor, execution);
     var engine = new LogEngine(scheduler, store, membership, runner, metrics, settings, memory);
     runner.setSubmitter(engine::submit);
     return engine;

@@ -7,6 +7,7 @@ import io.orgledger.internal.network.Network;
 import io.orgledger.internal.runtime.EventLoop;
 import io.orgledger.internal.store.ObjectStore;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /** The clock, store and network of a replica: real ones, or those of an in-memory cluster. */
@@ -19,6 +20,7 @@ public interface Environment {
   /**
    * Open adapters.
    *
+   * @param openSeparateStore returns the first shard for another loop, without a request
    * @param firstRound returns the lowest round of a new key, or 0 unless the cluster is restored
    * @param address the host:port that peers connect to
    * @param serveClients lets remote clients submit to an engine
@@ -27,6 +29,7 @@ public interface Environment {
   record Adapters(
       Scheduler scheduler,
       ObjectStore store,
+      Function<EventLoop, ObjectStore> openSeparateStore,
       String clusterId,
       LongSupplier firstRound,
       Network network,

@@ -49,6 +49,7 @@ public final class InMemoryEnvironment implements Environment {
     return new Adapters(
         new OffsetScheduler(loop),
         openStore(loop),
+        this::openStore,
         CLUSTER_ID,
         () -> 0,
         endpoint,

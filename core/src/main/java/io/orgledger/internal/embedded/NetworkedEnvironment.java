@@ -90,6 +90,7 @@ public final class NetworkedEnvironment implements Environment {
     return new Adapters(
         loop,
         bucket.getStore(),
+        bucket::openFirstShard,
         bucket.getClusterId(),
         () -> peerKeys.getClusterRecord().getFirstRound(),
         network,

@@ -20,6 +20,7 @@ public record ReplicaSettings(
     @Nullable Consumer<OrgledgerException> fatalErrorHandler,
     Duration startTimeout,
     Duration requestTimeout,
+    Duration commandTimeout,
     Duration standbyDuration,
     Duration maxViewDelay,
     ExecutionSettings execution,

@@ -15,6 +15,7 @@ import io.orgledger.internal.direct.StoreWorker;
 import io.orgledger.internal.direct.StoreWorkers;
 import io.orgledger.internal.engine.Engine;
 import io.orgledger.internal.engine.LogEngine;
+import io.orgledger.internal.execution.Containment;
 import io.orgledger.internal.membership.MembershipSettings;
 import io.orgledger.internal.runtime.Callbacks;
 import io.orgledger.internal.runtime.EventLoop;
@@ -38,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * of those to stopped: by {@link #close}, by the engine's fatal error, or by an exception on the
  * protocol thread.
  */
-final class RunningReplica implements Engine.Listener {
+final class RunningReplica implements Engine.Listener, Watchdog.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(RunningReplica.class);
 
   /** How long the protocol thread may take to stop. */
@@ -62,6 +63,8 @@ final class RunningReplica implements Engine.Listener {
   private final Executor callbackExecutor;
   private final EventLoop loop;
   private final StoreWorker storeWorker;
+  private final QuarantineRecorder quarantine;
+  private final Watchdog watchdog;
   private final CompletableFuture<Void> started = new CompletableFuture<>();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -86,6 +89,7 @@ final class RunningReplica implements Engine.Listener {
     this.callbackExecutor = callbackExecutor;
     inspections = new PendingFutures(callbackExecutor);
     loop = environment.createLoop(error -> fail("internal error: " + error, error));
+    Containment containment;
     try {
       adapters = environment.openAdapters(loop, metrics);
       var factory =
@@ -103,6 +107,13 @@ final class RunningReplica implements Engine.Listener {
               settings.engine(),
               memory);
       engine.setFirstRound(firstRound);
+      containment = factory.getContainment();
+      quarantine =
+          new QuarantineRecorder(
+              settings.name(), loop, containment.quarantine(), adapters.openSeparateStore());
+      long commandTimeoutNanos = settings.commandTimeout().toNanos();
+      var runs = new RunSupervisor(containment.guard(), quarantine, commandTimeoutNanos);
+      watchdog = new Watchdog(loop, runs, commandTimeoutNanos, metrics, this);
       pausedImports = new PausedImportMonitor(adapters.scheduler(), adapters.store(), metrics);
     } catch (RuntimeException e) {
       loop.close();
@@ -111,12 +122,14 @@ final class RunningReplica implements Engine.Listener {
     submissions = new SubmissionQueue(loop, engine, resultCallbacks);
     storeWorker =
         new StoreWorker(adapters.scheduler(), adapters.store(), callbackExecutor, READER_SETTINGS);
-    storeReader = new DirectStoreReader(new StoreWorkers(List.of(storeWorker), () -> {}));
+    storeReader =
+        new DirectStoreReader(new StoreWorkers(List.of(storeWorker), () -> {}), containment);
   }
 
   /** Blocks until the engine serves. */
   void start(Duration timeout) {
-    loop.execute(() -> engine.start(this));
+    loop.execute(watchdog::start);
+    loop.execute(() -> quarantine.loadTable(() -> engine.start(this)));
     if (!waitUntilDone(started, timeout)) {
       throw new OrgledgerException(
           Reason.TIMEOUT,
@@ -132,7 +145,15 @@ final class RunningReplica implements Engine.Listener {
     if (stopped.isDone()) {
       return "it has stopped";
     }
+    String stallReason = watchdog.findStallReason();
+    if (stallReason != null) {
+      return stallReason;
+    }
     return draining ? "it is draining" : engineUnreadyReason;
+  }
+
+  boolean isStalled() {
+    return watchdog.findStallReason() != null;
   }
 
   void handOffKeys(Duration timeout) {
@@ -157,11 +178,15 @@ final class RunningReplica implements Engine.Listener {
   void close() {
     checkNotOnProtocolThread();
     try {
-      if (!loop.isStopped()) {
+      if (!loop.isStopped() && !stopped.isDone()) {
         loop.execute(() -> stop(createStoppedException()));
         // Not interruptible, since closing the loop first would leave requests unanswered.
         stopped.copy().completeOnTimeout(null, GRACE_PERIOD.toNanos(), NANOSECONDS).join();
-        adapters.closeNetwork().run();
+        if (stopped.isDone()) {
+          adapters.closeNetwork().run();
+        } else {
+          stop(createStoppedException());
+        }
       }
     } finally {
       loop.close();
@@ -190,6 +215,27 @@ final class RunningReplica implements Engine.Listener {
   @Override
   public void onFatalError(String reason) {
     fail(reason, null);
+  }
+
+  @Override
+  public void onStall() {
+    submissions.expireRequests();
+    String reason = watchdog.findStallReason();
+    if (reason != null) {
+      var timeout =
+          new OrgledgerException(
+              Reason.TIMEOUT, "replica " + settings.name() + ": " + reason, null);
+      inspections.failPending(timeout);
+      storeWorker.failPending(timeout);
+    }
+  }
+
+  @Override
+  public void onHang(String reason) {
+    // Without a handler nothing restarts the replica, whereas the thread may still return.
+    if (settings.fatalErrorHandler() != null) {
+      fail(reason, null);
+    }
   }
 
   @Override
@@ -246,7 +292,11 @@ final class RunningReplica implements Engine.Listener {
   }
 
   private void stop(OrgledgerException cause) {
-    submissions.stop();
+    if (loop.isProtocolThread()) {
+      submissions.stop();
+    } else {
+      submissions.abandonRequests();
+    }
     storeWorker.stop(cause);
     inspections.stop(cause);
     stopped.complete(null);

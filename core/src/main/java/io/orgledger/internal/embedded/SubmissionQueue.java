@@ -8,17 +8,20 @@ import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.runtime.ResultCallbacks;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Carries requests from application threads to the engine, in batches. Every request is answered
- * exactly once, also when the protocol thread fails.
+ * exactly once, also when the protocol thread fails or stalls.
  */
 final class SubmissionQueue {
   /** Requests that wait for the protocol thread; more are refused at once. */
@@ -37,11 +40,18 @@ final class SubmissionQueue {
       Messages.createError(
           Status.STATUS_UNKNOWN, ErrorCodes.UNKNOWN, "the replica stopped before the answer");
 
+  private static final Response STALLED_WRITE =
+      Messages.createError(
+          Status.STATUS_UNKNOWN, ErrorCodes.UNKNOWN, "the replica's protocol thread is stalled");
+  private static final Response STALLED =
+      createUnavailable(ErrorCodes.TIMEOUT, STALLED_WRITE.getErrorMessage());
+
   private final Executor loop;
   private final Engine engine;
   private final ResultCallbacks callbacks;
   private final ResponseBatcher responses;
   private final Runnable startQueued = this::startQueued;
+  private final Runnable removeAnswered = this::removeAnswered;
 
   // Guarded by queue.
   private final Queue<Submission> queue = new ArrayDeque<>();
@@ -51,10 +61,16 @@ final class SubmissionQueue {
 
   // Confined to the protocol thread.
   private final Queue<Submission> dequeued = new ArrayDeque<>();
+  private final List<Submission> answered = new ArrayList<>();
+
+  /** Changed by the protocol thread under its own lock, and read by the watchdog. */
   private final List<Submission> unanswered = new ArrayList<>();
 
   /** The requests of one call. */
-  static final class Submission {
+  static final class Submission implements ResponseBatcher.Receiver {
+    private static final VarHandle FLAGS = MethodHandles.arrayElementVarHandle(boolean[].class);
+
+    private final boolean[] delivered;
     private final @Nullable Request[] requests;
     private final long deadlineNanos;
     private final Executor executor;
@@ -62,6 +78,7 @@ final class SubmissionQueue {
     private int startedCount;
     private int answeredCount;
     private int unansweredIndex;
+    private boolean expired;
 
     Submission(
         Request[] requests,
@@ -69,9 +86,31 @@ final class SubmissionQueue {
         Executor executor,
         ResponseBatcher.Receiver receiver) {
       this.requests = requests;
+      delivered = new boolean[requests.length];
       this.executor = executor;
       this.receiver = receiver;
       deadlineNanos = System.nanoTime() + timeoutNanos;
+    }
+
+    /** Passes on the first response, since a stalled protocol thread may answer later too. */
+    @Override
+    public void onResponse(int index, Response response) {
+      if (!(boolean) FLAGS.getAndSet(delivered, index, true)) {
+        receiver.onResponse(index, response);
+      }
+    }
+
+    /** Answers, from another thread, the requests that a stalled protocol thread has not. */
+    private void expire(ResultCallbacks callbacks) {
+      var batch = new ResponseBatcher.Batch(executor);
+      for (int index = 0; index < requests.length; index++) {
+        Request request = requests[index];
+        boolean isRead = request != null && request.getKind() != Request.Kind.KIND_WRITE;
+        if (!(boolean) FLAGS.getVolatile(delivered, index)) {
+          batch.add(this, index, isRead ? STALLED : STALLED_WRITE);
+        }
+      }
+      batch.dispatch(callbacks);
     }
 
     /** Answers a submission that the protocol thread has never seen. */
@@ -149,6 +188,36 @@ final class SubmissionQueue {
     responses.flush();
   }
 
+  /** Answers the requests whose timeout has passed while the protocol thread is stalled. */
+  void expireRequests() {
+    long nowNanos = System.nanoTime();
+    expireSubmissions(submission -> nowNanos - submission.deadlineNanos >= 0);
+  }
+
+  /** Like {@link #stop}, from another thread, if the protocol thread does not return. */
+  void abandonRequests() {
+    synchronized (queue) {
+      stopped = true;
+    }
+    expireSubmissions(submission -> true);
+  }
+
+  private void expireSubmissions(Predicate<Submission> isDue) {
+    List<Submission> queued;
+    synchronized (queue) {
+      queued = queue.stream().filter(isDue).toList();
+      queue.removeIf(isDue);
+      queued.forEach(submission -> queuedCount -= submission.requests.length);
+    }
+    queued.forEach(submission -> submission.refuse(STALLED, callbacks));
+    List<Submission> started;
+    synchronized (unanswered) {
+      started = unanswered.stream().filter(isDue.and(submission -> !submission.expired)).toList();
+      started.forEach(submission -> submission.expired = true);
+    }
+    started.forEach(submission -> submission.expire(callbacks));
+  }
+
   private void startQueued() {
     if (dequeued.isEmpty()) {
       dequeue(MAX_COUNT_PER_TURN);
@@ -181,8 +250,10 @@ final class SubmissionQueue {
         count += submission.requests.length;
         queuedCount -= submission.requests.length;
         dequeued.add(submission);
-        submission.unansweredIndex = unanswered.size();
-        unanswered.add(submission);
+        synchronized (unanswered) {
+          submission.unansweredIndex = unanswered.size();
+          unanswered.add(submission);
+        }
       }
     }
   }
@@ -203,14 +274,28 @@ final class SubmissionQueue {
       return;
     }
     submission.requests[index] = null;
-    responses.add(submission.executor, submission.receiver, index, response);
+    responses.add(submission.executor, submission, index, response);
     if (++submission.answeredCount == submission.requests.length) {
-      Submission last = unanswered.remove(unanswered.size() - 1);
-      if (last != submission) {
-        last.unansweredIndex = submission.unansweredIndex;
-        unanswered.set(last.unansweredIndex, last);
+      if (answered.isEmpty()) {
+        loop.execute(removeAnswered);
+      }
+      answered.add(submission);
+    }
+  }
+
+  /** Until its responses are flushed, a submission can still be delayed by a stall. */
+  private void removeAnswered() {
+    responses.flush();
+    synchronized (unanswered) {
+      for (Submission submission : answered) {
+        Submission last = unanswered.remove(unanswered.size() - 1);
+        if (last != submission) {
+          last.unansweredIndex = submission.unansweredIndex;
+          unanswered.set(last.unansweredIndex, last);
+        }
       }
     }
+    answered.clear();
   }
 
   private static Response createUnavailable(String code, String message) {

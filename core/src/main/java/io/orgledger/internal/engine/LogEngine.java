@@ -20,6 +20,7 @@ import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.Reachability;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.quarantine.QuarantineTable;
 import io.orgledger.internal.routing.Router;
 import io.orgledger.internal.state.PagedStateStore;
 import io.orgledger.internal.store.ObjectNames;
@@ -69,6 +70,7 @@ public final class LogEngine implements Engine {
   private final EngineSettings settings;
   private final Router router;
   private final OperationRunner.Deliveries deliveries;
+  private final QuarantineTable quarantine;
   private final PagedStateStore stateStore;
   private final RoundHistory history;
   private final KeyTable.Factory keyTables;
@@ -80,6 +82,7 @@ public final class LogEngine implements Engine {
   private @Nullable Listener listener;
   private @Nullable OpenLog current;
   private Reachability reachability = Reachability.getDefaultInstance();
+  private View previousView = View.EMPTY;
   private State state = State.RUNNING;
   private LongSupplier firstRound = () -> 0;
   private double memoryScale = 1;
@@ -105,6 +108,7 @@ public final class LogEngine implements Engine {
     this.settings = settings;
     this.metrics = metrics;
     deliveries = runner.getDeliveries();
+    quarantine = runner.getQuarantine();
     metrics.setMemoryBudget(memory);
     uploads = new UploadGate(store, scheduler);
     stores = new StoreScheduler(uploads, scheduler, metrics);
@@ -411,6 +415,10 @@ public final class LogEngine implements Engine {
 
     @Override
     public void onViewChanged(View view) {
+      if (view.hasFailureSince(previousView)) {
+        quarantine.onMemberFailed();
+      }
+      previousView = view;
       if (current != null) {
         Member self = membership.getView().findMember(current.mover().getLogId());
         if (self != null && !self.isLive()) {

@@ -2,12 +2,14 @@ package io.orgledger.internal.execution;
 
 import io.orgledger.api.Application;
 import io.orgledger.api.Command;
+import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Query;
 import io.orgledger.api.RejectedException;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response.Status;
+import io.orgledger.internal.quarantine.QuarantineTable;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.PageMissException;
 import io.orgledger.internal.state.PagePins;
@@ -19,6 +21,7 @@ public final class ApplicationRunner implements OperationRunner {
   private final RequestRunner requests;
   private final DueWorkRunner dueWork;
   private final OutboxDispatcher dispatcher;
+  private final Containment containment;
 
   /**
    * Creates a runner. {@link Scheduler#execute} must be callable from the threads on which outbox
@@ -29,16 +32,21 @@ public final class ApplicationRunner implements OperationRunner {
   public ApplicationRunner(
       Application application,
       Scheduler scheduler,
+      Containment containment,
       Metrics metrics,
       Executor handlerExecutor,
       ExecutionSettings settings) {
+    this.containment = containment;
     var commands =
-        new OperationTable<StateTransaction>(scheduler, metrics, settings.slowCommandNanos());
-    var queries = new OperationTable<StateReader>(scheduler, metrics, settings.slowCommandNanos());
+        new OperationTable<StateTransaction>(
+            scheduler, containment, metrics, settings.slowCommandNanos());
+    var queries =
+        new OperationTable<StateReader>(
+            scheduler, containment, metrics, settings.slowCommandNanos());
     var timers =
         new TimerRunner(
             commands, new CatchUpLimiter(scheduler, application.getCommands()), metrics);
-    var outboxes = new OutboxTransitions(application.getOutboxes(), metrics);
+    var outboxes = new OutboxTransitions(application.getOutboxes(), containment, metrics);
     dispatcher =
         new OutboxDispatcher(
             outboxes.reportCommand,
@@ -71,12 +79,20 @@ public final class ApplicationRunner implements OperationRunner {
   }
 
   @Override
+  public QuarantineTable getQuarantine() {
+    return containment.quarantine();
+  }
+
+  @Override
   public Outcome runRequest(
       String key, long round, KeyState state, Request request, PagePins pins) {
     try {
       return request.getKind() == Request.Kind.KIND_WRITE
           ? requests.runWrite(key, round, state, request, pins)
           : requests.runQuery(key, round, state, request, pins);
+    } catch (QuarantinedException e) {
+      return Outcomes.createError(
+          Status.STATUS_UNAVAILABLE, round, state, ErrorCodes.QUARANTINED, e.getMessage());
     } catch (PageMissException e) {
       return Outcomes.PAGE_MISS;
     } catch (RejectedException e) {

@@ -11,6 +11,7 @@ import io.orgledger.internal.base.Invariants.InvariantViolationException;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Text;
+import io.orgledger.internal.quarantine.Run;
 import io.orgledger.internal.state.PagePins;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One registered command or query. It contains whatever the application's code throws, and reports
- * slow and failed runs by name.
+ * One registered command or query. It contains whatever the application's code throws, obeys the
+ * quarantine, and reports slow and failed runs by name.
  *
  * @param <V> what the function runs on
  */
@@ -30,6 +31,7 @@ final class MonitoredOperation<V extends StateReader> {
   private final Operation<?, ?> operation;
   private final BiFunction<V, ByteString, byte[]> function;
   private final Scheduler scheduler;
+  private final Containment containment;
   private final long slowNanos;
   private final Metrics.Counter slowCount;
   private final Metrics.Counter failureCount;
@@ -40,8 +42,10 @@ final class MonitoredOperation<V extends StateReader> {
       Operation<I, R> operation,
       BiFunction<V, I, R> body,
       Scheduler scheduler,
+      Containment containment,
       Metrics metrics,
       long slowNanos) {
+    this.containment = containment;
     this.operation = operation;
     this.scheduler = scheduler;
     this.slowNanos = slowNanos;
@@ -67,15 +71,54 @@ final class MonitoredOperation<V extends StateReader> {
    * Returns the encoded result, or null if the run missed a page, whatever it did after the miss.
    *
    * @throws RejectedException if the function threw anything
+   * @throws QuarantinedException if it may not run, or the watchdog has aborted it
    */
   @Nullable ByteString run(V view, ByteString input, PagePins pins) {
+    containment.checkNotQuarantined(view.getKey(), operation.getName());
     long startNanos = scheduler.getNanos();
+    containment.guard().startRun(view.getKey(), operation.getName());
+    ByteString result;
+    try {
+      result = callFunction(view, input, pins);
+    } catch (RuntimeException e) {
+      endRun(view.getKey(), startNanos, !(e instanceof InvariantViolationException));
+      throw e;
+    }
+    endRun(view.getKey(), startNanos, /* mayDiscard= */ true);
+    return result;
+  }
+
+  /** Reports that the changes of the last run cannot be applied, which stops the replica. */
+  void reportFatalError(RuntimeException error) {
+    containment.guard().reportFailure(error);
+  }
+
+  private void endRun(String key, long startNanos, boolean mayDiscard) {
+    containment.guard().endRun();
+    long elapsedNanos = scheduler.getNanos() - startNanos;
+    Run aborted = containment.guard().consumeAbort(elapsedNanos);
+    if (elapsedNanos >= slowNanos) {
+      reportSlowRun(key, elapsedNanos);
+    }
+    if (aborted != null && mayDiscard) {
+      // After an interrupt, neither a result nor a rejection is what the function would decide.
+      containment.checkNotQuarantined(key, aborted.operation());
+    }
+  }
+
+  private @Nullable ByteString callFunction(V view, ByteString input, PagePins pins) {
     try {
       ByteString result = ByteString.copyFrom(function.apply(view, input));
       return pins.hasMisses() ? null : result;
+    } catch (QuarantinedException e) {
+      throw e;
     } catch (InvariantViolationException e) {
+      reportFatalError(e);
       throw e;
     } catch (Throwable error) {
+      if (error instanceof OutOfMemoryError) {
+        containment.guard().reportFailure(error);
+      }
       // Errors too: a StackOverflowError or a LinkageError that stopped this replica would stop
       // each next holder when the request or the timer is tried there.
       if (pins.hasMisses()) {
@@ -85,11 +128,6 @@ final class MonitoredOperation<V extends StateReader> {
         reportFailure(view.getKey(), error);
       }
       throw Messages.toRejection(operation, error);
-    } finally {
-      long endNanos = scheduler.getNanos();
-      if (endNanos - startNanos >= slowNanos) {
-        reportSlowRun(view.getKey(), endNanos - startNanos);
-      }
     }
   }
 

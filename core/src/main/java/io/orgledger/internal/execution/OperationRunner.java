@@ -2,6 +2,7 @@ package io.orgledger.internal.execution;
 
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.quarantine.QuarantineTable;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.PagePins;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,8 @@ public interface OperationRunner {
   Outcome fireTimer(String key, long round, KeyState state, PagePins pins);
 
   Deliveries getDeliveries();
+
+  QuarantineTable getQuarantine();
 
   /** The outbox attempts of this replica, which outlast the handoff of their keys. */
   interface Deliveries {

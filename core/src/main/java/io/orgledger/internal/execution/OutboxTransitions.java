@@ -14,6 +14,7 @@ import io.orgledger.api.RejectedException;
 import io.orgledger.api.Transaction;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.proto.AttemptReport;
+import io.orgledger.internal.proto.QuarantineEntry;
 import io.orgledger.internal.proto.StoredOutboxEntry;
 import java.util.HashMap;
 import java.util.List;
@@ -50,6 +51,7 @@ final class OutboxTransitions {
           this::applyReport);
 
   private final Map<OutboxVersion, OutboxBinding<?, ?>> bindings = new HashMap<>();
+  private final Containment containment;
   private final Metrics.Counter parkedCount;
 
   /** A delivery that may start once the write that counted it is saved. */
@@ -62,7 +64,8 @@ final class OutboxTransitions {
     }
   }
 
-  OutboxTransitions(List<OutboxBinding<?, ?>> outboxes, Metrics metrics) {
+  OutboxTransitions(List<OutboxBinding<?, ?>> outboxes, Containment containment, Metrics metrics) {
+    this.containment = containment;
     for (OutboxBinding<?, ?> binding : outboxes) {
       bindings.put(new OutboxVersion(binding.outbox().name(), binding.outbox().version()), binding);
     }
@@ -93,8 +96,16 @@ final class OutboxTransitions {
         OutboxRecords.getEarliestEntry(DueTable.OUTBOX.getQueued(transaction.overlay, due));
     StoredOutboxEntry.Builder entry = Delays.adjustToClock(stored, nowMillis);
     OutboxBinding<?, ?> binding = bindings.get(new OutboxVersion(stored));
-    if (binding == null) {
-      entry.setLastError(ErrorCodes.UNSUPPORTED_COMMAND + ": " + describeUnsupported(stored));
+    // An attempt whose completion cannot run would only repeat the external effect.
+    QuarantineEntry quarantined =
+        containment
+            .quarantine()
+            .findEntry(transaction.getKey(), Containment.getOutboxOperation(stored.getOutbox()));
+    if (binding == null || quarantined != null) {
+      entry.setLastError(
+          quarantined != null
+              ? ErrorCodes.QUARANTINED + ": " + QuarantinedException.describeEntry(quarantined)
+              : ErrorCodes.UNSUPPORTED_COMMAND + ": " + describeUnsupported(stored));
       applyEntry(transaction, id, Delays.startDelay(entry, nowMillis, UNSUPPORTED_DELAY_MILLIS));
       return null;
     }
@@ -178,7 +189,7 @@ final class OutboxTransitions {
     runCompletion(binding.outbox(), /* isLate= */ true, transaction, report.getMessage(), report);
   }
 
-  private static <M, A> void runCompletion(
+  private <M, A> void runCompletion(
       Outbox<M, A> outbox,
       boolean isLate,
       Transaction transaction,
@@ -186,6 +197,9 @@ final class OutboxTransitions {
       AttemptReport report) {
     Outbox.Completion<M, A> completion = isLate ? outbox.lateCompletion() : outbox.completion();
     if (completion != null) {
+      String operation = Containment.getOutboxOperation(outbox.name());
+      containment.checkNotQuarantined(transaction.getKey(), operation);
+      containment.guard().setOperation(operation);
       M message = outbox.messageCodec().decode(encodedMessage.toByteArray());
       A answer = outbox.answerCodec().decode(report.getAnswer().toByteArray());
       completion.complete(transaction, ScheduledItems.toLocalId(report.getId()), message, answer);

@@ -138,7 +138,11 @@ final class RequestRunner {
   private void recordCommandMisses(StateTransaction transaction, Request request, PagePins pins) {
     var command = commands.find(request.getOperation(), request.getOperationVersion());
     if (command != null) {
-      command.run(transaction, request.getInput(), pins);
+      try {
+        command.run(transaction, request.getInput(), pins);
+      } catch (QuarantinedException reportedIfTheIdIsNew) {
+        // A retry of a saved write is still a duplicate.
+      }
       transaction.close();
     }
   }

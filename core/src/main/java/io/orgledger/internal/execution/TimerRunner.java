@@ -14,7 +14,7 @@ final class TimerRunner {
   private static final long INITIAL_BACKOFF_MILLIS = 1_000;
   private static final long MAX_FAILURE_BACKOFF_MILLIS = 3_600_000;
 
-  /** Short, because a deploy may register the command at any moment. */
+  /** Short, because the command may be registered or released at any moment. */
   private static final long MAX_UNSUPPORTED_BACKOFF_MILLIS = 30_000;
 
   private static final long[] LATENESS_BOUNDS_MILLIS = {100, 1_000, 5_000, 60_000};
@@ -50,6 +50,7 @@ final class TimerRunner {
     StoredTimer timer = DueTable.TIMERS.getQueued(transaction.overlay, due);
     var command = commands.find(timer.getCommand(), timer.getCommandVersion());
     String error;
+    long maxBackoffMillis = MAX_UNSUPPORTED_BACKOFF_MILLIS;
     if (command == null) {
       error =
           ErrorCodes.UNSUPPORTED_COMMAND
@@ -64,15 +65,16 @@ final class TimerRunner {
         limiter.recordFiring(transaction.getKey(), id, timer.getCommand());
         recordLateness(transaction.nowMillis - DueRecords.toQueueMillis(timer.getDueMillis()));
         return true;
+      } catch (QuarantinedException e) {
+        error = ErrorCodes.QUARANTINED + ": " + e.getMessage();
       } catch (RejectedException e) {
+        maxBackoffMillis = MAX_FAILURE_BACKOFF_MILLIS;
         error = e.getCode() + ": " + e.getMessage();
       }
     }
     long backoffMillis =
         DueRecords.computeBackoffMillis(
-            timer.getFailureCount() + 1,
-            INITIAL_BACKOFF_MILLIS,
-            command == null ? MAX_UNSUPPORTED_BACKOFF_MILLIS : MAX_FAILURE_BACKOFF_MILLIS);
+            timer.getFailureCount() + 1, INITIAL_BACKOFF_MILLIS, maxBackoffMillis);
     StateTransaction postponement = transaction.restartTransaction(pins);
     postponement.setStoredTimer(
         id,

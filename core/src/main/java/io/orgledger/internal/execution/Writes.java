@@ -3,6 +3,7 @@ package io.orgledger.internal.execution;
 import com.google.protobuf.ByteString;
 import io.orgledger.api.RejectedException;
 import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.state.PageMissException;
 import io.orgledger.internal.state.PagePins;
 import io.orgledger.internal.state.StoredRequest;
 import java.util.List;
@@ -33,7 +34,14 @@ final class Writes {
       }
       List<StoredRequest> requests =
           request == null ? List.of() : List.of(StoredRequest.of(request, result));
-      transaction.applyWithinLimits(result, requests, pins);
+      try {
+        transaction.applyWithinLimits(result, requests, pins);
+      } catch (RejectedException | PageMissException e) {
+        throw e;
+      } catch (RuntimeException e) {
+        command.reportFatalError(e);
+        throw e;
+      }
       return result;
     } finally {
       transaction.close();

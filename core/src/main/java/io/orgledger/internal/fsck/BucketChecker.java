@@ -4,6 +4,7 @@ import com.google.protobuf.Parser;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.proto.Challenge;
 import io.orgledger.internal.proto.MemberRecord;
+import io.orgledger.internal.proto.QuarantineRecord;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
@@ -72,9 +73,14 @@ public final class BucketChecker {
   }
 
   private void checkMembers(Runnable onDone) {
+    Runnable checkQuarantine =
+        () ->
+            checkFrames(
+                ObjectNames.QUARANTINE, ObjectFormat.QUARANTINE, QuarantineRecord.parser(), onDone);
     Runnable checkChallenge =
         () ->
-            checkFrames(ObjectNames.CHALLENGE, ObjectFormat.CHALLENGE, Challenge.parser(), onDone);
+            checkFrames(
+                ObjectNames.CHALLENGE, ObjectFormat.CHALLENGE, Challenge.parser(), checkQuarantine);
     Runnable checkGenerations =
         () ->
             checkFrames(

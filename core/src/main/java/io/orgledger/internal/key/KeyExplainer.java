@@ -5,6 +5,7 @@ import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.KeyDiagnostics;
 import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.quarantine.QuarantineTable;
 import io.orgledger.internal.state.KeyState;
 import java.util.function.Supplier;
 
@@ -12,8 +13,10 @@ import java.util.function.Supplier;
 final class KeyExplainer {
   private final String replicaName;
   private final Supplier<View> view;
+  private final QuarantineTable quarantine;
 
-  KeyExplainer(String replicaName, Supplier<View> view) {
+  KeyExplainer(String replicaName, Supplier<View> view, QuarantineTable quarantine) {
+    this.quarantine = quarantine;
     this.replicaName = replicaName;
     this.view = view;
   }
@@ -32,6 +35,7 @@ final class KeyExplainer {
   private Response.Builder createResponse(String key, KeyDiagnostics.Builder diagnostics) {
     Member preferred = view.get().getPlacement().findPreferredOwner(Text.computeHash(key));
     diagnostics.setPreferredOwner(preferred == null ? "" : preferred.name());
+    diagnostics.addAllQuarantine(quarantine.listEntries(key));
     return Response.newBuilder()
         .setStatus(Response.Status.STATUS_READ)
         .setResult(diagnostics.build().toByteString());

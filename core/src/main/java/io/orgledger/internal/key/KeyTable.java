@@ -90,7 +90,7 @@ public final class KeyTable {
     }
 
     public KeyTable createTable(LogWriter log, String replicaName, Supplier<View> view) {
-      return new KeyTable(this, log, new KeyExplainer(replicaName, view));
+      return new KeyTable(this, log, new KeyExplainer(replicaName, view, runner.getQuarantine()));
     }
   }
 

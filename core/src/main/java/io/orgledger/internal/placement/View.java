@@ -145,6 +145,16 @@ public final class View {
     return membersByLogId.get(logId);
   }
 
+  /** Returns whether a log that was live in {@code earlier} has ended without a complete drain. */
+  public boolean hasFailureSince(View earlier) {
+    return earlier.members.stream()
+        .anyMatch(
+            member ->
+                member.isLive()
+                    && member.state() != Member.State.LEAVING
+                    && !isLive(member.logId()));
+  }
+
   /** Returns whether {@code logId} is a member whose log is not known to be sealed. */
   public boolean isLive(long logId) {
     Member member = findMember(logId);

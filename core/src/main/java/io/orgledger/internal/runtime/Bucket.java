@@ -23,6 +23,8 @@ import java.util.function.Consumer;
  */
 public final class Bucket {
   private final List<BlockingShard> shards = new ArrayList<>();
+  private final StoreLocation location;
+  private final S3Signer signer;
   private final ObjectStore store;
   private final boolean isNew;
   private StoredRecord stored;
@@ -35,7 +37,8 @@ public final class Bucket {
   }
 
   private Bucket(EventLoop loop, StoreLocation location, Metrics metrics, Access access) {
-    S3Signer signer = new S3Signer(loop.getStoreContext(), location);
+    this.location = location;
+    signer = new S3Signer(loop.getStoreContext(), location);
     List<ObjectStore> stores = new ArrayList<>();
     for (StoreLocation.Shard shard : location.getShards()) {
       ObjectStore shardStore = new S3ObjectStore(loop, location, shard, signer, metrics);
@@ -94,6 +97,12 @@ public final class Bucket {
 
   public ObjectStore getStore() {
     return store;
+  }
+
+  /** Returns a client of the first shard that shares only the credentials with this bucket. */
+  public ObjectStore openFirstShard(EventLoop otherLoop) {
+    return new S3ObjectStore(
+        otherLoop, location, location.getShards().get(0), signer, new Metrics());
   }
 
   /** Returns the first shard's {@code cluster} object as this instance last read or wrote it. */

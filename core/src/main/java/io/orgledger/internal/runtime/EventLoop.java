@@ -36,6 +36,7 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
   private static final int MAX_SINGLE_THREAD_PROCESSOR_COUNT = 2;
 
   static final long SLICE_NANOS = MILLISECONDS.toNanos(20);
+  private static final long CLOSE_TIMEOUT_MILLIS = 5_000;
 
   private final VertxInternal vertx;
   private final EventExecutor protocolExecutor;
@@ -52,7 +53,10 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
 
   private ArrayDeque<Runnable> queuedTasks = new ArrayDeque<>();
   private boolean runScheduled;
-  private long eventNanos = System.nanoTime();
+
+  /** Volatile for the watchdog. */
+  private volatile long eventNanos = System.nanoTime();
+
   private volatile boolean stopped;
 
   // Protocol thread.
@@ -189,13 +193,20 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
     return stopped;
   }
 
-  /** Stops all events and closes all sockets. Waits for the threads, unless called on one. */
+  /**
+   * Stops all events and closes all sockets. Waits for the threads, unless called on one, and not
+   * for long, since application code may block one.
+   */
   @Override
   public void close() {
     stopped = true;
     Future<Void> closed = vertx.close();
     if (!Context.isOnVertxThread()) {
-      closed.toCompletionStage().toCompletableFuture().join();
+      closed
+          .toCompletionStage()
+          .toCompletableFuture()
+          .completeOnTimeout(null, CLOSE_TIMEOUT_MILLIS, MILLISECONDS)
+          .join();
     }
   }
 

@@ -42,9 +42,13 @@ public final class PendingFutures {
 
   /** Fails all pending and later futures. */
   public void stop(Throwable cause) {
+    stopCause = cause;
+    failPending(cause);
+  }
+
+  public void failPending(Throwable cause) {
     List<CompletableFuture<?>> pending;
     synchronized (this) {
-      stopCause = cause;
       pending = List.copyOf(futures.keySet());
     }
     pending.forEach(future -> finish(future, () -> future.completeExceptionally(cause)));

@@ -27,7 +27,8 @@ public enum ObjectFormat {
   MEMBER('M'),
   CHALLENGE('L'),
   GENERATION('G'),
-  PEER_KEY('K');
+  PEER_KEY('K'),
+  QUARANTINE('Q');
 
   /** The version of new frames. Its messages are supersets of those of format 1. */
   public static final int FORMAT_VERSION = 2;

@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
 public final class ObjectNames {
   public static final String CLUSTER = "cluster";
   public static final String CHALLENGE = "challenge";
+  public static final String QUARANTINE = "quarantine";
   public static final String HEAD_PREFIX = "heads/";
   public static final String PAGE_PREFIX = "pages/";
   public static final String LOG_PREFIX = "logs/";

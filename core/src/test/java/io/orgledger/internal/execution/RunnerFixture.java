@@ -98,7 +98,13 @@ final class RunnerFixture implements Scheduler {
   void deploy(Application.Builder application, ExecutionSettings settings) {
     runner =
         new ApplicationRunner(
-            application.addCommand(scriptCommand).build(), this, metrics, Runnable::run, settings);
+            application.addCommand(scriptCommand).build(),
+            this,
+            Containment.create(
+                this, new InMemoryObjectStore(new TreeMap<>(), this::execute, 1), metrics),
+            metrics,
+            Runnable::run,
+            settings);
     runner.setSubmitter((request, timeoutNanos, callback) -> callback.accept(run(request)));
   }
 

@@ -3,11 +3,13 @@ package io.orgledger.server.json;
 import io.orgledger.api.Handoff;
 import io.orgledger.api.KeyExplanation;
 import io.orgledger.api.MemberInfo;
+import io.orgledger.api.Quarantine;
 import io.orgledger.json.JsonWriter;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 
 /** Members, handoffs and the diagnostics of a key. */
 public final class ClusterJson {
@@ -41,6 +43,25 @@ public final class ClusterJson {
         .putJson("execute_ms", formatMillis(explanation.executeTime()))
         .putJson("commit_ms", formatMillis(explanation.commitTime()));
     putHandoffs(json, explanation.handoffs());
+    putQuarantine(json, explanation.quarantine(), /* withStacks= */ false);
+  }
+
+  /** Puts {@code items}, where an empty key stands for all keys. */
+  public static void putQuarantine(
+      JsonWriter json, List<Quarantine.Item> items, boolean withStacks) {
+    json.beginArray("quarantine");
+    for (Quarantine.Item item : items) {
+      json.beginObject()
+          .putText("key", Objects.requireNonNullElse(item.key(), ""))
+          .putText("operation", item.operation())
+          .putText("time", item.time().toString())
+          .putText("reason", item.reason());
+      if (withStacks) {
+        json.putText("stack", String.join("\n", item.stack()));
+      }
+      json.endObject();
+    }
+    json.endArray();
   }
 
   public static void putHandoffs(JsonWriter json, List<Handoff> handoffs) {

@@ -48,6 +48,7 @@ public final class SimulatedCluster {
   private final ReferenceModel model;
   private final ErasureCheck erasures;
   private final SimulatedApplication application;
+  private final BlockingCommands blockingCommands;
   private final SimulatedProcess readerProcess;
   private final SimulatedReader reader;
   private final List<SimulatedReplica> replicas = new ArrayList<>();
@@ -72,6 +73,7 @@ public final class SimulatedCluster {
     erasures = new ErasureCheck(world.getStore().getObjects(), audit, model);
     world.getStore().addObserver(erasures);
     application = new SimulatedApplication(model);
+    blockingCommands = new BlockingCommands(world);
     readerProcess = world.startProcess(READER_ADDRESS);
     reader =
         new SimulatedReader(
@@ -96,6 +98,10 @@ public final class SimulatedCluster {
 
   public ErasureCheck getErasures() {
     return erasures;
+  }
+
+  public BlockingCommands getBlockingCommands() {
+    return blockingCommands;
   }
 
   public SimulatedProcess getReaderProcess() {
@@ -133,10 +139,12 @@ public final class SimulatedCluster {
             name,
             process,
             settings,
-            Application.newBuilder()
-                .addAll(application.createDefinitions(this::deliverMessage))
-                .addAll(otherDefinitions)
-                .build());
+            containment ->
+                Application.newBuilder()
+                    .addAll(blockingCommands.createDefinitions(process, containment))
+                    .addAll(application.createDefinitions(this::deliverMessage))
+                    .addAll(otherDefinitions)
+                    .build());
     replicas.add(replica);
     return replica;
   }

@@ -3,6 +3,7 @@ package io.orgledger.testkit.simulation.cluster;
 import io.orgledger.api.Application;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.execution.ApplicationRunner;
+import io.orgledger.internal.execution.Containment;
 import io.orgledger.internal.execution.ExecutionSettings;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.execution.OperationRunner;
@@ -39,7 +40,12 @@ final class SimulatedReader {
     loader = new StoredKeyLoader(store, states);
     runner =
         new ApplicationRunner(
-            application, process, metrics, process::execute, ExecutionSettings.DEFAULT);
+            application,
+            process,
+            Containment.create(process, process.getStore(), metrics),
+            metrics,
+            process::execute,
+            ExecutionSettings.DEFAULT);
   }
 
   void read(Request query, Call call) {

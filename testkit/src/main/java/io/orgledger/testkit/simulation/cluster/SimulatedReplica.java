@@ -6,6 +6,7 @@ import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.embedded.EngineFactory;
 import io.orgledger.internal.engine.Engine;
 import io.orgledger.internal.engine.LogEngine;
+import io.orgledger.internal.execution.Containment;
 import io.orgledger.internal.execution.ExecutionSettings;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.runtime.ClientAccess;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** One process that runs the production engine, membership, state and application runner. */
 public final class SimulatedReplica {
@@ -44,6 +46,15 @@ public final class SimulatedReplica {
       SimulatedProcess process,
       ClusterSettings settings,
       Application application) {
+    this(world, name, process, settings, containment -> application);
+  }
+
+  SimulatedReplica(
+      SimulatedWorld world,
+      String name,
+      SimulatedProcess process,
+      ClusterSettings settings,
+      Function<Containment, Application> applicationFactory) {
     this.world = world;
     this.name = name;
     this.process = process;
@@ -55,11 +66,13 @@ public final class SimulatedReplica {
     engine =
         factory.createEngine(
             membership,
-            application,
+            applicationFactory.apply(factory.getContainment()),
             process::execute,
             ExecutionSettings.DEFAULT,
             settings.engine(),
             new MemoryBudget(settings.engine().memoryBytes()));
+    process.execute(
+        () -> factory.getContainment().quarantine().start(/* processId= */ 1, () -> {}));
     process.execute(() -> engine.start(new Listener()));
   }
 

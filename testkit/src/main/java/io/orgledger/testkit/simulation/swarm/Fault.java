@@ -11,6 +11,8 @@ enum Fault {
   SLOWDOWN,
   /** The replica that next puts a head or a root dies or pauses before it sees the response. */
   STOP_AT_PUT,
+  /** A client command or a timer blocks the protocol thread of each holder that runs it. */
+  BLOCKING_COMMAND,
   DRAIN,
   JOIN,
   /** A second process starts with the name of one that still runs. */

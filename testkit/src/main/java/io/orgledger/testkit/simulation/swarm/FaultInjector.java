@@ -36,13 +36,16 @@ final class FaultInjector {
   private final SimulatedNetwork network;
   private final Sampler sampler;
   private final ProcessFaults processes;
+  private final BlockingFaults blocking;
   private final List<Fault> faults;
   private final Duration meanGap;
   private final List<Runnable> pendingUndos = new ArrayList<>();
   private @Nullable String stopAtPutPrefix;
   private boolean stopped;
 
-  FaultInjector(SimulatedCluster cluster, Sampler sampler, ProcessFaults processes) {
+  FaultInjector(
+      SimulatedCluster cluster, Sampler sampler, ProcessFaults processes, BlockingFaults blocking) {
+    this.blocking = blocking;
     this.cluster = cluster;
     this.sampler = sampler;
     this.processes = processes;
@@ -105,6 +108,7 @@ final class FaultInjector {
       case PAUSE -> pauseProcess(target.getProcess());
       case SLOWDOWN -> slowProcess(target.getProcess());
       case STOP_AT_PUT -> stopAtPutPrefix = sampler.sampleElement(OBJECT_PREFIXES);
+      case BLOCKING_COMMAND -> blocking.injectFault(target);
       case DRAIN -> processes.drainReplica(target);
       case JOIN -> processes.startNewReplica();
       case DUPLICATE_NAME -> processes.startDuplicate(target);

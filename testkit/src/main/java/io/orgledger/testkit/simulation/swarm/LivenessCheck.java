@@ -60,7 +60,7 @@ final class LivenessCheck {
     audit = cluster.getAudit();
   }
 
-  void run(ProcessFaults processes) {
+  void run(ProcessFaults processes, BlockingFaults blocking) {
     waitUntilResolved(() -> findReplica(SimulatedReplica::isDraining, "draining"), EXIT_TIMEOUT);
     // An idle process without peers learns of its successor only from its next listing.
     waitUntilResolved(this::findDuplicateName, CLEANUP_TIMEOUT);
@@ -73,6 +73,7 @@ final class LivenessCheck {
     if (cluster.getLiveReplicas().isEmpty()) {
       processes.startNewReplica();
     }
+    blocking.waitUntilContained();
     long lastFaultNanos = world.getNanos();
     world.runFor(STABLE_PERIOD);
     cluster.getLiveReplicas().forEach(SimulatedReplica::checkCallsAnswered);

@@ -72,7 +72,8 @@ public final class Simulation {
   private static Map<Property, Long> runPhases(
       SimulatedCluster cluster, Sampler sampler, Workload workload) {
     ProcessFaults processes = new ProcessFaults(cluster, sampler);
-    FaultInjector faults = new FaultInjector(cluster, sampler, processes);
+    BlockingFaults blocking = new BlockingFaults(cluster, sampler);
+    FaultInjector faults = new FaultInjector(cluster, sampler, processes, blocking);
     LedgerRun ledger =
         runsLedger(cluster.getWorld().getSeed())
             ? LedgerRun.start(cluster, sampler, faults.hasLargeClockJumps())
@@ -90,7 +91,8 @@ public final class Simulation {
       ledger.stop();
     }
     cluster.setDeliveryFailureProbability(0);
-    new LivenessCheck(cluster, sampler, workload.getKeys()).run(processes);
+    new LivenessCheck(cluster, sampler, workload.getKeys()).run(processes, blocking);
+    blocking.checkOtherWrites();
     return ledger == null ? Map.of() : ledger.finish();
   }
 }

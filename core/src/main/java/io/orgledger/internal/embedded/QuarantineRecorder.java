@@ -1,0 +1,131 @@
+package io.orgledger.internal.embedded;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.api.StoreAccessSettings;
+import io.orgledger.internal.base.Text;
+import io.orgledger.internal.direct.DirectQuarantine;
+import io.orgledger.internal.direct.StoreWorkers;
+import io.orgledger.internal.proto.QuarantineEntry;
+import io.orgledger.internal.quarantine.QuarantineTable;
+import io.orgledger.internal.quarantine.Run;
+import io.orgledger.internal.runtime.Callbacks;
+import io.orgledger.internal.runtime.EventLoop;
+import io.orgledger.internal.store.ObjectStore;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Logs and stores this replica's quarantine entries, in order. Each change gets its own threads and
+ * connections, since on one core the protocol thread does the replica's I/O too. Thread-safe.
+ */
+final class QuarantineRecorder {
+  private static final Logger LOG = LoggerFactory.getLogger(QuarantineRecorder.class);
+  private static final int MAX_STORED_FRAME_COUNT = 16;
+  private static final long FINAL_WAIT_SECONDS = 2;
+
+  private final String replicaName;
+  private final Executor protocolExecutor;
+  private final QuarantineTable table;
+  private final Function<EventLoop, ObjectStore> storeOpener;
+  private final Executor executor = Callbacks.createPool();
+  private final long processId = new SecureRandom().nextLong() | 1;
+  private volatile CompletableFuture<Void> lastChange = CompletableFuture.completedFuture(null);
+
+  QuarantineRecorder(
+      String replicaName,
+      Executor protocolExecutor,
+      QuarantineTable table,
+      Function<EventLoop, ObjectStore> storeOpener) {
+    this.replicaName = replicaName;
+    this.protocolExecutor = protocolExecutor;
+    this.table = table;
+    this.storeOpener = storeOpener;
+  }
+
+  /** Starts the polls of the table. Protocol thread only. */
+  void loadTable(Runnable onLoaded) {
+    table.start(processId, onLoaded);
+  }
+
+  /** Starts to store an entry whose reason is that {@code run} had {@code effect}. */
+  QuarantineEntry addEntry(Run run, String effect, Throwable stack) {
+    QuarantineEntry entry = newEntry(run, effect, stack).build();
+    submitChange(quarantine -> quarantine.addEntry(entry));
+    executor.execute(
+        () ->
+            LOG.error(
+                "quarantining {} on key \"{}\" until 'orgledger quarantine release': {}",
+                run.operation(),
+                Text.escapeForLog(run.key()),
+                entry.getReason(),
+                stack));
+    return entry;
+  }
+
+  /** Starts to store an entry that applies only to other processes. */
+  QuarantineEntry addProvisionalEntry(Run run, String effect, Throwable stack) {
+    QuarantineEntry entry = newEntry(run, effect, stack).setProvisionalProcessId(processId).build();
+    submitChange(quarantine -> quarantine.addEntry(entry));
+    executor.execute(
+        () ->
+            LOG.warn(
+                "{} on key \"{}\" allocates much of the heap, and is quarantined if this process"
+                    + " exits during the run",
+                run.operation(),
+                Text.escapeForLog(run.key())));
+    return entry;
+  }
+
+  void removeEntry(QuarantineEntry entry) {
+    submitChange(quarantine -> quarantine.removeEntries(entry::equals));
+  }
+
+  /** Applies a result of {@link #addEntry} here before a poll has read it. Protocol thread only. */
+  void applyLocally(QuarantineEntry entry) {
+    table.addLocalEntry(entry);
+    var unused = lastChange.thenRunAsync(() -> table.markStored(entry), protocolExecutor);
+  }
+
+  /** Blocks for a limited time, until the changes so far have ended. */
+  void waitUntilStored() {
+    lastChange.copy().completeOnTimeout(null, FINAL_WAIT_SECONDS, SECONDS).join();
+  }
+
+  private QuarantineEntry.Builder newEntry(Run run, String effect, Throwable stack) {
+    return QuarantineEntry.newBuilder()
+        .setKey(run.key())
+        .setOperation(run.operation())
+        .setReason("it " + effect + " on " + replicaName)
+        .setTimeMillis(System.currentTimeMillis())
+        .addAllStack(
+            Arrays.stream(stack.getStackTrace())
+                .limit(MAX_STORED_FRAME_COUNT)
+                .map(StackTraceElement::toString)
+                .toList());
+  }
+
+  private synchronized void submitChange(Function<DirectQuarantine, CompletableFuture<?>> change) {
+    lastChange =
+        lastChange
+            .thenRunAsync(() -> applyChange(change), executor)
+            .exceptionally(
+                error -> {
+                  LOG.error("cannot store a change of the quarantine", error);
+                  return null;
+                });
+  }
+
+  private void applyChange(Function<DirectQuarantine, CompletableFuture<?>> change) {
+    StoreWorkers workers =
+        StoreWorkers.open(StoreAccessSettings.DEFAULT, (loop, index) -> storeOpener.apply(loop));
+    try (var quarantine = new DirectQuarantine(workers)) {
+      change.apply(quarantine).join();
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package io.orgledger.internal.embedded;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.orgledger.internal.base.Text;
+import io.orgledger.internal.proto.QuarantineEntry;
+import io.orgledger.internal.quarantine.Run;
+import io.orgledger.internal.quarantine.RunAccountant;
+import io.orgledger.internal.quarantine.RunGuard;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which runs are quarantined: one that exceeds the command timeout, throws what stops the
+ * replica, exits the JVM, or exhausts the heap.
+ *
+ * <p>A JVM may exit at its first {@link OutOfMemoryError}. A run that allocates much therefore gets
+ * a provisional entry ahead of that, which is removed if the run ends without the error.
+ */
+final class RunSupervisor {
+  private static final long SUSPECT_ALLOCATION_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+  private final RunGuard guard;
+  private final QuarantineRecorder recorder;
+  private final long timeoutNanos;
+  private final RunAccountant accountant = new RunAccountant(() -> getProbe().readUsage());
+  private final Thread exitHook = new Thread(this::recordExit, "orgledger-exit");
+  private @Nullable ThreadProbe probe;
+
+  // Guarded by this.
+  private @Nullable Suspect suspect;
+
+  private record Suspect(Run run, QuarantineEntry provisionalEntry) {}
+
+  RunSupervisor(RunGuard guard, QuarantineRecorder recorder, long timeoutNanos) {
+    this.guard = guard;
+    this.recorder = recorder;
+    this.timeoutNanos = timeoutNanos;
+  }
+
+  void start(ThreadProbe protocolThread) {
+    probe = protocolThread;
+    guard.setFailureListener(this::recordFailure);
+    changeExitHook(() -> Runtime.getRuntime().addShutdownHook(exitHook));
+  }
+
+  void stop() {
+    changeExitHook(() -> Runtime.getRuntime().removeShutdownHook(exitHook));
+  }
+
+  String describeCurrentRun() {
+    Run run = guard.findCurrentRun();
+    return run == null
+        ? "outside any command"
+        : "in " + run.operation() + " on key \"" + Text.escapeForLog(run.key()) + "\"";
+  }
+
+  /** Called on the watchdog's thread. */
+  synchronized void takeSample(boolean isNewEvent) {
+    if (isNewEvent) {
+      accountant.startEvent();
+    }
+    Run run = guard.findCurrentRun();
+    accountant.recordSample(run);
+    if (suspect != null && !suspect.run().equals(run)) {
+      recorder.removeEntry(suspect.provisionalEntry());
+      suspect = null;
+    }
+    if (run == null) {
+      return;
+    }
+    if (accountant.getBlockedNanos() >= timeoutNanos) {
+      abortRun(run);
+    } else if (suspect == null && accountant.getAllocatedBytes() >= SUSPECT_ALLOCATION_BYTES) {
+      suspect =
+          new Suspect(
+              run, recorder.addProvisionalEntry(run, "filled the heap", getProbe().captureStack()));
+    }
+  }
+
+  private void abortRun(Run run) {
+    String effect = "blocked the protocol thread for " + NANOSECONDS.toMillis(timeoutNanos) + " ms";
+    QuarantineEntry[] entry = new QuarantineEntry[1];
+    guard.abortRun(
+        run,
+        () -> {
+          entry[0] = recorder.addEntry(run, effect, getProbe().captureStack());
+          getProbe().thread().interrupt();
+        },
+        () -> {
+          // The interrupt must not reach the channels of the protocol thread.
+          boolean unused = Thread.interrupted();
+          recorder.applyLocally(entry[0]);
+        });
+  }
+
+  /** Called on the protocol thread. */
+  private synchronized void recordFailure(Run run, Throwable error) {
+    if (!(error instanceof OutOfMemoryError)) {
+      recorder.addEntry(run, "stopped the replica", error);
+      // The peers take the key over as soon as this replica closes its port.
+      recorder.waitUntilStored();
+    } else if (suspect != null && suspect.run().equals(run)) {
+      recorder.applyLocally(recorder.addEntry(run, "filled the heap", error));
+    }
+  }
+
+  private void recordExit() {
+    Run run = guard.findCurrentRun();
+    Throwable stack = getProbe().captureStack();
+    if (run != null && Arrays.stream(stack.getStackTrace()).anyMatch(RunSupervisor::isExitCall)) {
+      recorder.addEntry(run, "exited the JVM", stack);
+    }
+    recorder.waitUntilStored();
+  }
+
+  private ThreadProbe getProbe() {
+    return requireNonNull(probe);
+  }
+
+  private static boolean isExitCall(StackTraceElement frame) {
+    return frame.getClassName().equals(Runtime.class.getName())
+        && frame.getMethodName().equals("exit");
+  }
+
+  private static void changeExitHook(Runnable change) {
+    try {
+      change.run();
+    } catch (IllegalStateException shutdownInProgress) {
+      // The hooks have started.
+    }
+  }
+}

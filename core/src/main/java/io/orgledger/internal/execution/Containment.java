@@ -1,0 +1,62 @@
+package io.orgledger.internal.execution;
+
+import io.orgledger.api.ErrorCodes;
+import io.orgledger.api.QueryResult;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.proto.QuarantineEntry;
+import io.orgledger.internal.quarantine.QuarantineTable;
+import io.orgledger.internal.quarantine.RunGuard;
+import io.orgledger.internal.store.ObjectStore;
+import java.util.function.Supplier;
+
+/**
+ * What every run of application code passes through.
+ *
+ * @param quarantine decides whether it may start
+ * @param guard shows it to the watchdog
+ */
+public record Containment(QuarantineTable quarantine, RunGuard guard) {
+  public static Containment create(Scheduler scheduler, ObjectStore store, Metrics metrics) {
+    return new Containment(new QuarantineTable(scheduler, store, metrics), new RunGuard());
+  }
+
+  /** Returns the operation that stands for the completions of the outbox {@code outboxName}. */
+  static String getOutboxOperation(String outboxName) {
+    return "outbox:" + outboxName;
+  }
+
+  /** Runs a query of a replica's store reader, which shares the protocol thread. */
+  public <R> QueryResult<R> runStoreQuery(
+      String key, String operation, Supplier<QueryResult<R>> query) {
+    try {
+      checkNotQuarantined(key, operation);
+      guard.startRun(key, operation);
+      QueryResult<R> result;
+      try {
+        result = query.get();
+      } finally {
+        guard.endRun();
+      }
+      if (guard.consumeAbort(/* elapsedNanos= */ Long.MAX_VALUE) != null) {
+        checkNotQuarantined(key, operation);
+      }
+      return result;
+    } catch (QuarantinedException e) {
+      return new QueryResult<>(
+          QueryResult.Status.UNAVAILABLE,
+          0,
+          0,
+          null,
+          ErrorCodes.QUARANTINED,
+          String.valueOf(e.getMessage()));
+    }
+  }
+
+  void checkNotQuarantined(String key, String operation) {
+    QuarantineEntry entry = quarantine.findEntry(key, operation);
+    if (entry != null) {
+      throw new QuarantinedException(entry);
+    }
+  }
+}

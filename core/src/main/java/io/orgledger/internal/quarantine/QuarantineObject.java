@@ -1,0 +1,125 @@
+package io.orgledger.internal.quarantine;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.proto.QuarantineEntry;
+import io.orgledger.internal.proto.QuarantineRecord;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.store.StoreClient.Superseded;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and changes the one object that has all entries. Confined to its scheduler's thread. */
+public final class QuarantineObject {
+  /** Every replica reads the whole object after each change. */
+  public static final int MAX_ENTRY_COUNT = 1000;
+
+  /** A late entry can cost a further holder. */
+  private static final long HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(150);
+
+  private final Scheduler scheduler;
+  private final StoreClient store;
+
+  /** Receives the outcome of a read or a change. */
+  public interface Callback {
+    /** Passes the entries as they were before the change. */
+    void onCompleted(List<QuarantineEntry> previousEntries);
+
+    /** The object is corrupt or full, and unchanged. */
+    void onFailed(Exception cause);
+  }
+
+  public QuarantineObject(Scheduler scheduler, StoreClient store) {
+    this.scheduler = scheduler;
+    this.store = store;
+  }
+
+  public static boolean matches(QuarantineEntry entry, String key, String operation) {
+    return entry.getKey().equals(key) && entry.getOperation().equals(operation);
+  }
+
+  public void readEntries(Callback callback) {
+    updateEntries(entries -> {}, callback);
+  }
+
+  /** Adds {@code entry}, unless its key and operation have one that is not provisional. */
+  public void addEntry(QuarantineEntry entry, Callback callback) {
+    Predicate<QuarantineEntry> isSame =
+        other -> matches(other, entry.getKey(), entry.getOperation());
+    updateEntries(
+        entries -> {
+          entries.removeIf(isSame.and(other -> other.getProvisionalProcessId() != 0));
+          if (entries.stream().noneMatch(isSame)) {
+            entries.add(entry);
+          }
+        },
+        callback);
+  }
+
+  public void removeEntries(Predicate<QuarantineEntry> filter, Callback callback) {
+    updateEntries(entries -> entries.removeIf(filter), callback);
+  }
+
+  static List<QuarantineEntry> decodeEntries(@Nullable Found object) throws CorruptObjectException {
+    return object == null
+        ? List.of()
+        : ObjectFormat.QUARANTINE
+            .decode(ObjectNames.QUARANTINE, object.body(), QuarantineRecord.parser())
+            .getEntriesList();
+  }
+
+  private void updateEntries(Consumer<List<QuarantineEntry>> change, Callback callback) {
+    store.get(
+        GetRequest.of(ObjectNames.QUARANTINE),
+        result -> applyChange(result instanceof Found found ? found : null, change, callback));
+  }
+
+  private void applyChange(
+      @Nullable Found object, Consumer<List<QuarantineEntry>> change, Callback callback) {
+    List<QuarantineEntry> previous;
+    try {
+      previous = decodeEntries(object);
+    } catch (CorruptObjectException e) {
+      callback.onFailed(e);
+      return;
+    }
+    List<QuarantineEntry> next = new ArrayList<>(previous);
+    change.accept(next);
+    if (next.equals(previous)) {
+      callback.onCompleted(previous);
+      return;
+    }
+    if (next.size() > MAX_ENTRY_COUNT) {
+      callback.onFailed(
+          new IllegalStateException(
+              "the quarantine has its maximum of " + MAX_ENTRY_COUNT + " entries"));
+      return;
+    }
+    QuarantineRecord record =
+        QuarantineRecord.newBuilder()
+            .addAllEntries(next)
+            .setNonce(scheduler.getRandom().nextLong())
+            .build();
+    store.compareAndSwap(
+        ObjectNames.QUARANTINE,
+        ObjectFormat.QUARANTINE.encode(record),
+        object == null ? null : object.etag(),
+        HEDGE_DELAY_NANOS,
+        result -> {
+          if (result instanceof Superseded superseded) {
+            applyChange(superseded.current(), change, callback);
+          } else {
+            callback.onCompleted(previous);
+          }
+        });
+  }
+}

@@ -1,0 +1,172 @@
+package io.orgledger.internal.quarantine;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.proto.QuarantineEntry;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.internal.store.ObjectStore.Failed;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.ObjectStore.GetResult;
+import io.orgledger.internal.store.ObjectStore.NotModified;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica's copy of the quarantine, confined to the protocol thread.
+ *
+ * <p>No takeover waits for a read. An operation that blocks its second holder too gets that holder
+ * sealed after more than a second, and by then the polls that follow the first seal have read the
+ * first holder's entry.
+ */
+public final class QuarantineTable {
+  /** The key of an entry that applies to every key. No real key is empty. */
+  public static final String ALL_KEYS = "";
+
+  private static final Logger LOG = LoggerFactory.getLogger(QuarantineTable.class);
+  private static final long POLL_INTERVAL_NANOS = SECONDS.toNanos(5);
+  private static final long FAST_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+  private static final int FAST_POLL_COUNT = 8;
+
+  private final Scheduler scheduler;
+  private final ObjectStore store;
+
+  /** This replica's own entries, each with the number of the first poll that can show it. */
+  private final Map<QuarantineEntry, Long> localEntries = new LinkedHashMap<>();
+
+  private final Map<String, Map<String, QuarantineEntry>> entriesByOperation =
+      new LinkedHashMap<>();
+  private List<QuarantineEntry> storedEntries = List.of();
+  private @Nullable String etag;
+  private @Nullable Runnable loadCallback;
+  private Scheduler.@Nullable Cancellable pollTimer;
+  private long processId;
+  private long startedPollNumber;
+  private long appliedPollNumber;
+  private int remainingFastPollCount;
+
+  public QuarantineTable(Scheduler scheduler, ObjectStore store, Metrics metrics) {
+    this.scheduler = scheduler;
+    this.store = store;
+    metrics.setGauge(
+        "quarantined_operations",
+        () -> entriesByOperation.values().stream().mapToLong(Map::size).sum());
+  }
+
+  /**
+   * Polls until the scheduler stops, and runs {@code onLoaded} after the first read.
+   *
+   * @param processId the provisional entries of this process do not apply to it
+   */
+  public void start(long processId, Runnable onLoaded) {
+    this.processId = processId;
+    loadCallback = onLoaded;
+    pollObject();
+  }
+
+  /** Polls now and then more often for a while, since an operation may have caused a failure. */
+  public void onMemberFailed() {
+    if (pollTimer != null) {
+      boolean isPollingFast = remainingFastPollCount > 0;
+      remainingFastPollCount = FAST_POLL_COUNT;
+      // A mass failure reports hundreds of members.
+      if (!isPollingFast || appliedPollNumber == startedPollNumber) {
+        pollTimer.cancel();
+        pollObject();
+      }
+    }
+  }
+
+  public @Nullable QuarantineEntry findEntry(String key, String operation) {
+    Map<String, QuarantineEntry> entriesByKey =
+        entriesByOperation.isEmpty() ? null : entriesByOperation.get(operation);
+    if (entriesByKey == null) {
+      return null;
+    }
+    QuarantineEntry entry = entriesByKey.get(key);
+    return entry != null ? entry : entriesByKey.get(ALL_KEYS);
+  }
+
+  public List<QuarantineEntry> listEntries(String key) {
+    List<QuarantineEntry> entries = new ArrayList<>();
+    for (String operation : entriesByOperation.keySet()) {
+      QuarantineEntry entry = findEntry(key, operation);
+      if (entry != null) {
+        entries.add(entry);
+      }
+    }
+    return entries;
+  }
+
+  /** Applies {@code entry} on this replica at once, and until {@link #markStored}. */
+  public void addLocalEntry(QuarantineEntry entry) {
+    localEntries.put(entry, Long.MAX_VALUE);
+    indexEntries();
+  }
+
+  /** Lets the later polls decide whether the local {@code entry} still applies. */
+  public void markStored(QuarantineEntry entry) {
+    localEntries.replace(entry, startedPollNumber + 1);
+  }
+
+  /** Does not wait for earlier polls, one of which may be a straggler. */
+  private void pollObject() {
+    long pollNumber = ++startedPollNumber;
+    remainingFastPollCount = Math.max(0, remainingFastPollCount - 1);
+    boolean isFast = remainingFastPollCount > 0 || loadCallback != null;
+    pollTimer =
+        scheduler.schedule(
+            isFast ? FAST_POLL_INTERVAL_NANOS : POLL_INTERVAL_NANOS, this::pollObject);
+    store.get(
+        new GetRequest(ObjectNames.QUARANTINE, 0, 0, etag),
+        result -> applyPoll(pollNumber, result));
+  }
+
+  private void applyPoll(long pollNumber, GetResult result) {
+    if (result instanceof Failed || pollNumber < appliedPollNumber) {
+      return;
+    }
+    appliedPollNumber = pollNumber;
+    if (!(result instanceof NotModified)) {
+      Found object = result instanceof Found found ? found : null;
+      etag = object == null ? null : object.etag();
+      try {
+        storedEntries = QuarantineObject.decodeEntries(object);
+      } catch (CorruptObjectException e) {
+        LOG.error("keeping the last {} entries: {}", storedEntries.size(), e.getMessage());
+      }
+    }
+    localEntries.values().removeIf(firstPollNumber -> firstPollNumber <= pollNumber);
+    indexEntries();
+    Runnable callback = loadCallback;
+    loadCallback = null;
+    if (callback != null) {
+      callback.run();
+    }
+  }
+
+  private void indexEntries() {
+    entriesByOperation.clear();
+    storedEntries.forEach(this::indexEntry);
+    localEntries.keySet().forEach(this::indexEntry);
+  }
+
+  private void indexEntry(QuarantineEntry entry) {
+    if (entry.getProvisionalProcessId() == 0 || entry.getProvisionalProcessId() != processId) {
+      entriesByOperation
+          .computeIfAbsent(entry.getOperation(), unused -> new HashMap<>())
+          .put(entry.getKey(), entry);
+    }
+  }
+}

@@ -1,0 +1,47 @@
+# Containing a command that blocks or crashes its holders
+
+## Problem
+
+One timer whose command never returned stopped five replicas in turn. Each was sealed after 1.3 s, and its successor fired the same timer.
+No log named the key, `isReady()` stayed true, and local requests never timed out, because their timers ran on the blocked thread.
+
+## Where the record lives
+
+| Option | Verdict |
+| --- | --- |
+| The key's pause flag | It is an entry of the state, so only a working holder can write it. It also stops every timer and no request |
+| A field of the head | A takeover reads it for free. But it needs a second writer of heads, against safety rules 3 and 6, and a queried key may have no head |
+| An object for each key | One more GET for every takeover, and a live holder never sees an operator's change |
+| One object for the cluster, which replicas poll | Chosen: a conditional GET every 5 s, and 8 in the 2 s after a member fails |
+
+No takeover waits for the poll. The first holder stores its entry after 1 to 1.5 s, about when it is sealed. If that race is lost, the second holder
+blocks too, and needs another 1.3 s to be sealed. Without the polls after a failure, `QuarantineTest` lost three holders of five.
+
+## Telling a culprit from a victim
+
+Elapsed time would blame whichever command a pause or a collection interrupts. The watchdog samples every 25 ms, and charges a run its thread's CPU time,
+or 25 ms if it finds the thread waiting. A pause of any length is one sample.
+
+Fifty requests of 200 ms stall a replica as one of 10 s does, so the time is summed for each key and operation within one event of the loop.
+Only runs that two samples find are charged. Otherwise 2,048 cheap writes to a busy key, in a cold JVM, could reach the limit.
+
+The run is then interrupted, which frees a holder that sleeps or waits. Its outcome is discarded, since code that catches the interrupt may return a
+partial result, or a rejection that would be saved for good.
+
+## Crashes
+
+An invariant violation and `System.exit` leave time to store the entry. `-XX:+ExitOnOutOfMemoryError` leaves none, so a run that has allocated an eighth of the heap
+gets a provisional entry, which its process ignores and removes if it survives.
+
+A run that ends the process at once is not contained. Its name would have to leave the process before each run:
+
+| Option, none built | Cost |
+| --- | --- |
+| A put before the first runs on a key from a sealed log | A serial store round trip in every crash takeover |
+| The same only after two short rounds | Three holders, and every key that was in its trial at the crash shares the blame |
+| A message to a peer before and after each such run | Two packets a write during recovery, and `kill -9` during a run blames that run |
+
+## Wrong guess
+
+Guarding the holder's runs seemed enough. `queryWithoutTakeover` falls back to the caller's store reader, which runs the query on the caller's
+protocol thread, so a quarantined query blocked that replica instead. A replica's store reader now passes through the same guard.
