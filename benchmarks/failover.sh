@@ -17,6 +17,8 @@ fleet=(--replicas "${REPLICAS:-16}" --keys "${KEYS:-80000}" --rate "${RATE:-6000
   --replica-java-option=-XX:ActiveProcessorCount=2)
 fault=("${fleet[@]}" --fault-after 5s)
 deploy=("${fault[@]}" --duration "${DURATION:-130s}")
+month_end=("${fleet[@]}" --meters 20 --job-window 0 --jobs-after 5s --fault-after 12s
+  --duration "${DURATION:-75s}")
 
 case ${1:-} in
   steady) flags=("${fleet[@]}" --duration "${DURATION:-30s}") ;;
@@ -31,6 +33,8 @@ case ${1:-} in
   jobs) flags=("${fault[@]}" --job-window 40s --duration "${DURATION:-50s}") ;;
   jobs-kill) flags=("${fault[@]}" --job-window 10s --scenario kill --duration "${DURATION:-25s}") ;;
   jobs-at-once) flags=("${fault[@]}" --job-window 0 --duration "${DURATION:-25s}") ;;
+  month-end) flags=("${month_end[@]}") ;;
+  month-end-kill) flags=("${month_end[@]}" --scenario kill) ;;
   cold-key)
     flags=(--keys 400 --key-sizes extremes --cold --distribution sweep --rate 12 --reads 0
       --duplicates 0 --warm-up 5s --duration "${DURATION:-25s}")
@@ -38,7 +42,7 @@ case ${1:-} in
   *)
     echo "CASE must be steady, rolling-restart, rolling-replace, delayed-views, kill, kill-third," \
       "pause, power-loss, partition, partition-peers, partition-store, partition-split, jobs," \
-      "jobs-kill, jobs-at-once or cold-key, got '${1:-}'" >&2
+      "jobs-kill, jobs-at-once, month-end, month-end-kill or cold-key, got '${1:-}'" >&2
     exit 2
     ;;
 esac

@@ -84,8 +84,15 @@ final class BenchCommand implements Callable<Integer> {
       converter = Flags.SecondsConverter.class,
       paramLabel = "TIME",
       description =
-          "Give every key an invoice job, due evenly over TIME from --fault-after; 0 for all at once.")
+          "Give every key an invoice job, due evenly over TIME from --jobs-after; 0 for all at once." + " It bills the usage of --meters.")
   @Nullable Duration jobWindow;
+
+  @Option(
+      names = "--jobs-after",
+      converter = Flags.SecondsConverter.class,
+      paramLabel = "TIME",
+      description = "The first due time, in the measured period. Default: --fault-after.")
+  @Nullable Duration jobDelay;
 
   @Option(names = "--no-preload", description = "Use the keys as they are, existing or not.")
   boolean skipsPreload;
@@ -124,20 +131,23 @@ final class BenchCommand implements Callable<Integer> {
       }
       preloadKeys(deployment);
       long[] initialTotals = readInitialTotals(deployment);
-      if (setsLatency) {
-        deployment.setLatencyModel(latencyModel);
-      }
       JobLoad jobs =
           jobWindow == null
               ? null
               : new JobLoad(
                   deployment,
                   keys.getKeySpace(),
-                  workload.faultDelay,
+                  requireNonNullElse(jobDelay, workload.faultDelay),
                   jobWindow,
                   this::printProgress);
+      if (jobs != null && history.meterCount > 0) {
+        jobs.enableUsage(history.meterCount);
+      }
+      if (setsLatency) {
+        deployment.setLatencyModel(latencyModel);
+      }
       attachReplicas(deployment, requireNonNullElse(proxies, Routing.DIRECT));
-      RunResult run = runLoad(loadRun, deployment, jobs == null ? LoadRun.WarmUpTask.NONE : jobs);
+      RunResult run = runLoad(loadRun, deployment, jobs);
       deployment.killReplicas();
       run.expectedTotals().get(0).addInitialTotals(initialTotals);
       if (workload.scenario.isDeploy() && deployment.getLocalStore() != null) {
@@ -261,7 +271,7 @@ final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private RunResult runLoad(LoadRun loadRun, Deployment deployment, LoadRun.WarmUpTask warmUpTask)
+  private RunResult runLoad(LoadRun loadRun, Deployment deployment, @Nullable JobLoad jobs)
       throws IOException, InterruptedException {
     if (generator.cpuList != null) {
       CpuAffinity.pinCurrentProcess(generator.cpuList);
@@ -276,8 +286,8 @@ final class BenchCommand implements Callable<Integer> {
       settings = settings.withMeters(KeyHistory.METER_PREFIX, history.meterCount);
     }
     Transport.Factory transports = generator.createTransports(deployment);
-    try (var load = new LoadGenerator(settings, transports, AttemptListener.NONE)) {
-      return loadRun.execute(deployment, load, warmUpTask, this::printProgress);
+    try (var load = new LoadGenerator(settings, transports, jobs == null ? AttemptListener.NONE : jobs)) {
+      return loadRun.execute(deployment, load, jobs == null ? LoadRun.WarmUpTask.NONE : jobs, this::printProgress);
     }
   }
 

@@ -8,7 +8,7 @@ import picocli.CommandLine.Spec;
 /** The flags for what earlier traffic has left on a benchmark's keys, for use as a mixin. */
 final class BenchHistoryOptions {
   private static final int MAX_REQUEST_ID_COUNT = 1_000_000;
-  private static final int MAX_METER_COUNT = 400;
+  static final int MAX_METER_COUNT = 400;
   private static final int MAX_UNBILLED_DAYS = 35;
 
   @Option(

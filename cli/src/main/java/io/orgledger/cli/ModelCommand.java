@@ -36,6 +36,9 @@ final class ModelCommand implements Callable<Integer> {
   @Option(names = "--keys", description = "The number of keys.")
   int keyCount = 5000;
 
+  @Option(names = "--meters", description = "Meters with 30 days of unbilled usage on each key.")
+  int meterCount = 0;
+
   @Option(names = "--rate", description = "Writes per second of the whole fleet.")
   double writesPerSecond = 375;
 
@@ -70,6 +73,7 @@ final class ModelCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
+    Flags.checkRange(spec, "--meters", 0, BenchHistoryOptions.MAX_METER_COUNT);
     if (replicaCount < (kill ? 2 : 1)
         || keyCount < 1
         || writesPerSecond <= 0
@@ -77,7 +81,7 @@ final class ModelCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--replicas, --keys, --rate and --seconds must be positive, and --kill needs 2 replicas");
     }
-    new CapacityModel(seed, replicaCount, keyCount, writesPerSecond, createSettings())
+    new CapacityModel(seed, replicaCount, keyCount, meterCount, writesPerSecond, createSettings())
         .run(Duration.ofSeconds(warmUpSeconds), Duration.ofSeconds(measuredSeconds), kill)
         .forEach(
             (name, value) ->

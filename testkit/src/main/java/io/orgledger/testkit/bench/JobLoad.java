@@ -1,5 +1,18 @@
 package io.orgledger.testkit.bench;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.concurrent.ConcurrentHashMap;
+import io.orgledger.api.Empty;
+import io.orgledger.ledger.usage.Usage;
+import io.orgledger.ledger.proto.UnitPrice;
+import io.orgledger.testkit.load.Answer;
+import io.orgledger.testkit.load.AttemptListener;
+import io.orgledger.testkit.load.Event;
+import io.orgledger.testkit.load.Operation;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.orgledger.api.QueryResult;
@@ -25,9 +38,10 @@ import org.HdrHistogram.Histogram;
 
 /**
  * A one-time invoice job on every key. Its lateness is the creation time of the stored invoice
- * minus the due time, so an execution that a crash has lost does not count.
+ * minus the due time, so an execution that a crash has lost does not count. With {@link #enableUsage},
+ * the invoices bill all meters, and are verified against the load's events.
  */
-public final class JobLoad implements LoadRun.WarmUpTask {
+public final class JobLoad implements LoadRun.WarmUpTask, AttemptListener {
   private static final int WRITE_CONCURRENCY = 1_024;
   private static final int READ_CONCURRENCY = 256;
   private static final int SIGNIFICANT_DIGITS = 3;
@@ -44,6 +58,8 @@ public final class JobLoad implements LoadRun.WarmUpTask {
   private final Consumer<String> progress;
   private final String jobId = LoadSettings.createMeterName();
   private final long[] schedulingRounds;
+  private final Map<String, InvoiceVerifier> verifiersByKey = new ConcurrentHashMap<>();
+  private InvoiceRequest invoice = INVOICE;
   private long firstDueMillis;
 
   /**
@@ -51,11 +67,13 @@ public final class JobLoad implements LoadRun.WarmUpTask {
    *
    * @param movedKeys the jobs of keys whose round changed after the job was scheduled
    * @param missingCount the jobs that have created no invoice
+   * @param wrongInvoices describes each invoice with a wrong quantity
    */
   public record Lateness(
       Histogram allKeys,
       Histogram movedKeys,
       long missingCount,
+      List<String> wrongInvoices,
       long firstDueNanos,
       long lastRunNanos) {}
 
@@ -72,6 +90,51 @@ public final class JobLoad implements LoadRun.WarmUpTask {
     this.window = window;
     this.progress = progress;
     schedulingRounds = new long[keys.getPartitionSize()];
+  }
+
+  /** Prices the preloaded meters, and reads their usage from the store. Call it before the load. */
+  public void enableUsage(int meterCount) throws InterruptedException {
+    InvoiceRequest.Builder request = INVOICE.toBuilder().setUsageBeforeMillis(0);
+    for (int index = 0; index < meterCount; index++) {
+      request.addUnitPrices(
+          UnitPrice.newBuilder().setMeter(KeyHistory.METER_PREFIX + index).setPrice("1"));
+    }
+    invoice = request.build();
+    progress.accept("Reading the unbilled usage from the store");
+    var settings = KeyTasks.createAccessSettings(READ_CONCURRENCY);
+    try (StoreReader reader = StoreReader.open(deployment.getStore().location(), settings)) {
+      KeyTasks.runForEachKey(
+          keys, READ_CONCURRENCY, progress, offset -> createVerifier(reader, getKey(offset)));
+    }
+  }
+
+  private CompletableFuture<?> createVerifier(StoreReader reader, String key) {
+    return reader
+        .query(key, Usage.READ, Empty.INSTANCE)
+        .thenAccept(
+            result -> {
+              Map<String, Long> quantities = new HashMap<>();
+              result
+                  .requireValue()
+                  .meters()
+                  .forEach((meter, usage) -> quantities.put(meter, usage.unbilled().longValue()));
+              verifiersByKey.put(key, new InvoiceVerifier(quantities));
+            });
+  }
+
+  @Override
+  public void onAttempt(Operation operation, Answer answer, long answerNanos) {
+    Event event = operation.event;
+    InvoiceVerifier verifier = verifiersByKey.get(KeySpace.getKey(operation.keyIndex));
+    if (event != null && verifier != null) {
+      verifier.recordAttempt(
+          event.id,
+          new InvoiceVerifier.SentEvent(
+              event.meter,
+              event.quantity,
+              event.timestamp.toEpochMilli(),
+              answer.status().isSuccess() ? NANOSECONDS.toMillis(answerNanos) : Long.MAX_VALUE));
+    }
   }
 
   /** Schedules the jobs. */
@@ -95,6 +158,7 @@ public final class JobLoad implements LoadRun.WarmUpTask {
     // 0 for a job without an invoice.
     long[] runMillis = new long[keys.getPartitionSize()];
     boolean[] hasMoved = new boolean[runMillis.length];
+    List<String> wrongInvoices = Collections.synchronizedList(new ArrayList<>());
     var settings = KeyTasks.createAccessSettings(READ_CONCURRENCY);
     try (StoreReader reader = StoreReader.open(deployment.getStore().location(), settings)) {
       KeyTasks.runForEachKey(
@@ -108,6 +172,7 @@ public final class JobLoad implements LoadRun.WarmUpTask {
                         if (result.status() != QueryResult.Status.REJECTED) {
                           runMillis[offset] = result.requireValue().getCreatedAtMillis();
                           hasMoved[offset] = result.round() != schedulingRounds[offset];
+ verifyInvoice(getKey(offset), result.requireValue(), wrongInvoices);
                         }
                       }));
     }
@@ -125,9 +190,17 @@ public final class JobLoad implements LoadRun.WarmUpTask {
     return new Lateness(
         allKeys,
         movedKeys,
-        runMillis.length - allKeys.getTotalCount(),
+        runMillis.length - allKeys.getTotalCount(), wrongInvoices,
         firstDueMillis * 1_000_000,
         lastRunMillis * 1_000_000);
+  }
+
+  private void verifyInvoice(String key, Invoice stored, List<String> wrongInvoices) {
+    InvoiceVerifier verifier = verifiersByKey.get(key);
+    String mismatch = verifier == null ? null : verifier.findMismatch(stored);
+    if (mismatch != null) {
+      wrongInvoices.add(key + ": " + mismatch);
+    }
   }
 
   private CompletableFuture<?> scheduleJob(OrgledgerClient client, int offset) {
@@ -135,7 +208,7 @@ public final class JobLoad implements LoadRun.WarmUpTask {
         JobDefinition.newBuilder()
             .setId(jobId)
             .setRunAtMillis(getDueMillis(offset))
-            .setInvoice(INVOICE)
+            .setInvoice(invoice)
             .build();
     return client
         .submit(getKey(offset), RequestId.of(jobId), Jobs.PUT, job)

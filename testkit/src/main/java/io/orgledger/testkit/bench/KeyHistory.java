@@ -1,5 +1,6 @@
 package io.orgledger.testkit.bench;
 
+import io.orgledger.api.Transaction;
 import io.orgledger.api.ImportTransaction;
 import io.orgledger.api.RequestId;
 import io.orgledger.ledger.usage.Usage;
@@ -32,6 +33,11 @@ public record KeyHistory(int requestIdCount, int meterCount, int unbilledDays) {
       long timestampMillis = nowMillis - random.nextLong(DAY_MILLIS);
       transaction.addRequestId(new RequestId(random.nextLong(), random.nextInt(), timestampMillis));
     }
+    writeUsage(transaction, random, now);
+  }
+
+  /** Creates the meters, with their unbilled usage up to {@code now}. */
+  public void writeUsage(Transaction transaction, SplittableRandom random, Instant now) {
     Instant start = now.minus(Duration.ofDays(unbilledDays));
     for (int index = 0; index < meterCount; index++) {
       String meter = METER_PREFIX + index;

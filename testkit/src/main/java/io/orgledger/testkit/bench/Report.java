@@ -62,7 +62,7 @@ public final class Report {
     report.addWarnings();
     DeployReport.addFigures(run, report.root);
     MachineCpu.addFigures(run.usage(), run.period(), report.root);
-    report.addVerdict(verification, jobs == null ? 0 : jobs.missingCount());
+    report.addVerdict(verification, jobs);
     return report.root;
   }
 
@@ -296,15 +296,19 @@ public final class Report {
     }
   }
 
-  private void addVerdict(@Nullable Verification verification, long missingJobCount) {
+  private void addVerdict(@Nullable Verification verification, JobLoad.@Nullable Lateness jobs) {
     ArrayNode problems = root.putArray("problems");
     run.crashes().forEach(problems::add);
     long wrongAnswerCount = run.measurements().getCount(Counter.WRONG_ANSWERS);
     if (wrongAnswerCount > 0) {
       problems.add(wrongAnswerCount + " answers were wrong");
     }
-    if (missingJobCount > 0) {
-      problems.add(missingJobCount + " jobs had not run by the end of --duration");
+    if (jobs != null && !jobs.wrongInvoices().isEmpty()) {
+      problems.add(
+          jobs.wrongInvoices().size() + " invoices are wrong, such as " + jobs.wrongInvoices().get(0));
+    }
+    if (jobs != null && jobs.missingCount() > 0) {
+      problems.add(jobs.missingCount() + " jobs had not run by the end of --duration");
     }
     if (writeCount == 0) {
       problems.add("no write was acknowledged in the measured period");

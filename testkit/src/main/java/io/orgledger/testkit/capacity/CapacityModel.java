@@ -1,5 +1,9 @@
 package io.orgledger.testkit.capacity;
 
+import org.jspecify.annotations.Nullable;
+import io.orgledger.api.Write;
+import io.orgledger.api.RequestId;
+import io.orgledger.testkit.bench.KeyHistory;
 import static java.util.Objects.requireNonNull;
 
 import io.orgledger.api.StorePrices;
@@ -25,15 +29,17 @@ import org.HdrHistogram.Histogram;
 /**
  * Sends Poisson usage events to uniform keys on the {@code s3-standard} store model. Hours of
  * checkpoints and merges take seconds, so the cost is that of the steady state. CPU time is not
- * modeled, and keys start empty.
+ * modeled. Keys start empty, or with meters that have a month of unbilled usage.
  */
 public final class CapacityModel {
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(5);
+  private static final int MAX_QUANTITY = 1_000;
 
   private final SimulatedWorld world;
   private final ModelFleet fleet;
   private final int keyCount;
+  private final int meterCount;
 
   /** The last replica, which a crash kills, has no clients, so none has to resend. */
   private final int ingressCount;
@@ -44,22 +50,28 @@ public final class CapacityModel {
   private Histogram latencyMicros = new Histogram(3);
   private Predicate<String> isMeasuredKey = key -> true;
   private long eventCount;
+  private long pagePutCount;
   private boolean sending = true;
 
   public CapacityModel(
-      long seed, int replicaCount, int keyCount, double writesPerSecond, EngineSettings settings) {
+      long seed, int replicaCount, int keyCount, int meterCount, double writesPerSecond, EngineSettings settings) {
     this.keyCount = keyCount;
+    this.meterCount = meterCount;
     ingressCount = Math.max(1, replicaCount - 1);
     this.writesPerSecond = writesPerSecond;
     savedCounts = new long[keyCount];
     highestVersions = new long[keyCount];
     world = new SimulatedWorld(seed);
     world.getStore().setLatency(LatencyModel.S3_STANDARD);
+    world.getStore().addObserver((request, previous, current) -> pagePutCount += request.isPut("pages/") ? 1 : 0);
     fleet = new ModelFleet(world, replicaCount, settings);
   }
 
   /** Returns the figures of {@code measured} by name, then those of a crash if {@code kill}. */
   public Map<String, Double> run(Duration warmUp, Duration measured, boolean kill) {
+    for (int index = 0; meterCount > 0 && index < keyCount; index++) {
+ preloadKey(index);
+ }
     scheduleWrite();
     world.runFor(warmUp);
     Map<String, Double> figures = new LinkedHashMap<>();
@@ -83,9 +95,19 @@ public final class CapacityModel {
     return figures;
   }
 
+  private void preloadKey(int keyIndex) {
+    Request request =
+        Messages.encodeWrite(
+            Write.of(
+                "org-" + keyIndex, RequestId.of("preload"), ModelFleet.PRELOAD, (long) meterCount));
+    submitWrite(fleet.getNodes().get(0), keyIndex, request, /* histogram= */ null);
+    world.waitUntil(() -> savedCounts[keyIndex] > 0, WRITE_TIMEOUT);
+  }
+
   private Counts measureSteadyState(Duration duration, Map<String, Double> figures) {
     Counts start = getCounts();
     long startCheckpoints = fleet.sumMetric("checkpoints_total");
+    long startPagePuts = pagePutCount;
     long startSpills = fleet.sumMetric("log_spills_total");
     Histogram latency = new Histogram(3);
     latencyMicros = latency;
@@ -101,6 +123,9 @@ public final class CapacityModel {
         (rate.puts * StorePrices.getDollarsPerMillion("PUT")
                 + rate.gets * StorePrices.getDollarsPerMillion("GET"))
             / writesPerSecond);
+    figures.put(
+        "page_put_dollars_per_million_writes",
+        (pagePutCount - startPagePuts) / seconds * StorePrices.getDollarsPerMillion("PUT") / writesPerSecond);
     figures.put("puts_per_replica_second", rate.puts / replicaCount);
     figures.put("gets_per_replica_second", rate.gets / replicaCount);
     figures.put(
@@ -165,15 +190,22 @@ public final class CapacityModel {
     String key = "org-" + keyIndex;
     ModelFleet.Node node = fleet.getNodes().get(world.getRandom().nextInt(ingressCount));
     Instant now = Instant.ofEpochMilli(node.process().getWallMillis());
+    String meter =
+        meterCount == 0 ? "api_calls" : KeyHistory.METER_PREFIX + world.getRandom().nextInt(meterCount);
+    int quantity = meterCount == 0 ? 1 : 1 + world.getRandom().nextInt(MAX_QUANTITY);
     Request request =
         Messages.encodeWrite(
-            Usage.newWrite(key, "event-" + eventCount++, UsageEvent.of("api_calls", 1, now)));
+            Usage.newWrite(key, "event-" + eventCount++, UsageEvent.of(meter, quantity, now)));
+    submitWrite(node, keyIndex, request, isMeasuredKey.test(key) ? latencyMicros : null);
+  }
+
+  private void submitWrite(
+      ModelFleet.Node node, int keyIndex, Request request, @Nullable Histogram histogram) {
     long startNanos = world.getNanos();
-    Histogram histogram = isMeasuredKey.test(key) ? latencyMicros : null;
     Consumer<Response> callback =
         response -> {
           if (response.getVersion() == 0) {
-            throw new IllegalStateException("key " + key + ": the write failed: " + response);
+            throw new IllegalStateException("key " + keyIndex + ": the write failed: " + response);
           }
           savedCounts[keyIndex]++;
           highestVersions[keyIndex] = Math.max(highestVersions[keyIndex], response.getVersion());

@@ -1,5 +1,11 @@
 package io.orgledger.testkit.capacity;
 
+import java.util.SplittableRandom;
+import io.orgledger.testkit.bench.KeyHistory;
+import io.orgledger.api.Application;
+import io.orgledger.api.Codec;
+import io.orgledger.api.Command;
+import io.orgledger.api.Empty;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.embedded.EngineFactory;
@@ -16,6 +22,19 @@ import java.util.List;
 
 /** Simulated replicas that run the ledger, without the checkers that would slow a long run. */
 final class ModelFleet {
+  /** Creates the given number of meters, each with 30 days of unbilled usage. */
+  static final Command<Long, Empty> PRELOAD =
+      Command.of(
+          "model.preload",
+          1,
+          Codec.LONG,
+          Codec.EMPTY,
+          (transaction, meterCount) -> {
+            new KeyHistory(0, meterCount.intValue(), 30)
+                .writeUsage(transaction, new SplittableRandom(1), transaction.getTime());
+            return Empty.INSTANCE;
+          });
+
   private final List<Node> nodes = new ArrayList<>();
 
   record Node(String name, SimulatedProcess process, Engine engine, Metrics metrics) {}
@@ -37,7 +56,7 @@ final class ModelFleet {
     Engine engine =
         factory.createEngine(
             factory.createMembership(MembershipSettings.of(name, name)),
-            Ledger.newApplication(),
+            Application.newBuilder().addAll(Ledger.newApplication()).addCommand(PRELOAD).build(),
             process::execute,
             ExecutionSettings.DEFAULT,
             settings,
