@@ -84,7 +84,8 @@ final class BenchCommand implements Callable<Integer> {
       converter = Flags.SecondsConverter.class,
       paramLabel = "TIME",
       description =
-          "Give every key an invoice job, due evenly over TIME from --jobs-after; 0 for all at once." + " It bills the usage of --meters.")
+          "Give every key an invoice job, due evenly over TIME from --jobs-after; 0 for all at once."
+              + " It bills the usage of --meters.")
   @Nullable Duration jobWindow;
 
   @Option(
@@ -286,8 +287,10 @@ final class BenchCommand implements Callable<Integer> {
       settings = settings.withMeters(KeyHistory.METER_PREFIX, history.meterCount);
     }
     Transport.Factory transports = generator.createTransports(deployment);
-    try (var load = new LoadGenerator(settings, transports, jobs == null ? AttemptListener.NONE : jobs)) {
-      return loadRun.execute(deployment, load, jobs == null ? LoadRun.WarmUpTask.NONE : jobs, this::printProgress);
+    try (var load =
+        new LoadGenerator(settings, transports, jobs == null ? AttemptListener.NONE : jobs)) {
+      return loadRun.execute(
+          deployment, load, jobs == null ? LoadRun.WarmUpTask.NONE : jobs, this::printProgress);
     }
   }
 

@@ -75,7 +75,7 @@ class LedgerTest {
                 transaction, UsageEvent.of("m", 1, Instant.ofEpochSecond(1_800_000_000L + second)));
           }
           assertThat(transaction.get(EntryNames.ofMeter("m"))).hasSize(16);
-          assertThat(transaction.get(EntryNames.ofQuarterHour("m", 2_000_000))).isNull();
+          assertThat(transaction.get(EntryNames.ofUsageBlock("m"))).isNull();
         });
   }
 
@@ -87,7 +87,7 @@ class LedgerTest {
             Usage.RECORD.execute(
                 transaction, UsageEvent.of("m", 1, Instant.ofEpochSecond(index * 900)));
           }
-          assertThat(transaction.scan(NameRange.ALL, 3000)).hasSizeLessThan(31 + 96 + 2);
+          assertThat(transaction.scan(NameRange.ALL, 3000)).hasSizeLessThan(31 + 5);
           Instant middleOfDay = Instant.ofEpochSecond(1001 * 900);
           assertThat(
                   Invoices.CREATE

@@ -27,6 +27,8 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compares invoices and voids with a model that keeps every event. */
 @Timeout(120)
@@ -48,12 +50,13 @@ class UsageBillingTest {
   private final Map<String, List<List<UsageEvent>>> groupsByOpenInvoice = new HashMap<>();
   private int deferredCount;
 
-  @Test
-  void billsTheSameUsageAsAListOfEventsWould() {
+  @ParameterizedTest
+  @CsvSource({"100, 20000", "5, 300000"})
+  void billsTheSameUsageAsAListOfEventsWould(int outlierPeriod, int outlierSpreadSeconds) {
     runTransaction(
         transaction -> {
           for (int step = 0; step < 20_000; step++) {
-            int spreadSeconds = random.nextInt(100) == 0 ? 20_000 : 2000;
+            int spreadSeconds = random.nextInt(outlierPeriod) == 0 ? outlierSpreadSeconds : 2000;
             // Time advances, with late and early events, and passes the epoch.
             runStep(
                 transaction,
@@ -69,6 +72,30 @@ class UsageBillingTest {
           }
         });
     assertThat(deferredCount).isGreaterThan(100);
+  }
+
+  @Test
+  void billsAHistoryOfFormat1AsAListOfEventsWouldAndThenDeletesIt() {
+    int dayCount = 12;
+    runTransaction(
+        transaction -> {
+          for (String meter : METERS) {
+            newEvents.addAll(AgedUsage.importFormat1Meter(transaction, meter, dayCount));
+          }
+          long startMillis = AgedUsage.START.toEpochMilli();
+          for (int step = 0; step < 150; step++) {
+            // Period ends advance by 10 quarter hours on average, and also go back.
+            long beforeMillis =
+                startMillis + step * 9_000_000L + (long) (random.nextGaussian() * 5e7);
+            List<String> priced = METERS.stream().filter(meter -> random.nextBoolean()).toList();
+            checkInvoice(
+                createInvoice(transaction, "i" + step, Instant.ofEpochMilli(beforeMillis), priced),
+                beforeMillis,
+                priced);
+          }
+          assertThat(newEvents).isEmpty();
+          assertThat(AgedUsage.countHistoryEntries(transaction)).isZero();
+        });
   }
 
   @Test

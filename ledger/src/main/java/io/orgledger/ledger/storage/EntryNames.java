@@ -3,8 +3,8 @@ package io.orgledger.ledger.storage;
 import java.util.HexFormat;
 
 /**
- * The names of all entries in an organization's state. The first character gives the kind, and is a
- * single one because a name goes to the log with every write. A job's timer has the job's id.
+ * The names of all entries in an organization's state. The prefix gives the kind, and is short
+ * because a name goes to the log with every write. A job's timer has the job's id.
  */
 public final class EntryNames {
   /** Counter: the number of meters. */
@@ -31,7 +31,15 @@ public final class EntryNames {
   /** Followed by the application's own name. The value is an ApplicationEntry without the name. */
   public static final String APPLICATION_PREFIX = "e";
 
-  private static final String QUARTER_HOUR_PREFIX = "q";
+  /** See {@link #ofFormat1History}. */
+  public static final String FORMAT_1_HISTORY_PREFIX = "q";
+
+  // These sort just before the meters, so that a checkpoint rewrites one or two adjacent pages.
+  private static final String USAGE_DAY_PREFIX = "k";
+  private static final String FORMAT_1_BILLED_TIME_PREFIX = "lb";
+  private static final String DAY_INDEX_PREFIX = "ld";
+  private static final String USAGE_BLOCK_PREFIX = "lo";
+
   private static final String INVOICE_ID_PREFIX = "n";
   private static final HexFormat HEX = HexFormat.of();
 
@@ -41,12 +49,32 @@ public final class EntryNames {
     return METER_PREFIX.concat(meter);
   }
 
+  /** Names the slots of the meter's open block; see {@code MeterHistory}. */
+  public static String ofUsageBlock(String meter) {
+    return USAGE_BLOCK_PREFIX.concat(meter);
+  }
+
+  /** Names the meter's {@code DayIndex}. */
+  public static String ofDayIndex(String meter) {
+    return DAY_INDEX_PREFIX.concat(meter);
+  }
+
+  /** Names the slots of one UTC day. The newest day of all meters is adjacent. */
+  public static String ofUsageDay(int epochDay, String meter) {
+    return USAGE_DAY_PREFIX + HEX.toHexDigits(epochDay ^ Integer.MIN_VALUE) + meter;
+  }
+
+  /** Names the time before which the meter's {@code Format1History} is billed. */
+  public static String ofFormat1BilledTime(String meter) {
+    return FORMAT_1_BILLED_TIME_PREFIX.concat(meter);
+  }
+
   /**
-   * Names a {@code MeterHistory} entry. It has the meter's length, so the names of one meter are
+   * Names a {@code Format1History} entry. It has the meter's length, so the names of one meter are
    * adjacent, and sort by time.
    */
-  public static String ofQuarterHour(String meter, int quarterHour) {
-    return QUARTER_HOUR_PREFIX
+  public static String ofFormat1History(String meter, int quarterHour) {
+    return FORMAT_1_HISTORY_PREFIX
         + HEX.toHexDigits((byte) meter.length())
         + meter
         + HEX.toHexDigits(quarterHour ^ Integer.MIN_VALUE);

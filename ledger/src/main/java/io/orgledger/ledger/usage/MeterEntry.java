@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * its two newest quarter hours.
  *
  * <p>Invariant: a quarter hour is in the {@link MeterHistory} only if both slots are in use and it
- * is older than both. An evicted slot is therefore never there yet, and is written without a read
- * that could miss a page. Billing empties a slot instead of removing it, to keep this true.
+ * is older than both. It is therefore stored once, and an event in either slot reads no history.
+ * Billing empties a slot instead of removing it, to keep this true.
  */
 final class MeterEntry {
   /** Two, so that events which straddle the start of a quarter hour stay on the short path. */

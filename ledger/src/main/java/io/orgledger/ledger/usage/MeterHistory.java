@@ -1,9 +1,5 @@
 package io.orgledger.ledger.usage;
 
-import io.orgledger.api.Entry;
-import io.orgledger.api.ErrorCodes;
-import io.orgledger.api.NameRange;
-import io.orgledger.api.RejectedException;
 import io.orgledger.api.Transaction;
 import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.value.BinaryReader;
@@ -11,108 +7,170 @@ import io.orgledger.ledger.value.BinaryWriter;
 import io.orgledger.ledger.value.Timestamps;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
- * The unbilled usage that is older than the slots of a {@link MeterEntry}, within one transaction.
+ * One meter's unbilled usage that is older than the slots of its {@link MeterEntry}, within one
+ * transaction. journal/ledger-usage-layout.md compares the alternatives.
  *
- * <p>In the current day each quarter hour has an entry, which is written without a read. Once the
- * meter's slots have left a day, those entries are merged into one, so an invoice for a month
- * touches about 80 entries per meter and not 3,000. Every entry is a list of slots within one day,
- * none of them before the quarter hour in its name. The names depend on the key, so the entries
- * cannot be copied to another.
+ * <ul>
+ *   <li>The block entry has the slots of the <em>open block</em>: the six hours that contain the
+ *       meter entry's oldest slot. It is small, and stays in the head's buffer.
+ *   <li>A day entry has the older slots of one UTC day.
+ *   <li>The {@link DayIndex} has the sum of each day entry. An invoice bills whole days there, so
+ *       it reads and writes at most one day entry. Later writes delete the billed ones.
+ * </ul>
  */
 final class MeterHistory {
-  private static final int QUARTER_HOURS_PER_DAY = 96;
+  private static final int QUARTER_HOURS_PER_BLOCK = 24;
 
-  /** Bounds the time of one invoice: a month of 400 meters that are active day and night. */
-  private static final int MAX_SCANNED_COUNT = 50_000;
+  /** Billed day entries that each new day and each later invoice deletes. */
+  static final int DELETED_DAY_COUNT = 4;
 
   private final Transaction transaction;
-  private int scannedCount;
+  private final String meter;
 
-  MeterHistory(Transaction transaction) {
+  MeterHistory(Transaction transaction, String meter) {
     this.transaction = transaction;
+    this.meter = meter;
   }
 
-  /** Adds a slot that was evicted from a meter whose oldest slot is now {@code oldestSlot}. */
-  void addEvictedSlot(String meter, Slot evicted, Slot oldestSlot) {
-    int dayStart = getDayStart(evicted.quarterHour());
-    if (dayStart == getDayStart(oldestSlot.quarterHour())) {
-      putSlots(EntryNames.ofQuarterHour(meter, evicted.quarterHour()), List.of(evicted));
-      return;
-    }
-    List<Slot> day = new ArrayList<>();
-    for (Entry entry : scanEntries(meter, dayStart, dayStart + QUARTER_HOURS_PER_DAY)) {
-      decodeSlots(entry.value()).forEach(slot -> slot.addTo(day));
-      transaction.delete(entry.name());
-    }
-    evicted.addTo(day);
-    putSlots(EntryNames.ofQuarterHour(meter, dayStart), day);
-  }
-
-  /** Adds an event that is older than {@code oldestSlot}. */
-  void addLateUsage(String meter, Slot usage, Slot oldestSlot) {
-    int dayStart = getDayStart(usage.quarterHour());
-    boolean isCurrentDay = dayStart == getDayStart(oldestSlot.quarterHour());
-    String name = EntryNames.ofQuarterHour(meter, isCurrentDay ? usage.quarterHour() : dayStart);
-    byte[] stored = transaction.get(name);
-    List<Slot> slots = stored == null ? new ArrayList<>() : decodeSlots(stored);
-    usage.addTo(slots);
-    putSlots(name, slots);
-  }
-
-  /** Adds the slots that start in the period to {@code split}, and removes the billable ones. */
-  void removeBillable(String meter, UsageSplit split) {
-    int endQuarterHour = Timestamps.toQuarterHour(split.beforeMillis - 1) + 1;
-    for (Entry entry : scanEntries(meter, Integer.MIN_VALUE, endQuarterHour)) {
-      List<Slot> slots = decodeSlots(entry.value());
-      slots.removeIf(split::addSlot);
-      if (slots.isEmpty()) {
-        transaction.delete(entry.name());
-      } else {
-        putSlots(entry.name(), slots);
+  /** Adds {@code slots}, which {@code entry} has evicted or found too old. */
+  void addSlots(List<Slot> slots, MeterEntry entry) {
+    int blockStart = getBlockStart(entry.getSlots().get(0).quarterHour());
+    List<Slot> storedBlock = readSlots(EntryNames.ofUsageBlock(meter));
+    List<Slot> block = new ArrayList<>();
+    List<Slot> older = new ArrayList<>();
+    for (List<Slot> source : List.of(storedBlock, slots)) {
+      for (Slot slot : source) {
+        if (!slot.isEmpty() && slot.quarterHour() >= blockStart) {
+          slot.addTo(block);
+        } else if (!slot.isEmpty()) {
+          older.add(slot);
+        }
       }
     }
-  }
-
-  /** Adds to {@code split} all slots that are not billable, and some that are. */
-  void readRemainder(String meter, UsageSplit split) {
-    int dayStart = getDayStart(Timestamps.toQuarterHour(split.beforeMillis));
-    for (Entry entry : scanEntries(meter, dayStart, Integer.MAX_VALUE)) {
-      decodeSlots(entry.value()).forEach(split::addSlot);
+    if (!older.isEmpty()) {
+      addToDays(older);
+    }
+    if (!block.equals(storedBlock)) {
+      storeSlots(EntryNames.ofUsageBlock(meter), block);
     }
   }
 
-  /** Days start at a time that depends on the key, so the fleet does not merge all at midnight. */
-  private int getDayStart(int quarterHour) {
+  private void addToDays(List<Slot> slots) {
+    DayIndex index = readIndex();
+    Map<Integer, List<Slot>> days = new TreeMap<>();
+    for (Slot slot : slots) {
+      slot.addTo(
+          days.computeIfAbsent(
+              DayIndex.toDay(slot.quarterHour()),
+              day -> index.hasUnbilledUsage(day) ? readDay(day) : new ArrayList<>()));
+    }
+    boolean hasNewDay = !days.keySet().stream().allMatch(index::hasUnbilledUsage);
+    days.forEach((day, daySlots) -> storeDay(index, day, daySlots));
+    if (hasNewDay) {
+      deleteBilledDays(index);
+      new Format1History(transaction, meter).deleteBilled(DayIndex.QUARTER_HOURS_PER_DAY);
+    }
+    storeIndex(index);
+  }
+
+  /** Returns the entries that {@link #removeBillable} and {@link #readUnbilled} may read. */
+  List<String> listInvoiceReads(MeterEntry entry, long beforeMillis) {
+    int quarterHour = Timestamps.toQuarterHour(beforeMillis);
+    List<String> names =
+        new ArrayList<>(List.of(EntryNames.ofUsageBlock(meter), EntryNames.ofDayIndex(meter)));
+    if (!entry.getSlots().isEmpty() && quarterHour < entry.getSlots().get(0).quarterHour()) {
+      names.add(EntryNames.ofUsageDay(DayIndex.toDay(quarterHour), meter));
+    }
+    return names;
+  }
+
+  /** Adds all unbilled usage to {@code split}, and removes the billable part. */
+  void removeBillable(UsageSplit split) {
+    List<Slot> block = readSlots(EntryNames.ofUsageBlock(meter));
+    if (block.removeIf(split::addSlot)) {
+      storeSlots(EntryNames.ofUsageBlock(meter), block);
+    }
+    DayIndex index = readIndex();
+    boolean isChanged = deleteBilledDays(index);
+    Integer dividedDay = index.addWholeDays(split);
+    isChanged |= index.markBilled(split);
+    if (dividedDay != null) {
+      List<Slot> slots = readDay(dividedDay);
+      if (slots.removeIf(split::addSlot)) {
+        storeDay(index, dividedDay, slots);
+        isChanged = true;
+      }
+    }
+    if (isChanged) {
+      storeIndex(index);
+    }
+  }
+
+  /** Adds all unbilled usage to {@code split}, for an invoice without a price for this meter. */
+  void readUnbilled(UsageSplit split) {
+    readSlots(EntryNames.ofUsageBlock(meter)).forEach(split::addSlot);
+    DayIndex index = readIndex();
+    Integer dividedDay = index.addWholeDays(split);
+    if (dividedDay != null) {
+      readDay(dividedDay).forEach(split::addSlot);
+    }
+    // A retired meter gets neither a new day nor a price.
+    if (deleteBilledDays(index)) {
+      storeIndex(index);
+    }
+  }
+
+  private boolean deleteBilledDays(DayIndex index) {
+    List<Integer> days = index.removeBilledDays(DELETED_DAY_COUNT);
+    days.forEach(day -> transaction.delete(EntryNames.ofUsageDay(day, meter)));
+    return !days.isEmpty();
+  }
+
+  /**
+   * All meters of a key close their blocks together, so that few checkpoints write a page. The time
+   * depends on the key, so that the fleet does not.
+   */
+  private int getBlockStart(int quarterHour) {
     return quarterHour
         - Math.floorMod(
-            (long) quarterHour - transaction.getKey().hashCode(), QUARTER_HOURS_PER_DAY);
+            (long) quarterHour - transaction.getKey().hashCode(), QUARTER_HOURS_PER_BLOCK);
   }
 
-  private List<Entry> scanEntries(String meter, int fromQuarterHour, int toQuarterHour) {
-    NameRange range =
-        new NameRange(
-            EntryNames.ofQuarterHour(meter, fromQuarterHour),
-            EntryNames.ofQuarterHour(meter, toQuarterHour));
-    List<Entry> entries = transaction.scan(range, MAX_SCANNED_COUNT - scannedCount + 1);
-    scannedCount += entries.size();
-    if (scannedCount > MAX_SCANNED_COUNT) {
-      throw new RejectedException(
-          ErrorCodes.LIMIT_EXCEEDED,
-          "an invoice may read at most "
-              + MAX_SCANNED_COUNT
-              + " days and recent quarter hours of usage, summed over the meters; use fewer"
-              + " usage.unit_prices or another usage.before");
+  private DayIndex readIndex() {
+    return DayIndex.decode(transaction.get(EntryNames.ofDayIndex(meter)));
+  }
+
+  private void storeIndex(DayIndex index) {
+    if (index.isEmpty()) {
+      transaction.delete(EntryNames.ofDayIndex(meter));
+    } else {
+      transaction.put(EntryNames.ofDayIndex(meter), index.encode());
     }
-    return entries;
   }
 
-  private void putSlots(String name, List<Slot> slots) {
-    transaction.put(name, Slot.writeSlots(new BinaryWriter(), slots));
+  private List<Slot> readDay(int day) {
+    return readSlots(EntryNames.ofUsageDay(day, meter));
   }
 
-  private static List<Slot> decodeSlots(byte[] value) {
-    return Slot.readSlots(new BinaryReader(value));
+  private void storeDay(DayIndex index, int day, List<Slot> slots) {
+    storeSlots(EntryNames.ofUsageDay(day, meter), slots);
+    index.setSlots(day, slots);
+  }
+
+  private List<Slot> readSlots(String name) {
+    byte[] stored = transaction.get(name);
+    return stored == null ? new ArrayList<>() : Slot.readSlots(new BinaryReader(stored));
+  }
+
+  private void storeSlots(String name, List<Slot> slots) {
+    if (slots.isEmpty()) {
+      transaction.delete(name);
+    } else {
+      transaction.put(name, Slot.writeSlots(new BinaryWriter(), slots));
+    }
   }
 }

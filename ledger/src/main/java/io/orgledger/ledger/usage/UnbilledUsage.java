@@ -24,22 +24,32 @@ public record UnbilledUsage(
   public static UnbilledUsage takeUsage(
       Transaction transaction, Set<String> pricedMeters, long beforeMillis) {
     var usage = new UnbilledUsage(new LinkedHashMap<>(), new LinkedHashMap<>(), new ArrayList<>());
-    MeterHistory history = new MeterHistory(transaction);
-    ReturnedUsage returned = new ReturnedUsage(transaction);
+    Map<String, MeterEntry> meters = new LinkedHashMap<>();
     for (Entry stored :
         transaction.scan(NameRange.ofPrefix(EntryNames.METER_PREFIX), Usage.MAX_METER_COUNT)) {
       String meter = stored.name().substring(EntryNames.METER_PREFIX.length());
-      MeterEntry entry = MeterEntry.decode(stored.value());
+      meters.put(meter, MeterEntry.decode(stored.value()));
+    }
+    ReturnedUsage returned = new ReturnedUsage(transaction);
+    boolean hasFormat1History = Format1History.hasEntries(transaction);
+    prefetchHistories(transaction, meters, beforeMillis, hasFormat1History);
+    for (var stored : meters.entrySet()) {
+      String meter = stored.getKey();
+      MeterEntry entry = stored.getValue();
+      MeterHistory history = new MeterHistory(transaction, meter);
       UsageSplit split = new UsageSplit(beforeMillis);
-      if (pricedMeters.contains(meter)) {
-        history.removeBillable(meter, split);
+      boolean isPriced = pricedMeters.contains(meter);
+      if (hasFormat1History) {
+        new Format1History(transaction, meter).applyInvoice(split, isPriced);
+      }
+      if (isPriced) {
+        history.removeBillable(split);
         returned.removeBillable(meter, split);
         entry.markBilled(split);
-        transaction.put(stored.name(), entry.encode());
+        transaction.put(EntryNames.ofMeter(meter), entry.encode());
         usage.addPricedMeter(meter, split);
       } else {
-        // Reads the newer usage, because a meter that is never priced has years of older entries.
-        history.readRemainder(meter, split);
+        history.readUnbilled(split);
         returned.getSums(meter).forEach(split::addSum);
         entry.getSlots().forEach(split::addSlot);
         if (split.hasDeferredUsage()
@@ -49,6 +59,22 @@ public record UnbilledUsage(
       }
     }
     return usage;
+  }
+
+  private static void prefetchHistories(
+      Transaction transaction,
+      Map<String, MeterEntry> meters,
+      long beforeMillis,
+      boolean hasFormat1History) {
+    List<String> names = new ArrayList<>();
+    meters.forEach(
+        (meter, entry) -> {
+          names.addAll(new MeterHistory(transaction, meter).listInvoiceReads(entry, beforeMillis));
+          if (hasFormat1History) {
+            names.addAll(new Format1History(transaction, meter).listInvoiceReads(beforeMillis));
+          }
+        });
+    transaction.prefetch(names);
   }
 
   /** Makes {@code sums}, which {@link #takeUsage} has taken, unbilled again. */

@@ -21,6 +21,7 @@ import io.orgledger.ledger.usage.UsageReport.MeterUsage;
 import io.orgledger.ledger.value.Identifiers;
 import io.orgledger.ledger.value.Rejections;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,8 +59,18 @@ public final class Usage {
           for (UsageEvent event : unbilled) {
             billed = billed.subtract(event.quantity());
           }
-          transaction.put(name, new MeterEntry(billed).encode());
-          unbilled.forEach(event -> recordEvent(transaction, event));
+          MeterEntry entry = new MeterEntry(billed);
+          List<Slot> overflows = new ArrayList<>();
+          for (UsageEvent event : unbilled) {
+            Slot overflow = entry.addUsage(Slot.ofEvent(event));
+            if (overflow != null) {
+              overflows.add(overflow);
+            }
+          }
+          if (!overflows.isEmpty()) {
+            new MeterHistory(transaction, meter).addSlots(overflows, entry);
+          }
+          transaction.put(name, entry.encode());
         });
   }
 
@@ -85,12 +96,9 @@ public final class Usage {
       countNewMeter(transaction);
     }
     MeterEntry entry = stored == null ? new MeterEntry() : MeterEntry.decode(stored);
-    Slot usage = Slot.ofEvent(event);
-    Slot overflow = entry.addUsage(usage);
-    if (overflow == usage) {
-      new MeterHistory(transaction).addLateUsage(meter, usage, entry.getSlots().get(0));
-    } else if (overflow != null) {
-      new MeterHistory(transaction).addEvictedSlot(meter, overflow, entry.getSlots().get(0));
+    Slot overflow = entry.addUsage(Slot.ofEvent(event));
+    if (overflow != null) {
+      new MeterHistory(transaction, meter).addSlots(List.of(overflow), entry);
     }
     transaction.put(name, entry.encode());
     return Empty.INSTANCE;

@@ -13,9 +13,14 @@ final class UsageSplit {
     this.beforeMillis = beforeMillis;
   }
 
-  /** Adds {@code sum}, and returns whether it is billable: all its events are in the period. */
+  /** Returns whether all events of {@code sum} are in the period. */
+  boolean isBillable(UsageSum sum) {
+    return sum.latestMillis() < beforeMillis;
+  }
+
+  /** Adds {@code sum}, and returns whether it is billable. */
   boolean addSum(UsageSum sum) {
-    boolean isBillable = sum.latestMillis() < beforeMillis;
+    boolean isBillable = isBillable(sum);
     if (isBillable) {
       billable = billable.add(sum);
     } else {

@@ -1,20 +1,8 @@
 package io.orgledger.testkit.bench;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.concurrent.ConcurrentHashMap;
-import io.orgledger.api.Empty;
-import io.orgledger.ledger.usage.Usage;
-import io.orgledger.ledger.proto.UnitPrice;
-import io.orgledger.testkit.load.Answer;
-import io.orgledger.testkit.load.AttemptListener;
-import io.orgledger.testkit.load.Event;
-import io.orgledger.testkit.load.Operation;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.orgledger.api.Empty;
 import io.orgledger.api.QueryResult;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.StoreReader;
@@ -25,21 +13,33 @@ import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceLine;
 import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.JobDefinition;
+import io.orgledger.ledger.proto.UnitPrice;
+import io.orgledger.ledger.usage.Usage;
+import io.orgledger.testkit.load.Answer;
+import io.orgledger.testkit.load.AttemptListener;
 import io.orgledger.testkit.load.EpochClock;
+import io.orgledger.testkit.load.Event;
 import io.orgledger.testkit.load.KeySpace;
 import io.orgledger.testkit.load.LoadSettings;
 import io.orgledger.testkit.load.MeasuredPeriod;
+import io.orgledger.testkit.load.Operation;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
 
 /**
  * A one-time invoice job on every key. Its lateness is the creation time of the stored invoice
- * minus the due time, so an execution that a crash has lost does not count. With {@link #enableUsage},
- * the invoices bill all meters, and are verified against the load's events.
+ * minus the due time, so an execution that a crash has lost does not count. With {@link
+ * #enableUsage}, the invoices bill all meters, and are verified against the load's events.
  */
 public final class JobLoad implements LoadRun.WarmUpTask, AttemptListener {
   private static final int WRITE_CONCURRENCY = 1_024;
@@ -172,7 +172,7 @@ public final class JobLoad implements LoadRun.WarmUpTask, AttemptListener {
                         if (result.status() != QueryResult.Status.REJECTED) {
                           runMillis[offset] = result.requireValue().getCreatedAtMillis();
                           hasMoved[offset] = result.round() != schedulingRounds[offset];
- verifyInvoice(getKey(offset), result.requireValue(), wrongInvoices);
+                          verifyInvoice(getKey(offset), result.requireValue(), wrongInvoices);
                         }
                       }));
     }
@@ -190,7 +190,8 @@ public final class JobLoad implements LoadRun.WarmUpTask, AttemptListener {
     return new Lateness(
         allKeys,
         movedKeys,
-        runMillis.length - allKeys.getTotalCount(), wrongInvoices,
+        runMillis.length - allKeys.getTotalCount(),
+        wrongInvoices,
         firstDueMillis * 1_000_000,
         lastRunMillis * 1_000_000);
   }

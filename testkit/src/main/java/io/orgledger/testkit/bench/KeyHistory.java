@@ -1,8 +1,8 @@
 package io.orgledger.testkit.bench;
 
-import io.orgledger.api.Transaction;
 import io.orgledger.api.ImportTransaction;
 import io.orgledger.api.RequestId;
+import io.orgledger.api.Transaction;
 import io.orgledger.ledger.usage.Usage;
 import io.orgledger.ledger.usage.UsageEvent;
 import java.math.BigDecimal;

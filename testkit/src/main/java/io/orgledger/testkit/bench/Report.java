@@ -305,7 +305,9 @@ public final class Report {
     }
     if (jobs != null && !jobs.wrongInvoices().isEmpty()) {
       problems.add(
-          jobs.wrongInvoices().size() + " invoices are wrong, such as " + jobs.wrongInvoices().get(0));
+          jobs.wrongInvoices().size()
+              + " invoices are wrong, such as "
+              + jobs.wrongInvoices().get(0));
     }
     if (jobs != null && jobs.missingCount() > 0) {
       problems.add(jobs.missingCount() + " jobs had not run by the end of --duration");

@@ -1,12 +1,10 @@
 package io.orgledger.testkit.capacity;
 
-import org.jspecify.annotations.Nullable;
-import io.orgledger.api.Write;
-import io.orgledger.api.RequestId;
-import io.orgledger.testkit.bench.KeyHistory;
 import static java.util.Objects.requireNonNull;
 
+import io.orgledger.api.RequestId;
 import io.orgledger.api.StorePrices;
+import io.orgledger.api.Write;
 import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.engine.EngineSettings;
@@ -16,6 +14,7 @@ import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.ledger.usage.Usage;
 import io.orgledger.ledger.usage.UsageEvent;
+import io.orgledger.testkit.bench.KeyHistory;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.StoreRequest.Method;
 import java.time.Duration;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends Poisson usage events to uniform keys on the {@code s3-standard} store model. Hours of
@@ -54,7 +54,12 @@ public final class CapacityModel {
   private boolean sending = true;
 
   public CapacityModel(
-      long seed, int replicaCount, int keyCount, int meterCount, double writesPerSecond, EngineSettings settings) {
+      long seed,
+      int replicaCount,
+      int keyCount,
+      int meterCount,
+      double writesPerSecond,
+      EngineSettings settings) {
     this.keyCount = keyCount;
     this.meterCount = meterCount;
     ingressCount = Math.max(1, replicaCount - 1);
@@ -63,15 +68,18 @@ public final class CapacityModel {
     highestVersions = new long[keyCount];
     world = new SimulatedWorld(seed);
     world.getStore().setLatency(LatencyModel.S3_STANDARD);
-    world.getStore().addObserver((request, previous, current) -> pagePutCount += request.isPut("pages/") ? 1 : 0);
+    world
+        .getStore()
+        .addObserver(
+            (request, previous, current) -> pagePutCount += request.isPut("pages/") ? 1 : 0);
     fleet = new ModelFleet(world, replicaCount, settings);
   }
 
   /** Returns the figures of {@code measured} by name, then those of a crash if {@code kill}. */
   public Map<String, Double> run(Duration warmUp, Duration measured, boolean kill) {
     for (int index = 0; meterCount > 0 && index < keyCount; index++) {
- preloadKey(index);
- }
+      preloadKey(index);
+    }
     scheduleWrite();
     world.runFor(warmUp);
     Map<String, Double> figures = new LinkedHashMap<>();
@@ -125,7 +133,10 @@ public final class CapacityModel {
             / writesPerSecond);
     figures.put(
         "page_put_dollars_per_million_writes",
-        (pagePutCount - startPagePuts) / seconds * StorePrices.getDollarsPerMillion("PUT") / writesPerSecond);
+        (pagePutCount - startPagePuts)
+            / seconds
+            * StorePrices.getDollarsPerMillion("PUT")
+            / writesPerSecond);
     figures.put("puts_per_replica_second", rate.puts / replicaCount);
     figures.put("gets_per_replica_second", rate.gets / replicaCount);
     figures.put(
@@ -191,7 +202,9 @@ public final class CapacityModel {
     ModelFleet.Node node = fleet.getNodes().get(world.getRandom().nextInt(ingressCount));
     Instant now = Instant.ofEpochMilli(node.process().getWallMillis());
     String meter =
-        meterCount == 0 ? "api_calls" : KeyHistory.METER_PREFIX + world.getRandom().nextInt(meterCount);
+        meterCount == 0
+            ? "api_calls"
+            : KeyHistory.METER_PREFIX + world.getRandom().nextInt(meterCount);
     int quantity = meterCount == 0 ? 1 : 1 + world.getRandom().nextInt(MAX_QUANTITY);
     Request request =
         Messages.encodeWrite(

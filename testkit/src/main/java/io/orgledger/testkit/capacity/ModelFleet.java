@@ -1,7 +1,5 @@
 package io.orgledger.testkit.capacity;
 
-import java.util.SplittableRandom;
-import io.orgledger.testkit.bench.KeyHistory;
 import io.orgledger.api.Application;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
@@ -14,11 +12,13 @@ import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.execution.ExecutionSettings;
 import io.orgledger.internal.membership.MembershipSettings;
 import io.orgledger.ledger.Ledger;
+import io.orgledger.testkit.bench.KeyHistory;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 
 /** Simulated replicas that run the ledger, without the checkers that would slow a long run. */
 final class ModelFleet {

@@ -1,0 +1,118 @@
+package io.orgledger.ledger.usage;
+
+import static io.orgledger.ledger.value.Timestamps.QUARTER_HOUR_MILLIS;
+
+import io.orgledger.ledger.value.BinaryReader;
+import io.orgledger.ledger.value.BinaryWriter;
+import io.orgledger.ledger.value.Timestamps;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one meter's day entries: the sum of each unbilled day, and the billed days whose
+ * entries are not deleted yet. A day entry counts only while it has a sum here.
+ */
+final class DayIndex {
+  static final int QUARTER_HOURS_PER_DAY = 96;
+
+  private final TreeMap<Integer, UsageSum> sumsByDay = new TreeMap<>();
+  private final TreeSet<Integer> billedDays = new TreeSet<>();
+
+  /** Returns the UTC day of {@code quarterHour}, counted from the epoch. */
+  static int toDay(int quarterHour) {
+    return Math.floorDiv(quarterHour, QUARTER_HOURS_PER_DAY);
+  }
+
+  static DayIndex decode(byte @Nullable [] bytes) {
+    DayIndex index = new DayIndex();
+    if (bytes == null) {
+      return index;
+    }
+    BinaryReader reader = new BinaryReader(bytes);
+    int day = 0;
+    for (long count = reader.readUnsigned(); count > 0; count--) {
+      day += (int) reader.readSigned();
+      index.billedDays.add(day);
+    }
+    int quarterHour = 0;
+    while (reader.hasRemaining()) {
+      quarterHour += (int) reader.readSigned();
+      long fromMillis = quarterHour * QUARTER_HOUR_MILLIS;
+      index.sumsByDay.put(
+          toDay(quarterHour),
+          new UsageSum(reader.readDecimal(), fromMillis, fromMillis + reader.readUnsigned()));
+    }
+    return index;
+  }
+
+  byte[] encode() {
+    BinaryWriter writer = new BinaryWriter().writeUnsigned(billedDays.size());
+    int previousDay = 0;
+    for (int day : billedDays) {
+      writer.writeSigned(day - previousDay);
+      previousDay = day;
+    }
+    int previousQuarterHour = 0;
+    for (UsageSum sum : sumsByDay.values()) {
+      int quarterHour = Timestamps.toQuarterHour(sum.fromMillis());
+      writer
+          .writeSigned(quarterHour - previousQuarterHour)
+          .writeDecimal(sum.quantity())
+          .writeUnsigned(sum.latestMillis() - sum.fromMillis());
+      previousQuarterHour = quarterHour;
+    }
+    return writer.toByteArray();
+  }
+
+  boolean isEmpty() {
+    return sumsByDay.isEmpty() && billedDays.isEmpty();
+  }
+
+  boolean hasUnbilledUsage(int day) {
+    return sumsByDay.containsKey(day);
+  }
+
+  /** Records that the entry of {@code day} has {@code slots}, of which there is at least one. */
+  void setSlots(int day, List<Slot> slots) {
+    sumsByDay.put(day, slots.stream().map(Slot::toSum).reduce(UsageSum::add).orElseThrow());
+    billedDays.remove(day);
+  }
+
+  /**
+   * Adds the days' sums to {@code split}. Returns the day that the period's end divides, which is
+   * not added, or null if there is none.
+   */
+  @Nullable Integer addWholeDays(UsageSplit split) {
+    Integer dividedDay = null;
+    for (var day : sumsByDay.entrySet()) {
+      UsageSum sum = day.getValue();
+      if (sum.fromMillis() < split.beforeMillis && !split.isBillable(sum)) {
+        dividedDay = day.getKey();
+      } else {
+        split.addSum(sum);
+      }
+    }
+    return dividedDay;
+  }
+
+  /** Marks the days that are billable as a whole as billed, and returns whether there was one. */
+  boolean markBilled(UsageSplit split) {
+    int unbilledCount = sumsByDay.size();
+    while (!sumsByDay.isEmpty() && split.isBillable(sumsByDay.firstEntry().getValue())) {
+      billedDays.add(sumsByDay.pollFirstEntry().getKey());
+    }
+    return sumsByDay.size() < unbilledCount;
+  }
+
+  /** Removes and returns the oldest {@code limit} billed days. */
+  List<Integer> removeBilledDays(int limit) {
+    List<Integer> days = new ArrayList<>();
+    while (days.size() < limit && !billedDays.isEmpty()) {
+      days.add(billedDays.pollFirst());
+    }
+    return days;
+  }
+}
