@@ -114,6 +114,9 @@ final class SnapshotFormat {
     if (request.rejected()) {
       json.putBoolean("rejected", true);
     }
+    if (request.old()) {
+      json.putBoolean("old", true);
+    }
   }
 
   static void applyLine(JsonFields line, ImportTransaction transaction, Totals totals) {
@@ -164,7 +167,7 @@ final class SnapshotFormat {
   }
 
   private static SavedRequest parseRequest(JsonFields item) {
-    item.allowOnly("request", "hash", "version", "timestamp_ms", "result", "rejected");
+    item.allowOnly("request", "hash", "version", "timestamp_ms", "result", "rejected", "old");
     String fingerprint = getHexDigits(item, "request", 24);
     return new SavedRequest(
         new RequestId(
@@ -174,7 +177,8 @@ final class SnapshotFormat {
         HexFormat.fromHexDigitsToLong(getHexDigits(item, "hash", 16)),
         item.getInteger("version"),
         item.has("result") ? decodeBytes(item, "result") : new byte[0],
-        item.has("rejected") && item.getBoolean("rejected"));
+        item.has("rejected") && item.getBoolean("rejected"),
+        item.has("old") && item.getBoolean("old"));
   }
 
   private static Timer parseTimer(JsonFields item) {

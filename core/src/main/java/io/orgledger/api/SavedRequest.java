@@ -9,11 +9,24 @@ package io.orgledger.api;
  * @param result the encoded result; empty if there is none
  * @param rejected whether the command rejected the request; {@code result} then has the error, in
  *     the library's own encoding
+ * @param old whether it is known to be saved over 24 hours ago, so that only a request with the
+ *     same timestamp need be recognized. Otherwise its 24 hours start again at the import
  */
 public record SavedRequest(
-    RequestId requestId, long requestHash, long version, byte[] result, boolean rejected) {
+    RequestId requestId,
+    long requestHash,
+    long version,
+    byte[] result,
+    boolean rejected,
+    boolean old) {
   /** The hash of an id whose content is unknown: any request with that id is a duplicate. */
   public static final long ANY_HASH = 0;
+
+  /** Describes a request that may be recent. */
+  public SavedRequest(
+      RequestId requestId, long requestHash, long version, byte[] result, boolean rejected) {
+    this(requestId, requestHash, version, result, rejected, false);
+  }
 
   /** Describes a request that was applied. */
   public SavedRequest(RequestId requestId, long requestHash, long version, byte[] result) {

@@ -100,7 +100,10 @@ final class KeyScan {
         (view, pins) -> stored.state.scanRequests(cursor, pins),
         batch ->
             operation.runCallback(
-                () -> batch.requests().forEach(request -> visitor.onRequest(convert(request))),
+                () ->
+                    batch
+                        .requests()
+                        .forEach(request -> visitor.onRequest(convert(request, batch.old()))),
                 () -> batch.nextCursor().ifPresentOrElse(this::scanRequests, this::finish)));
   }
 
@@ -108,7 +111,7 @@ final class KeyScan {
     operation.complete(null);
   }
 
-  private static SavedRequest convert(StoredRequest request) {
+  private static SavedRequest convert(StoredRequest request, boolean old) {
     long timestamp = request.timestampMillis();
     return new SavedRequest(
         new RequestId(
@@ -118,6 +121,7 @@ final class KeyScan {
         request.requestHash(),
         request.version(),
         request.result().toByteArray(),
-        request.rejected());
+        request.rejected(),
+        old);
   }
 }

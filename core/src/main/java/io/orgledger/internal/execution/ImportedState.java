@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the content of an imported key on top of an empty state. */
@@ -46,6 +47,8 @@ public final class ImportedState extends StateTransaction implements ImportTrans
 
   /** An id that is listed twice with the same timestamp is stored once. */
   private final Map<RequestId, StoredRequest> requests = new LinkedHashMap<>();
+
+  private final List<StoredRequest> oldRequests = new ArrayList<>();
 
   private long version = 1;
   private long requestFloorMillis;
@@ -109,9 +112,7 @@ public final class ImportedState extends StateTransaction implements ImportTrans
           "version of a request must be positive, got " + request.version());
     }
     RequestId id = request.requestId();
-    // An id can be saved again after its window. The later write is the one a retry must match.
-    requests.merge(
-        id,
+    StoredRequest stored =
         new StoredRequest(
             id.fingerprintHigh(),
             id.fingerprintLow(),
@@ -119,8 +120,14 @@ public final class ImportedState extends StateTransaction implements ImportTrans
             id.timestampMillis() == null ? StoredRequest.NO_TIMESTAMP : id.timestampMillis(),
             request.version(),
             Messages.wrapBytes(request.result()),
-            request.rejected()),
-        (first, second) -> second.version() > first.version() ? second : first);
+            request.rejected());
+    if (request.old()) {
+      oldRequests.add(stored);
+    } else {
+      // An id can be saved again after its window. The later write is the one a retry must match.
+      requests.merge(
+          id, stored, (first, second) -> second.version() > first.version() ? second : first);
+    }
   }
 
   @Override
@@ -199,7 +206,7 @@ public final class ImportedState extends StateTransaction implements ImportTrans
       }
     }
     checkWriteSize();
-    for (StoredRequest request : requests.values()) {
+    for (StoredRequest request : listAllRequests()) {
       if (request.version() > version) {
         throw new IllegalArgumentException(
             "a request has version " + request.version() + ", above the key's version " + version);
@@ -215,6 +222,8 @@ public final class ImportedState extends StateTransaction implements ImportTrans
     long hash = contentHash != null ? contentHash : hashContent(entries);
     entries.add(
         0, new StateEntry(StoredNames.IMPORT_HASH, ByteString.copyFrom(Codec.LONG.encode(hash))));
+    oldRequests.removeIf(request -> request.timestampMillis() == StoredRequest.NO_TIMESTAMP);
+    oldRequests.sort(Comparator.comparingLong(StoredRequest::timestampMillis));
     return new Content(
         (minVersion, rejections) ->
             new StateImage(
@@ -222,11 +231,16 @@ public final class ImportedState extends StateTransaction implements ImportTrans
                 nextDueMillis,
                 entries.iterator(),
                 mergeRequests(rejections).iterator(),
+                oldRequests.iterator(),
                 requestFloorMillis,
                 erasure,
                 completedErasure),
         hash,
         paused);
+  }
+
+  private Iterable<StoredRequest> listAllRequests() {
+    return () -> Stream.concat(requests.values().stream(), oldRequests.stream()).iterator();
   }
 
   /** An imported id replaces its rejection, since the imported state includes its effect. */
@@ -237,7 +251,7 @@ public final class ImportedState extends StateTransaction implements ImportTrans
     Map<RequestId, StoredRequest> remaining = new LinkedHashMap<>();
     rejections.forEach(rejection -> remaining.put(toFingerprint(rejection), rejection));
     List<StoredRequest> merged = new ArrayList<>(requests.values());
-    merged.forEach(request -> remaining.remove(toFingerprint(request)));
+    listAllRequests().forEach(request -> remaining.remove(toFingerprint(request)));
     merged.addAll(remaining.values());
     return merged;
   }
@@ -262,7 +276,7 @@ public final class ImportedState extends StateTransaction implements ImportTrans
     }
     // A sum, because the order of the ids has no meaning.
     long requestSum = 0;
-    for (StoredRequest request : requests.values()) {
+    for (StoredRequest request : listAllRequests()) {
       requestSum +=
           Hashing.komihash5_0()
               .hashLongLongLongToLong(

@@ -51,7 +51,7 @@ final class CheckpointWriter {
    */
   record Capture(
       Layout layout,
-      long ageSeconds,
+      TimeBounds time,
       long erasedVersion,
       List<Item> items,
       List<Item> recentItems,
@@ -110,11 +110,11 @@ final class CheckpointWriter {
     return capture.ids().findFirstResultVersion() < capture.erasedVersion();
   }
 
-  /** Only ids in runs are searched for collisions, so those of a quiet key are flushed daily. */
+  /** Only ids in runs expire and are searched for collisions, so a quiet key flushes daily. */
   private boolean hasStaleIds() {
-    return !runs.isEmpty()
-        && !IdWindows.isRecent(runs.get(runs.size() - 1), capture.ageSeconds())
-        && runs.stream().anyMatch(IdRun::hasMinTimestampMillis);
+    long startSeconds = capture.layout().idBufferStartSeconds();
+    return startSeconds != 0
+        && capture.time().earliestMillis() > IdWindows.getRecentUntilMillis(startSeconds);
   }
 
   /** The key may get no further write, and its pages must not outlive their entries. */
@@ -220,7 +220,7 @@ final class CheckpointWriter {
       writer.addRun(extended);
       dropRun(extended);
     }
-    writer.addRecords(sorted, capture.ageSeconds());
+    writer.addRecords(sorted, capture.time().getLatestSeconds());
     writer.start(isAbandoned);
   }
 
@@ -230,9 +230,8 @@ final class CheckpointWriter {
       return false;
     }
     IdRun last = runs.get(runs.size() - 1);
-    return last.getSizeBytes() + added.getSizeBytes()
-            <= (long) settings.idPageCount() * IdRecords.RECORD_BYTES / 4
-        && IdWindows.canShareRun(last.getFirstAgeSeconds(), capture.ageSeconds())
+    return last.getSizeBytes() + added.getSizeBytes() <= settings.getSmallRunBytes()
+        && IdWindows.canShareRun(last.getFirstFlushSeconds(), capture.time().getLatestSeconds())
         && !compactor.isInput(last);
   }
 
@@ -253,7 +252,10 @@ final class CheckpointWriter {
       onFailure.accept(failure);
       return;
     }
-    compactor.publishOutputs(runs).forEach(this::dropRun);
+    for (IdMerge merge : compactor.publishOutputs(runs)) {
+      merge.inputs.forEach(this::dropRun);
+      idFloorMillis = Math.max(idFloorMillis, merge.getFloorMillis());
+    }
     // Twice the pages that this checkpoint adds, so that the search keeps up with a busy key.
     int rangeCount = 2 * (1 + flushedIdCount / settings.idPageCount());
     new CollisionFinder(
@@ -262,7 +264,7 @@ final class CheckpointWriter {
             pages,
             settings,
             runs,
-            capture.ageSeconds(),
+            capture.time().getEarliestSeconds(),
             capture.layout().collisions(),
             this::finish)
         .searchRanges(rangeCount);
@@ -272,17 +274,26 @@ final class CheckpointWriter {
     dropExpiredRuns();
     onWritten.accept(
         new Result(
-            new Layout(root, List.copyOf(runs), idFloorMillis, collisions),
+            new Layout(
+                root, List.copyOf(runs), idFloorMillis, collisions, getIdBufferStartSeconds()),
             SortedItems.of(bufferedItems),
             flushedIdCount,
             droppedPages));
   }
 
+  private long getIdBufferStartSeconds() {
+    if (flushedIdCount == capture.idCount()) {
+      return 0;
+    }
+    long startSeconds = capture.layout().idBufferStartSeconds();
+    return startSeconds != 0 ? startSeconds : capture.time().getLatestSeconds();
+  }
+
   private void dropExpiredRuns() {
-    long nowMillis = scheduler.getWallMillis();
+    long nowMillis = capture.time().earliestMillis();
     for (Iterator<IdRun> iterator = runs.iterator(); iterator.hasNext(); ) {
       IdRun run = iterator.next();
-      if (IdWindows.isExpired(run, capture.ageSeconds(), nowMillis) && !compactor.isInput(run)) {
+      if (nowMillis > IdWindows.getExpiryMillis(run) && !compactor.isInput(run)) {
         iterator.remove();
         dropRun(run);
         if (run.hasMaxTimestampMillis()) {

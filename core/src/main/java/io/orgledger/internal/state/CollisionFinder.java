@@ -34,7 +34,7 @@ final class CollisionFinder {
   private final Scheduler scheduler;
   private final StateSettings settings;
   private final List<IdRun> runs;
-  private final long ageSeconds;
+  private final long nowSeconds;
   private final Consumer<CollisionSearch> onDone;
   private final CollisionSearch.Builder search;
   private final PageReadStack reads;
@@ -54,7 +54,7 @@ final class CollisionFinder {
       PageStore pages,
       StateSettings settings,
       List<IdRun> runs,
-      long ageSeconds,
+      long nowSeconds,
       CollisionSearch search,
       Consumer<CollisionSearch> onDone) {
     this.key = key;
@@ -62,7 +62,7 @@ final class CollisionFinder {
     this.reads = new PageReadStack(pages, () -> onRangeRead.run());
     this.settings = settings;
     this.runs = runs;
-    this.ageSeconds = ageSeconds;
+    this.nowSeconds = nowSeconds;
     this.search = search.toBuilder();
     this.onDone = onDone;
   }
@@ -76,7 +76,7 @@ final class CollisionFinder {
       }
       List<IdRun> olderRuns =
           runs.subList(0, index).stream()
-              .filter(older -> IdWindows.mayHideCollision(older, run.getLastAgeSeconds()))
+              .filter(older -> IdWindows.mayHideCollision(older, run.getLastFlushSeconds()))
               .toList();
       if (olderRuns.isEmpty()) {
         advanceTo(run.getLastVersion());
@@ -99,7 +99,7 @@ final class CollisionFinder {
     long olderBytes = olderRuns.stream().mapToLong(IdRun::getSizeBytes).sum();
     long pageBytes = (long) settings.idPageCount() * IdRecords.RECORD_BYTES;
     return olderBytes <= CHEAP_SIZE_RATIO * run.getSizeBytes() + pageBytes
-        || !IdWindows.canShareRun(run.getFirstAgeSeconds(), ageSeconds);
+        || !IdWindows.canShareRun(run.getFirstFlushSeconds(), nowSeconds);
   }
 
   private void searchRange(IdRun run, List<IdRun> olderRuns, Runnable next) {
@@ -202,6 +202,7 @@ final class CollisionFinder {
   private void addCollision(StoredRequest first, StoredRequest later) {
     // An id without a timestamp has expired, and only shares a run with ids that have not.
     if (first.timestampMillis() == StoredRequest.NO_TIMESTAMP
+        || first.version() >= later.version()
         || first.rejected()
         || later.rejected()) {
       return;

@@ -7,18 +7,18 @@ import io.orgledger.internal.base.Text;
 import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.state.KeyState.PageFailure;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Merges one key's adjacent runs of similar size in the background, and rewrites those that have
- * erased results. No checkpoint waits for a merge: the first checkpoint after its end publishes the
- * output and drops the inputs.
+ * Selects one key's background merges: of adjacent recent runs of similar size, of old runs whose
+ * timestamps overlap, and of runs that have erased results. No checkpoint waits for a merge: the
+ * first checkpoint after its end publishes the outputs and drops the inputs.
  */
 final class IdCompactor {
   private static final Logger LOGGER = LoggerFactory.getLogger(IdCompactor.class);
@@ -33,37 +33,9 @@ final class IdCompactor {
   private final PageStore pages;
   private final StateSettings settings;
   private final MergePermits permits;
-  private final List<Merge> merges = new ArrayList<>(0);
+  private final List<IdMerge> merges = new ArrayList<>(0);
   private @Nullable Runnable onIdle;
   private boolean stopped;
-
-  /** Running until it has an output. */
-  private final class Merge {
-    final List<IdRun> inputs;
-    final IdRunWriter writer;
-    @Nullable IdRun output;
-
-    Merge(long round, long erasedVersion, List<IdRun> inputs) {
-      this.inputs = inputs;
-      this.writer =
-          new IdRunWriter(
-              key, round, erasedVersion, scheduler, pages, settings, this::complete, this::fail);
-    }
-
-    private void complete(IdRun run) {
-      output = run;
-      finishMerge();
-    }
-
-    private void fail(PageFailure failure) {
-      // A newer holder may have dropped an input. A retry would fail on the same page either way.
-      LOGGER.warn(
-          "key \"{}\": stopped merging request ids: {}", Text.escapeForLog(key), failure.reason());
-      stopped = true;
-      merges.remove(this);
-      finishMerge();
-    }
-  }
 
   IdCompactor(
       String key,
@@ -79,27 +51,56 @@ final class IdCompactor {
   }
 
   /**
-   * Starts what the saved {@code runs} need while permits last: the removal of results below {@code
-   * erasedVersion}, and then merges, smallest first. No checkpoint may be running.
+   * Starts what the saved {@code layout} needs while permits last: the removal of results below
+   * {@code erasedVersion}, then merges, smallest first, then one partitioning by timestamp. No
+   * checkpoint may be running.
    */
-  void startMerges(long round, long erasedVersion, List<IdRun> runs) {
+  void startMerges(long round, long erasedVersion, Layout layout) {
+    List<IdRun> runs = layout.idRuns();
     for (IdRun run : runs) {
       if (IdRunWriter.hasErasedResults(run, erasedVersion) && !isInput(run)) {
-        tryStartMerge(round, erasedVersion, List.of(run));
+        tryStartMerge(round, erasedVersion, List.of(run), IdMerge::writeSingleRun);
       }
     }
-    for (int end = runs.size(); end >= MIN_INPUT_COUNT; end--) {
-      tryStartMerge(round, erasedVersion, selectInputs(runs, end));
+    TimeBounds now = pages.readTime();
+    List<IdRun> oldRuns = runs.subList(0, IdWindows.countOldRuns(runs, now));
+    List<IdRun> recentRuns = runs.subList(oldRuns.size(), runs.size());
+    for (int end = recentRuns.size(); end >= MIN_INPUT_COUNT; end--) {
+      tryStartMerge(round, erasedVersion, selectInputs(recentRuns, end), IdMerge::writeSingleRun);
+    }
+    tryStartMerge(
+        round,
+        erasedVersion,
+        selectOverlappingRuns(oldRuns, layout.collisions().getSearchedVersion()),
+        merge ->
+            merge.writePartitions(
+                IdWindows.getOldestTimestampMillis(now), settings.getSmallRunBytes()));
+  }
+
+  private void tryStartMerge(
+      long round, long erasedVersion, List<IdRun> inputs, Consumer<IdMerge> starter) {
+    if (!stopped && !inputs.isEmpty() && permits.tryAcquire()) {
+      IdMerge.WriterFactory writerFactory =
+          (onWritten, onFailure) ->
+              new IdRunWriter(
+                  key, round, erasedVersion, scheduler, pages, settings, onWritten, onFailure);
+      IdMerge merge = new IdMerge(key, inputs, pages, writerFactory, this::finishMerge);
+      merges.add(merge);
+      starter.accept(merge);
     }
   }
 
-  private void tryStartMerge(long round, long erasedVersion, List<IdRun> inputs) {
-    if (!stopped && !inputs.isEmpty() && permits.tryAcquire()) {
-      Merge merge = new Merge(round, erasedVersion, inputs);
-      merges.add(merge);
-      inputs.forEach(merge.writer::addRun);
-      merge.writer.start(() -> !merges.contains(merge));
+  /** The search for collisions needs the runs that it has not passed in the order of versions. */
+  private List<IdRun> selectOverlappingRuns(List<IdRun> oldRuns, long searchedVersion) {
+    if (oldRuns.stream().anyMatch(this::isInput)) {
+      return List.of();
     }
+    List<IdRun> inputs =
+        TimestampPartitions.selectInputs(
+            oldRuns.stream().filter(run -> run.getLastVersion() <= searchedVersion).toList());
+    // Ids with one timestamp cannot be divided, so their run could grow without a limit.
+    int pageCount = inputs.stream().mapToInt(IdRun::getPagesCount).sum();
+    return pageCount <= MAX_INPUT_COUNT * MAX_OUTPUT_PAGE_COUNT ? inputs : List.of();
   }
 
   /** Selects runs before {@code end} whose merge makes each at least 2.5 times as large. */
@@ -115,7 +116,7 @@ final class IdCompactor {
       if (isInput(run)
           || pageCount > MAX_OUTPUT_PAGE_COUNT
           || !IdWindows.canShareRun(
-              run.getFirstAgeSeconds(), runs.get(end - 1).getLastAgeSeconds())) {
+              run.getFirstFlushSeconds(), runs.get(end - 1).getLastFlushSeconds())) {
         break;
       }
       if (end - start >= MIN_INPUT_COUNT && largestBytes * 5 <= totalBytes * 2) {
@@ -127,7 +128,7 @@ final class IdCompactor {
 
   /** Returns whether a merge that no checkpoint has published reads {@code run}. */
   boolean isInput(IdRun run) {
-    for (Merge merge : merges) {
+    for (IdMerge merge : merges) {
       if (merge.inputs.contains(run)) {
         return true;
       }
@@ -135,31 +136,32 @@ final class IdCompactor {
     return false;
   }
 
-  /** Replaces the inputs of finished merges in {@code runs}, and returns those inputs. */
-  List<IdRun> publishOutputs(List<IdRun> runs) {
-    List<IdRun> replaced = new ArrayList<>();
-    for (Merge merge : merges) {
-      if (merge.output != null) {
-        int start = Collections.indexOfSubList(runs, merge.inputs);
-        checkInvariant(start >= 0, "key %s: the inputs of a merge are not in the index", key);
-        runs.subList(start, start + merge.inputs.size()).clear();
-        runs.add(start, merge.output);
-        replaced.addAll(merge.inputs);
-      }
+  /** Replaces the inputs of finished merges in {@code runs}, and returns those merges. */
+  List<IdMerge> publishOutputs(List<IdRun> runs) {
+    List<IdMerge> finished =
+        merges.stream().filter(merge -> merge.getStatus() == IdMerge.Status.FINISHED).toList();
+    for (IdMerge merge : finished) {
+      checkInvariant(
+          runs.containsAll(merge.inputs),
+          "key %s: the inputs of a merge are not in the index",
+          key);
+      int start = runs.indexOf(merge.inputs.get(0));
+      runs.removeAll(merge.inputs);
+      runs.addAll(start, merge.getOutputs());
     }
-    merges.removeIf(merge -> merge.output != null);
-    return replaced;
+    merges.removeAll(finished);
+    return finished;
   }
 
   /** Returns whether a checkpoint would publish a merge. */
   boolean hasOutputs() {
-    return merges.stream().anyMatch(merge -> merge.output != null);
+    return merges.stream().anyMatch(merge -> merge.getStatus() == IdMerge.Status.FINISHED);
   }
 
   /** Returns the names of the pages that later checkpoints may publish. */
   Set<String> listUnpublishedPages() {
     return merges.stream()
-        .flatMap(merge -> merge.writer.getWrittenPages().stream())
+        .flatMap(IdMerge::streamWrittenPages)
         .map(PageAddress::getObjectName)
         .collect(Collectors.toSet());
   }
@@ -170,7 +172,7 @@ final class IdCompactor {
 
   /** Runs {@code task} once no merge is running. */
   void runWhenIdle(Runnable task) {
-    if (merges.stream().allMatch(merge -> merge.output != null)) {
+    if (merges.stream().noneMatch(merge -> merge.getStatus() == IdMerge.Status.RUNNING)) {
       onIdle = null;
       scheduler.execute(task);
     } else {
@@ -178,7 +180,14 @@ final class IdCompactor {
     }
   }
 
-  private void finishMerge() {
+  private void finishMerge(@Nullable PageFailure failure) {
+    if (failure != null) {
+      // A newer holder may have dropped an input. A retry would fail on the same page either way.
+      LOGGER.warn(
+          "key \"{}\": stopped merging request ids: {}", Text.escapeForLog(key), failure.reason());
+      stopped = true;
+      merges.removeIf(merge -> merge.getStatus() == IdMerge.Status.ABORTED);
+    }
     permits.release();
     if (onIdle != null) {
       runWhenIdle(onIdle);
@@ -188,13 +197,11 @@ final class IdCompactor {
   /** Cancels all merges, and deletes the outputs that no checkpoint has published. */
   void stop() {
     stopped = true;
-    for (Merge merge : merges) {
-      if (merge.output != null) {
-        pages.delete(PageAddress.listFilters(key, merge.output));
-      } else {
-        merge.writer.cancel();
+    for (IdMerge merge : merges) {
+      if (merge.getStatus() == IdMerge.Status.RUNNING) {
         permits.release();
       }
+      merge.cancel();
     }
     merges.clear();
   }

@@ -27,10 +27,13 @@ final class IdReader {
     this.buffer = buffer;
   }
 
-  /** Until the next call, lookups treat the runs that are recent at {@code ageSeconds} as such. */
-  void setRuns(List<IdRun> newRuns, long ageSeconds) {
+  /** Until the next call, lookups treat the runs that are recent at {@code now} as such. */
+  void setRuns(List<IdRun> newRuns, TimeBounds now) {
     runs = newRuns;
-    recentRuns = newRuns.isEmpty() ? RecentIdRuns.EMPTY : new RecentIdRuns(newRuns, ageSeconds);
+    recentRuns =
+        newRuns.isEmpty()
+            ? RecentIdRuns.EMPTY
+            : new RecentIdRuns(newRuns, IdWindows.countOldRuns(newRuns, now));
   }
 
   void setErasedVersion(long version) {
@@ -70,13 +73,15 @@ final class IdReader {
     boolean mayBeOlder =
         timestampMillis != StoredRequest.NO_TIMESTAMP
             && timestampMillis <= recentRuns.olderMaxTimestampMillis;
-    if (!mayBeOlder && recentRuns.excludes(sortKey)) {
+    boolean mayBeRecent = !recentRuns.excludes(sortKey);
+    if (!mayBeOlder && !mayBeRecent) {
       return null;
     }
     IdRecords.Match match = null;
     // A miss does not end the search, so that the filters of all runs load in parallel.
     boolean missed = false;
-    for (int index = runs.size() - 1; index >= 0 && !IdMatcher.isExact(request, match); index--) {
+    int runCount = mayBeRecent ? runs.size() : recentRuns.firstRunIndex;
+    for (int index = runCount - 1; index >= 0 && !IdMatcher.isExact(request, match); index--) {
       IdRun run = runs.get(index);
       boolean isRecent = index >= recentRuns.firstRunIndex;
       if (!isRecent && !IdWindows.coversTimestamp(run, timestampMillis)) {
@@ -144,11 +149,14 @@ final class IdReader {
         PageAddress address =
             PageAddress.ofFilter(key, run.getRound(), run.getPages((int) pageIndex)).toIdPage();
         return new RequestBatch(
-            listRequests((IdRecords) pages.get(address, pins, false)), OptionalLong.of(cursor + 1));
+            listRequests((IdRecords) pages.get(address, pins, false)),
+            index < recentRuns.firstRunIndex,
+            OptionalLong.of(cursor + 1));
       }
       pageIndex -= run.getPagesCount();
     }
-    return new RequestBatch(listRequests(buffer.getRecords()), OptionalLong.empty());
+    return new RequestBatch(
+        listRequests(buffer.getRecords()), /* old= */ false, OptionalLong.empty());
   }
 
   private List<StoredRequest> listRequests(IdRecords records) {

@@ -34,6 +34,8 @@ final class IdRunWriter {
   private IdRecords output = new IdRecords(0);
   private long remainingBytes;
   private long targetBytes;
+  private long fromMillis = StoredRequest.NO_TIMESTAMP;
+  private long toMillis = Long.MAX_VALUE;
   private long firstResultVersion = Long.MAX_VALUE;
   private BooleanSupplier isAbandoned = () -> false;
   private boolean cancelled;
@@ -83,30 +85,34 @@ final class IdRunWriter {
     addInput(
         new Input(new IdRecords(0), PageAddress.listFilters(key, input)),
         input.getSizeBytes(),
-        input.getFirstAgeSeconds(),
-        input.getLastAgeSeconds());
-    if (input.hasMinTimestampMillis()) {
-      includeTimestamp(input.getMinTimestampMillis());
-      includeTimestamp(input.getMaxTimestampMillis());
-    }
+        input.getFirstFlushSeconds(),
+        input.getLastFlushSeconds());
   }
 
-  void addRecords(IdRecords sorted, long ageSeconds) {
-    addInput(new Input(sorted, List.of()), sorted.getSizeBytes(), ageSeconds, ageSeconds);
-    for (int index = 0; index < sorted.getCount(); index++) {
-      if (sorted.getTimestampMillis(index) != StoredRequest.NO_TIMESTAMP) {
-        includeTimestamp(sorted.getTimestampMillis(index));
-      }
-    }
+  void addRecords(IdRecords sorted, long flushSeconds) {
+    addInput(new Input(sorted, List.of()), sorted.getSizeBytes(), flushSeconds, flushSeconds);
   }
 
-  private void addInput(Input input, long sizeBytes, long firstAgeSeconds, long lastAgeSeconds) {
+  private void addInput(Input input, long sizeBytes, long firstSeconds, long lastSeconds) {
     if (inputs.isEmpty()) {
-      run.setFirstAgeSeconds(firstAgeSeconds);
+      run.setFirstFlushSeconds(firstSeconds);
     }
-    run.setLastAgeSeconds(lastAgeSeconds);
+    run.setLastFlushSeconds(Math.max(run.getLastFlushSeconds(), lastSeconds));
     inputs.add(input);
     remainingBytes += sizeBytes;
+  }
+
+  /**
+   * Keeps the timestamps from {@code newFromMillis} up to but excluding {@code newToMillis}. Unless
+   * that range includes {@link StoredRequest#NO_TIMESTAMP}, the inputs must be old, and all added.
+   */
+  void selectTimestamps(long newFromMillis, long newToMillis) {
+    fromMillis = newFromMillis;
+    toMillis = newToMillis;
+    if (fromMillis != StoredRequest.NO_TIMESTAMP) {
+      // The time of the newest input would hide the older ids from the search for collisions.
+      run.setFirstFlushSeconds(0).setLastFlushSeconds(0);
+    }
   }
 
   private void includeTimestamp(long millis) {
@@ -190,6 +196,13 @@ final class IdRunWriter {
   }
 
   private void appendRecord(IdRecords source, int index) {
+    long timestampMillis = source.getTimestampMillis(index);
+    if (timestampMillis < fromMillis || timestampMillis >= toMillis) {
+      return;
+    }
+    if (timestampMillis != StoredRequest.NO_TIMESTAMP) {
+      includeTimestamp(timestampMillis);
+    }
     long version = source.getVersion(index);
     if (version > run.getLastVersion()) {
       run.setLastVersion(version);

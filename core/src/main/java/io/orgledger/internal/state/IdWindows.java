@@ -1,14 +1,14 @@
 package io.orgledger.internal.state;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.orgledger.internal.proto.IdRun;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The deduplication windows. Ids expire by the key's age, which only monotonic clocks advance, so
- * no jump of a wall clock shortens a window.
- */
+/** The deduplication windows. A run is <em>recent</em> for 24 hours, and then <em>old</em>. */
 final class IdWindows {
   private static final Duration RECENT = Duration.ofHours(24);
   private static final Duration PAST = Duration.ofDays(35);
@@ -18,9 +18,8 @@ final class IdWindows {
   private static final long PAST_MILLIS = PAST.toMillis();
   private static final long FUTURE_MILLIS = FUTURE.toMillis();
 
-  // One percent of slack covers rounding and the rate error of monotonic clocks.
-  private static final long RECENT_AGE_SECONDS = RECENT.toSeconds() * 101 / 100;
-  private static final long EXPIRY_AGE_SECONDS = PAST.plus(FUTURE).toSeconds() * 101 / 100;
+  // One percent of slack covers rounding and small differences between clocks.
+  private static final long RECENT_SECONDS = RECENT.toSeconds() * 101 / 100;
 
   private IdWindows() {}
 
@@ -65,13 +64,27 @@ final class IdWindows {
     return isTooOld(timestampMillis, nowMillis - RECENT_MILLIS);
   }
 
-  static boolean isRecent(IdRun run, long ageSeconds) {
-    return ageSeconds - run.getLastAgeSeconds() <= RECENT_AGE_SECONDS;
+  /** Returns the timestamp below which the ids of old runs may be dropped. */
+  static long getOldestTimestampMillis(TimeBounds now) {
+    return now.earliestMillis() - PAST_MILLIS;
   }
 
-  /** Returns whether lookups at {@code ageSeconds} can skip live ids of {@code run}. */
-  static boolean mayHideCollision(IdRun run, long ageSeconds) {
-    return run.hasMinTimestampMillis() && !isRecent(run, ageSeconds);
+  static boolean isRecent(IdRun run, long nowSeconds) {
+    return nowSeconds - run.getLastFlushSeconds() <= RECENT_SECONDS;
+  }
+
+  /** Returns the number of runs before the first recent one. */
+  static int countOldRuns(List<IdRun> runs, TimeBounds now) {
+    int count = 0;
+    while (count < runs.size() && !isRecent(runs.get(count), now.getEarliestSeconds())) {
+      count++;
+    }
+    return count;
+  }
+
+  /** Returns whether lookups at {@code timeSeconds} can skip live ids of {@code run}. */
+  static boolean mayHideCollision(IdRun run, long timeSeconds) {
+    return run.hasMinTimestampMillis() && !isRecent(run, timeSeconds);
   }
 
   static boolean coversTimestamp(IdRun run, long timestampMillis) {
@@ -80,16 +93,20 @@ final class IdWindows {
         && timestampMillis <= run.getMaxTimestampMillis();
   }
 
-  static boolean isExpired(IdRun run, long ageSeconds, long nowMillis) {
-    if (!run.hasMaxTimestampMillis()) {
-      return !isRecent(run, ageSeconds);
-    }
-    return ageSeconds - run.getLastAgeSeconds() > EXPIRY_AGE_SECONDS
-        && isTooOld(run.getMaxTimestampMillis(), nowMillis);
+  /** Returns the time after which no id of {@code run} is in either window. */
+  static long getExpiryMillis(IdRun run) {
+    long recentUntilMillis = getRecentUntilMillis(run.getLastFlushSeconds());
+    return run.hasMaxTimestampMillis()
+        ? Math.max(recentUntilMillis, run.getMaxTimestampMillis() + PAST_MILLIS)
+        : recentUntilMillis;
+  }
+
+  static long getRecentUntilMillis(long arrivalSeconds) {
+    return SECONDS.toMillis(arrivalSeconds + RECENT_SECONDS);
   }
 
   /** Limits a run to 24 hours of arrivals, so that its filter leaves the cache within 48. */
-  static boolean canShareRun(long firstAgeSeconds, long lastAgeSeconds) {
-    return lastAgeSeconds - firstAgeSeconds <= RECENT_AGE_SECONDS;
+  static boolean canShareRun(long firstSeconds, long lastSeconds) {
+    return lastSeconds - firstSeconds <= RECENT_SECONDS;
   }
 }

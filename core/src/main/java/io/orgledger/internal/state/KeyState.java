@@ -93,6 +93,14 @@ public interface KeyState {
   /** Returns the request ids that were saved twice, as far as checkpoints have found them. */
   CollisionSearch getCollisions();
 
+  /**
+   * Returns the time until a checkpoint would advance the expiry of ids; empty if there are none.
+   */
+  OptionalLong findIdExpiryDelayMillis();
+
+  /** Returns whether a merge of ids is running, or waits for a checkpoint to publish it. */
+  boolean hasMerges();
+
   WarmHint getWarmHint();
 
   /**
@@ -178,8 +186,12 @@ public interface KeyState {
   /** {@code onPurged} must run once no log has a record of a write below {@code version}. */
   record PurgeLogs(long version, Runnable onPurged) implements ErasureStep {}
 
-  /** Request ids, possibly none, and the cursor of the next batch unless this is the last. */
-  record RequestBatch(List<StoredRequest> requests, OptionalLong nextCursor) {}
+  /**
+   * Request ids, possibly none, and the cursor of the next batch unless this is the last.
+   *
+   * @param old whether all were saved more than 24 hours ago
+   */
+  record RequestBatch(List<StoredRequest> requests, boolean old, OptionalLong nextCursor) {}
 
   /** The outcome of {@link #loadPages}. */
   sealed interface LoadResult permits Loaded, PageFailure {}

@@ -7,8 +7,17 @@ import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.store.CorruptObjectException;
 import java.util.List;
 
-/** The part of a snapshot that references pages. A checkpoint replaces it as a whole. */
-record Layout(Node root, List<IdRun> idRuns, long idFloorMillis, CollisionSearch collisions) {
+/**
+ * The part of a snapshot that references pages. A checkpoint replaces it as a whole.
+ *
+ * @param idBufferStartSeconds the time since which the buffer is known to have had ids, or 0
+ */
+record Layout(
+    Node root,
+    List<IdRun> idRuns,
+    long idFloorMillis,
+    CollisionSearch collisions,
+    long idBufferStartSeconds) {
   private static final int RUN_HEAP_BYTES = 150;
   private static final int ID_PAGE_HEAP_BYTES = 72;
   private static final int COLLISION_HEAP_BYTES = 88;
@@ -27,15 +36,59 @@ record Layout(Node root, List<IdRun> idRuns, long idFloorMillis, CollisionSearch
         root,
         List.copyOf(snapshot.getIdRunsList()),
         snapshot.getIdFloorMillis(),
-        snapshot.getCollisions());
+        snapshot.getCollisions(),
+        snapshot.getIdBufferStartSeconds());
   }
 
   static Layout ofTree(Node root) {
-    return new Layout(root, List.of(), 0, CollisionSearch.getDefaultInstance());
+    return new Layout(root, List.of(), 0, CollisionSearch.getDefaultInstance(), 0);
   }
 
   Layout withRoot(Node newRoot) {
-    return new Layout(newRoot, idRuns, idFloorMillis, collisions);
+    return new Layout(newRoot, idRuns, idFloorMillis, collisions, idBufferStartSeconds);
+  }
+
+  /**
+   * Adds the times that a snapshot lacks, and lowers those that a wrong clock set in the future.
+   */
+  Layout withTimes(Delta buffer, long nowSeconds) {
+    long startSeconds = idBufferStartSeconds == 0 ? nowSeconds : idBufferStartSeconds;
+    return new Layout(
+        root,
+        idRuns.stream().map(run -> withFlushTimes(run, buffer, nowSeconds)).toList(),
+        idFloorMillis,
+        collisions,
+        buffer.hasIds() ? Math.min(startSeconds, nowSeconds) : 0);
+  }
+
+  private static IdRun withFlushTimes(IdRun run, Delta buffer, long nowSeconds) {
+    if (run.hasLastFlushSeconds()) {
+      return run.getLastFlushSeconds() <= nowSeconds
+          ? run
+          : run.toBuilder()
+              .setFirstFlushSeconds(Math.min(run.getFirstFlushSeconds(), nowSeconds))
+              .setLastFlushSeconds(nowSeconds)
+              .build();
+    }
+    // An age of format 1 never grew faster than the time, so these times are not too early.
+    long originSeconds = nowSeconds - buffer.getAgeSeconds();
+    return run.toBuilder()
+        .clearFirstAgeSeconds()
+        .clearLastAgeSeconds()
+        .setFirstFlushSeconds(originSeconds + run.getFirstAgeSeconds())
+        .setLastFlushSeconds(originSeconds + run.getLastAgeSeconds())
+        .build();
+  }
+
+  /**
+   * Returns when a checkpoint first drops a run or flushes stale ids, or else the largest value.
+   */
+  long findNextExpiryMillis() {
+    long flushMillis =
+        idBufferStartSeconds == 0
+            ? Long.MAX_VALUE
+            : IdWindows.getRecentUntilMillis(idBufferStartSeconds);
+    return idRuns.stream().mapToLong(IdWindows::getExpiryMillis).reduce(flushMillis, Math::min);
   }
 
   private static boolean isValid(IdRun run) {
@@ -54,7 +107,8 @@ record Layout(Node root, List<IdRun> idRuns, long idFloorMillis, CollisionSearch
         Snapshot.newBuilder()
             .setBuffer(buffer)
             .addAllIdRuns(idRuns)
-            .setIdFloorMillis(idFloorMillis);
+            .setIdFloorMillis(idFloorMillis)
+            .setIdBufferStartSeconds(idBufferStartSeconds);
     if (root.items().getCount() > 0) {
       snapshot.setRoot(root.encode());
     }

@@ -6,9 +6,7 @@ import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.proto.ErasureMark;
-import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.state.KeyState.PageFailure;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,10 +62,10 @@ final class PageLifecycle {
     return checkpointing;
   }
 
-  /** Starts to remove erased results from {@code runs}; returns whether a checkpoint is due. */
-  boolean rewriteErasedRuns(long round, long erasedVersion, List<IdRun> runs) {
+  /** Starts to remove erased results from the runs; returns whether a checkpoint is due. */
+  boolean rewriteErasedRuns(long round, long erasedVersion, Layout layout) {
     if (!checkpointing) {
-      compactor.startMerges(round, erasedVersion, runs);
+      compactor.startMerges(round, erasedVersion, layout);
     }
     return compactor.hasOutputs();
   }
@@ -139,7 +137,7 @@ final class PageLifecycle {
     Layout layout = saved.layout();
     reportCollisions(layout.collisions().getCount() - previous.collisions().getCount());
     pages.delete(saved.droppedPages());
-    compactor.startMerges(round, erasedVersion, layout.idRuns());
+    compactor.startMerges(round, erasedVersion, layout);
     if (mayCollect
         && round > 1
         && scheduler.getRandom().nextInt(settings.collectionPeriod()) == 0) {

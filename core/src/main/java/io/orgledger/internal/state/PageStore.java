@@ -66,6 +66,10 @@ final class PageStore {
     metrics.setGauge("page_cache_bytes", cache::getSizeBytes);
   }
 
+  TimeBounds readTime() {
+    return TimeBounds.ofClocks(scheduler.getWallMillis(), foreground.client().getClockMillis());
+  }
+
   PageCache getCache() {
     return cache;
   }

@@ -17,18 +17,17 @@ import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A key's state as a layout of immutable pages, plus buffers of entries and request ids. */
 final class PagedKeyState implements KeyState {
 
-  private static final long NANOS_PER_SECOND = 1_000_000_000;
   private static final int DELTA_OVERHEAD_BYTES = 16;
   private static final int OBJECT_OVERHEAD_BYTES = 600;
 
   private final String key;
-  private final Scheduler scheduler;
   private final PageStore pages;
   private final EntryBuffer entries;
   private final IdBuffer ids;
@@ -43,18 +42,12 @@ final class PagedKeyState implements KeyState {
   private long nextDueMillis;
   private long delayStartMillis;
 
-  /** The key's age at its latest write. Time between holders does not count. */
-  private long ageSeconds;
-
-  /** The reading of this process's monotonic clock that corresponds to age 0. */
-  private long ageOriginNanos;
-
   private @Nullable ErasureProgress erasure;
 
   PagedKeyState(
       String key,
       Snapshot snapshot,
-      Scheduler scheduler,
+      Scheduler unusedScheduler,
       PageStore pages,
       PageLifecycle lifecycle,
       long maxStateBytes)
@@ -62,10 +55,10 @@ final class PagedKeyState implements KeyState {
     String headName = ObjectNames.getHeadName(key);
     Delta buffer = snapshot.getBuffer();
     this.key = key;
-    this.scheduler = scheduler;
     this.pages = pages;
     this.lifecycle = lifecycle;
-    this.layout = Layout.decode(headName, snapshot);
+    TimeBounds now = pages.readTime();
+    this.layout = Layout.decode(headName, snapshot).withTimes(buffer, now.getLatestSeconds());
     this.layoutHeapBytes = layout.computeHeapBytes();
     this.entries =
         new EntryBuffer(
@@ -83,15 +76,13 @@ final class PagedKeyState implements KeyState {
     }
     advanceTo(buffer);
     idReader.setErasedVersion(buffer.getErasure().getVersion());
-    idReader.setRuns(layout.idRuns(), ageSeconds);
+    idReader.setRuns(layout.idRuns(), now);
   }
 
   private void advanceTo(Delta delta) {
     version = delta.getLastVersion();
     nextDueMillis = delta.getNextDueMillis();
     delayStartMillis = delta.getDelayStartMillis();
-    ageSeconds = delta.getAgeSeconds();
-    ageOriginNanos = scheduler.getEventNanos() - ageSeconds * NANOS_PER_SECOND;
   }
 
   @Override
@@ -148,7 +139,6 @@ final class PagedKeyState implements KeyState {
       ids.getRecords().writeBlock(firstId, output);
       output.endField(idsStart);
     }
-    output.writeVarintField(Delta.AGE_SECONDS_FIELD_NUMBER, ageSeconds);
     output.writeVarintField(
         Delta.CLEARED_FIELD_NUMBER, entries.isClearedAfter(afterVersion) ? 1 : 0);
     output.writeVarintField(Delta.DELAY_START_MILLIS_FIELD_NUMBER, delayStartMillis);
@@ -182,8 +172,7 @@ final class PagedKeyState implements KeyState {
         Delta.newBuilder()
             .setLastVersion(version)
             .setNextDueMillis(nextDueMillis)
-            .setDelayStartMillis(delayStartMillis)
-            .setAgeSeconds(ageSeconds);
+            .setDelayStartMillis(delayStartMillis);
     return erasure == null ? header : header.setErasure(erasure.getLatest());
   }
 
@@ -277,7 +266,7 @@ final class PagedKeyState implements KeyState {
     if (purgeVersion > 0) {
       return new PurgeLogs(purgeVersion, () -> progress.setPurgedVersion(purgeVersion));
     }
-    return lifecycle.rewriteErasedRuns(round, getErasure().getVersion(), layout.idRuns())
+    return lifecycle.rewriteErasedRuns(round, getErasure().getVersion(), layout)
         ? new SaveCheckpoint()
         : new Wait();
   }
@@ -292,9 +281,26 @@ final class PagedKeyState implements KeyState {
   }
 
   @Override
+  public OptionalLong findIdExpiryDelayMillis() {
+    TimeBounds now = pages.readTime();
+    long expiryMillis = layout.findNextExpiryMillis();
+    if (ids.getRecords().getCount() > 0) {
+      expiryMillis = Math.min(expiryMillis, IdWindows.getRecentUntilMillis(now.getLatestSeconds()));
+    }
+    return expiryMillis == Long.MAX_VALUE
+        ? OptionalLong.empty()
+        : OptionalLong.of(expiryMillis - now.earliestMillis());
+  }
+
+  @Override
+  public boolean hasMerges() {
+    return lifecycle.getCompactor().hasMerges();
+  }
+
+  @Override
   public WarmHint getWarmHint() {
     return WarmHints.createHint(
-        key, layout.idRuns(), ageSeconds, entryReader.getLastLeaf(), pages.getCache());
+        key, layout.idRuns(), pages.readTime(), entryReader.getLastLeaf(), pages.getCache());
   }
 
   /** Returns the layout for a read, and records it for {@link #loadPages}. */
@@ -358,7 +364,6 @@ final class PagedKeyState implements KeyState {
       List<Mutation> mutations, List<StoredRequest> requests, long nowMillis, long nextDueMillis) {
     version++;
     this.nextDueMillis = nextDueMillis;
-    ageSeconds = (scheduler.getEventNanos() - ageOriginNanos) / NANOS_PER_SECOND;
     for (Mutation mutation : mutations) {
       if (mutation == Mutation.CLEAR) {
         entries.clear(version);
@@ -425,7 +430,7 @@ final class PagedKeyState implements KeyState {
     CheckpointWriter.Capture capture =
         new CheckpointWriter.Capture(
             layout.withRoot(getVisibleRoot(layout)),
-            ageSeconds,
+            pages.readTime(),
             getErasure().getVersion(),
             entries.openCursor(ScanRange.ALL).readAll(),
             entries.getItemsAfter(baseVersion),
@@ -464,7 +469,7 @@ final class PagedKeyState implements KeyState {
     }
     layout = result.layout();
     layoutHeapBytes = layout.computeHeapBytes();
-    idReader.setRuns(layout.idRuns(), ageSeconds);
+    idReader.setRuns(layout.idRuns(), pages.readTime());
     entries.rebase(savedVersion, result.items());
     ids.rebase(result.flushedIdCount(), bufferedIdBytes);
   }

@@ -26,12 +26,11 @@ final class RecentIdRuns {
   private final long[] firstKeys;
   private final PageCache.@Nullable Handle[] filters;
 
-  RecentIdRuns(List<IdRun> runs, long ageSeconds) {
-    int first = 0;
+  RecentIdRuns(List<IdRun> runs, int first) {
     long maxTimestampMillis = StoredRequest.NO_TIMESTAMP;
-    for (; first < runs.size() && !IdWindows.isRecent(runs.get(first), ageSeconds); first++) {
-      if (runs.get(first).hasMaxTimestampMillis()) {
-        maxTimestampMillis = Math.max(maxTimestampMillis, runs.get(first).getMaxTimestampMillis());
+    for (IdRun run : runs.subList(0, first)) {
+      if (run.hasMaxTimestampMillis()) {
+        maxTimestampMillis = Math.max(maxTimestampMillis, run.getMaxTimestampMillis());
       }
     }
     firstRunIndex = first;

@@ -1,25 +1,34 @@
 package io.orgledger.internal.state;
 
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.proto.Delta;
+import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.state.KeyState.Checkpoint;
 import io.orgledger.internal.state.KeyState.CheckpointResult;
 import io.orgledger.internal.state.KeyState.PageFailure;
 import io.orgledger.internal.store.CorruptObjectException;
+import java.time.Duration;
 import java.util.function.Consumer;
 
-/** Streams a {@link StateImage} into pages by checkpointing it one batch at a time. */
+/**
+ * Streams a {@link StateImage} into pages: first its old request ids, as runs with disjoint ranges
+ * of timestamps, and then the rest by checkpointing it one batch at a time.
+ */
 final class SnapshotBuilder {
   private static final int BATCH_PAGE_COUNT = 15;
+  private static final int MAX_OLD_RUN_PAGE_COUNT = 8;
+  private static final long OLD_RUN_SPAN_MILLIS = Duration.ofDays(1).toMillis();
 
+  private final String key;
   private final long round;
   private final StateImage image;
+  private final Scheduler scheduler;
+  private final PageStore pages;
   private final StateSettings settings;
-  private final PagedKeyState state;
-  private final IdCompactor compactor;
+  private final PageLifecycle lifecycle;
   private final Consumer<Snapshot> onBuilt;
   private final Consumer<PageFailure> onFailure;
+  private final Snapshot.Builder initial = Snapshot.newBuilder();
 
   SnapshotBuilder(
       String key,
@@ -31,37 +40,80 @@ final class SnapshotBuilder {
       PageLifecycle lifecycle,
       Consumer<Snapshot> onBuilt,
       Consumer<PageFailure> onFailure) {
+    this.key = key;
     this.round = round;
     this.image = image;
+    this.scheduler = scheduler;
+    this.pages = pages;
     this.settings = settings;
-    this.compactor = lifecycle.getCompactor();
+    this.lifecycle = lifecycle;
     this.onBuilt = onBuilt;
     this.onFailure = onFailure;
-    Snapshot.Builder empty =
-        Snapshot.newBuilder()
-            .setBuffer(
-                Delta.newBuilder()
-                    .setLastVersion(image.version())
-                    .setNextDueMillis(image.nextDueMillis()))
-            .setIdFloorMillis(image.requestFloorMillis());
+    initial
+        .setIdFloorMillis(image.requestFloorMillis())
+        .getBufferBuilder()
+        .setLastVersion(image.version())
+        .setNextDueMillis(image.nextDueMillis());
     if (image.erasure().getVersion() > 0) {
-      empty
+      initial
           .setCompletedErasure(image.completedErasure())
           .getBufferBuilder()
           .setErasure(image.erasure());
     }
-    try {
-      this.state =
-          new PagedKeyState(
-              key, empty.build(), scheduler, pages, lifecycle, settings.maxStateBytes());
-    } catch (CorruptObjectException e) {
-      throw new IllegalArgumentException("invalid image version " + image.version(), e);
+    if (image.oldRequests().hasNext()) {
+      // The runs are not in the order of versions, which the search for collisions needs.
+      initial.getCollisionsBuilder().setSearchedVersion(image.version());
     }
     // The key may exist already, and its pages are not reachable from this state.
     lifecycle.disableCollection();
   }
 
   void writeBatch() {
+    if (image.oldRequests().hasNext()) {
+      writeOldRun();
+      return;
+    }
+    try {
+      writeBatch(
+          new PagedKeyState(
+              key, initial.build(), scheduler, pages, lifecycle, settings.maxStateBytes()));
+    } catch (CorruptObjectException e) {
+      throw new IllegalArgumentException("invalid image version " + image.version(), e);
+    }
+  }
+
+  /** A run expires as a whole, so it ends after a day of timestamps unless it is small. */
+  private void writeOldRun() {
+    long maxBytes = (long) MAX_OLD_RUN_PAGE_COUNT * settings.idPageCount() * IdRecords.RECORD_BYTES;
+    IdRecords records = new IdRecords(0);
+    long spanMillis = 0;
+    while (image.oldRequests().hasNext()
+        && records.getSizeBytes()
+            < (spanMillis < OLD_RUN_SPAN_MILLIS ? maxBytes : settings.getSmallRunBytes())) {
+      StoredRequest request = image.oldRequests().next();
+      records.append(request, request.version(), /* late= */ false);
+      spanMillis = request.timestampMillis() - records.getTimestampMillis(0);
+    }
+    Consumer<IdRun> onWritten =
+        run -> {
+          initial.addIdRuns(run);
+          writeBatch();
+        };
+    IdRunWriter writer =
+        new IdRunWriter(
+            key,
+            round,
+            image.erasure().getVersion(),
+            scheduler,
+            pages,
+            settings,
+            onWritten,
+            onFailure);
+    writer.addRecords(records.sort(), /* flushSeconds= */ 0);
+    writer.start(() -> false);
+  }
+
+  private void writeBatch(PagedKeyState state) {
     long entryBytes = 0;
     while (entryBytes < (long) BATCH_PAGE_COUNT * settings.pageBytes()
         && image.entries().hasNext()) {
@@ -76,10 +128,10 @@ final class SnapshotBuilder {
       state.importRequest(request);
       idBytes += IdRecords.RECORD_BYTES + request.result().size();
     }
-    state.prepareCheckpoint(round, this::finishBatch);
+    state.prepareCheckpoint(round, result -> finishBatch(state, result));
   }
 
-  private void finishBatch(CheckpointResult result) {
+  private void finishBatch(PagedKeyState state, CheckpointResult result) {
     if (!(result instanceof Checkpoint checkpoint)) {
       state.discard();
       onFailure.accept((PageFailure) result);
@@ -87,8 +139,9 @@ final class SnapshotBuilder {
     }
     // No head references the pages that this drops.
     checkpoint.onSaved().run();
+    IdCompactor compactor = lifecycle.getCompactor();
     if (image.entries().hasNext() || image.requests().hasNext() || compactor.hasMerges()) {
-      compactor.runWhenIdle(this::writeBatch);
+      compactor.runWhenIdle(() -> writeBatch(state));
     } else {
       onBuilt.accept(checkpoint.snapshot());
     }

@@ -1,6 +1,7 @@
 package io.orgledger.internal.state;
 
 import io.orgledger.internal.proto.ErasureMark;
+import java.util.Collections;
 import java.util.Iterator;
 
 /**
@@ -9,6 +10,7 @@ import java.util.Iterator;
  * @param version at least 1, and at least the version of every request
  * @param entries in any order; ascending order writes each page once
  * @param requests in any order; each keeps its version, and its 24 hours start again
+ * @param oldRequests those whose 24 hours have passed, by ascending timestamp
  * @param requestFloorMillis the source's {@link KeyState#getRequestFloorMillis}, or 0
  * @param erasure the source's latest erasure, with the time of its start; version 0 for none
  * @param completedErasure the same erasure, with the time of its completion
@@ -18,10 +20,11 @@ public record StateImage(
     long nextDueMillis,
     Iterator<StateEntry> entries,
     Iterator<StoredRequest> requests,
+    Iterator<StoredRequest> oldRequests,
     long requestFloorMillis,
     ErasureMark erasure,
     ErasureMark completedErasure) {
-  /** Creates the image of a key that has never been erased. */
+  /** Creates the image of a key without old requests that has never been erased. */
   public StateImage(
       long version,
       long nextDueMillis,
@@ -33,6 +36,7 @@ public record StateImage(
         nextDueMillis,
         entries,
         requests,
+        Collections.emptyIterator(),
         requestFloorMillis,
         ErasureMark.getDefaultInstance(),
         ErasureMark.getDefaultInstance());

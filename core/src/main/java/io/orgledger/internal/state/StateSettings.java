@@ -47,6 +47,11 @@ public record StateSettings(
     }
   }
 
+  /** Returns the size of a run of ids below which a further run costs more than it saves. */
+  long getSmallRunBytes() {
+    return (long) idPageCount * IdRecords.RECORD_BYTES / 4;
+  }
+
   public StateSettings withCacheBytes(long bytes) {
     return new StateSettings(
         bytes,

@@ -16,12 +16,12 @@ final class WarmHints {
   static WarmHint createHint(
       String key,
       List<IdRun> idRuns,
-      long ageSeconds,
+      TimeBounds now,
       @Nullable PageAddress lastLeaf,
       PageCache cache) {
     Stream<PageAddress> filters =
         idRuns.stream()
-            .filter(run -> IdWindows.isRecent(run, ageSeconds))
+            .filter(run -> IdWindows.isRecent(run, now.getEarliestSeconds()))
             .flatMap(run -> PageAddress.listFilters(key, run).stream());
     Stream<PageAddress> hotLeaf =
         Stream.ofNullable(lastLeaf).filter(leaf -> cache.findProtected(leaf) != null);

@@ -56,6 +56,11 @@ public final class StoreClient {
     this.isActive = isActive;
   }
 
+  /** See {@link ObjectStore#getClockMillis}. */
+  public long getClockMillis() {
+    return store.getClockMillis();
+  }
+
   /** Reads an object; the result is never {@link Failed}. */
   public void get(GetRequest request, Consumer<GetResult> callback) {
     get(request, 0, callback);

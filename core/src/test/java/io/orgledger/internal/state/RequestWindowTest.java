@@ -3,11 +3,16 @@ package io.orgledger.internal.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Snapshot;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RequestWindowTest {
   private static final RequestLookup NEW = new RequestLookup.New();
@@ -113,6 +118,82 @@ class RequestWindowTest {
     assertThat(fixture.findRequest(state, createRequest(Duration.ofDays(-30)))).isEqualTo(NEW);
   }
 
+  @ParameterizedTest
+  @CsvSource({"400, 0", "-400, 0", "0, 400", "0, -400"})
+  void keepsBothWindowsOfIdsThatAreFlushedWhileOneClockIsWrong(int wallDays, int storeDays) {
+    Request withTimestamp = createRequest(Duration.ofDays(-30));
+    Request withoutTimestamp = fixture.createRequest().build();
+    fixture.write(state, withTimestamp);
+    fixture.write(state, withoutTimestamp);
+
+    for (int sign : new int[] {1, -1}) {
+      fixture.wallMillis += sign * Duration.ofDays(wallDays).toMillis();
+      fixture.storeMillis += sign * Duration.ofDays(storeDays).toMillis();
+      flushAndReopen();
+      flushAndReopen();
+    }
+
+    runFor(Duration.ofHours(24));
+    assertThat(fixture.findRequest(state, withoutTimestamp))
+        .isInstanceOf(RequestLookup.Duplicate.class);
+    runFor(Duration.ofDays(4));
+    assertThat(fixture.findRequest(state, withTimestamp)).isEqualTo(FIRST_WRITE);
+  }
+
+  @Test
+  void keepsOnlyTheWindowOfKeyThatWritesOnceAfterEachDailyTakeover() {
+    List<Request> requests = new ArrayList<>();
+    for (int day = 0; day < 100; day++) {
+      for (int count = 0; count < 10; count++) {
+        requests.add(createRequest(Duration.ZERO));
+        fixture.write(state, requests.get(requests.size() - 1));
+      }
+      Snapshot snapshot = fixture.saveCheckpoint(state, 1);
+      fixture.advanceClocks(Duration.ofDays(1));
+      state = fixture.openCold(snapshot);
+
+      assertThat(fixture.findRequest(state, requests.get(10 * Math.max(0, day - 34))))
+          .isInstanceOf(RequestLookup.Duplicate.class);
+      assertThat(fixture.listRequests(state).size()).isLessThanOrEqualTo(10 * 37);
+    }
+  }
+
+  @Test
+  void dropsAllIdsOfIdleKeyAtTheCheckpointsThatItRequests() {
+    Request request = createRequest(Duration.ZERO);
+    fixture.write(state, request);
+    for (int count = 0; state.findIdExpiryDelayMillis().isPresent(); count++) {
+      assertThat(count).isLessThan(3);
+      assertThat(fixture.findRequest(state, request)).isEqualTo(FIRST_WRITE);
+      fixture.advanceClocks(Duration.ofMillis(state.findIdExpiryDelayMillis().getAsLong() + 1));
+      fixture.saveCheckpoint(state, 1);
+    }
+
+    assertThat(fixture.wallMillis - request.getIdTimestampMillis())
+        .isEqualTo(Duration.ofDays(35).toMillis() + 1);
+    assertThat(fixture.listRequests(state)).isEmpty();
+    assertThat(fixture.objects).isEmpty();
+  }
+
+  @Test
+  void convertsAgesOfFormat1WithoutShorteningTheirWindow() {
+    Request request = fixture.createRequest().build();
+    fixture.write(state, request);
+    Snapshot.Builder snapshot = flushAndReopen().toBuilder();
+    snapshot.getBufferBuilder().setAgeSeconds(Duration.ofHours(110).toSeconds());
+    for (IdRun.Builder run : snapshot.getIdRunsBuilderList()) {
+      long ageSeconds = Duration.ofHours(100).toSeconds();
+      run.clearFirstFlushSeconds().clearLastFlushSeconds();
+      run.setFirstAgeSeconds(ageSeconds).setLastAgeSeconds(ageSeconds);
+    }
+    state = fixture.openCold(snapshot.build());
+
+    runFor(Duration.ofHours(14));
+    assertThat(fixture.findRequest(state, request)).isEqualTo(FIRST_WRITE);
+    runFor(Duration.ofHours(1));
+    assertThat(fixture.findRequest(state, request)).isEqualTo(NEW);
+  }
+
   @Test
   void recognizesRetryWhenWallClockJumpsBackward() {
     Request request = createRequest(Duration.ZERO);
@@ -154,6 +235,5 @@ class RequestWindowTest {
     replayed.applyDelta(state.encodeDelta(0));
 
     assertThat(replayed.encodeSnapshot()).isEqualTo(state.encodeSnapshot());
-    assertThat(replayed.encodeSnapshot().getBuffer().getAgeSeconds()).isEqualTo(5 * 3600);
   }
 }

@@ -44,6 +44,7 @@ final class StateFixture implements Scheduler {
   final PagedStateStore store;
   long nanos;
   long wallMillis = Instant.parse("2027-01-07T10:00:00Z").toEpochMilli();
+  long storeMillis = wallMillis;
 
   private final SplittableRandom random;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -211,6 +212,7 @@ final class StateFixture implements Scheduler {
   void advanceClocks(Duration duration) {
     nanos += duration.toNanos();
     wallMillis += duration.toMillis();
+    storeMillis += duration.toMillis();
   }
 
   @Override
@@ -240,6 +242,11 @@ final class StateFixture implements Scheduler {
 
   /** Applies each request only when the fixture selects it. */
   private final class DelayedStore implements ObjectStore {
+    @Override
+    public long getClockMillis() {
+      return storeMillis;
+    }
+
     @Override
     public void get(GetRequest request, Consumer<GetResult> callback) {
       requests.add(() -> bucket.get(request, callback));
