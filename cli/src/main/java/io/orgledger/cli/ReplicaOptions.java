@@ -158,7 +158,6 @@ final class ReplicaOptions {
         certificateChain,
         privateKey,
         httpThreadCount,
-        ServerSettings.DEFAULT_MAX_IN_FLIGHT_BYTES,
         Duration.ofSeconds(httpIdleTimeoutSeconds));
   }
 }

@@ -179,7 +179,6 @@ class GoldenFleetTest {
             FleetWorkload.ADMIN_TOKEN,
             null,
             null,
-            1,
-            ServerSettings.DEFAULT_MAX_IN_FLIGHT_BYTES));
+            1));
   }
 }

@@ -78,16 +78,7 @@ final class TestDeployment implements AutoCloseable {
             .build();
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     server =
-        LedgerServer.start(
-            replica,
-            new ServerSettings(
-                address,
-                TOKEN,
-                ADMIN_TOKEN,
-                null,
-                null,
-                1,
-                ServerSettings.DEFAULT_MAX_IN_FLIGHT_BYTES));
+        LedgerServer.start(replica, new ServerSettings(address, TOKEN, ADMIN_TOKEN, null, null, 1));
     replica.start();
   }
 

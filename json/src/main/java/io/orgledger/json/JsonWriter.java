@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +16,12 @@ import org.jspecify.annotations.Nullable;
 public final class JsonWriter {
   private static final int DEFAULT_CAPACITY = 192;
   private static final int MAX_LONG_LENGTH = 20;
+  private static final int SEGMENT_BYTES = 64 << 10;
 
+  /** A character has at most three bytes in UTF-8. */
+  private static final int MAX_SLICE_LENGTH = SEGMENT_BYTES / 4;
+
+  private @Nullable Consumer<byte[]> segmentSink;
   private byte[] bytes;
   private int length;
   private boolean needsComma;
@@ -26,6 +32,15 @@ public final class JsonWriter {
 
   public JsonWriter(int expectedBytes) {
     bytes = new byte[expectedBytes];
+  }
+
+  /**
+   * Creates a writer for a text of any size. It passes segments of up to 64 KiB to {@code
+   * segmentSink}, and {@link #toByteArray} returns only the rest.
+   */
+  public JsonWriter(Consumer<byte[]> segmentSink) {
+    this(DEFAULT_CAPACITY);
+    this.segmentSink = segmentSink;
   }
 
   public JsonWriter beginObject() {
@@ -181,8 +196,15 @@ public final class JsonWriter {
   }
 
   private void writeUtf8(String text) {
-    byte[] encoded = text.getBytes(UTF_8);
-    writeBytes(encoded, 0, encoded.length);
+    for (int start = 0; start < text.length(); ) {
+      int end = Math.min(text.length(), start + MAX_SLICE_LENGTH);
+      if (end < text.length() && Character.isLowSurrogate(text.charAt(end))) {
+        end--;
+      }
+      byte[] encoded = text.substring(start, end).getBytes(UTF_8);
+      writeBytes(encoded, 0, encoded.length);
+      start = end;
+    }
   }
 
   private void writeBytes(byte[] source, int offset, int byteCount) {
@@ -193,7 +215,19 @@ public final class JsonWriter {
 
   private void ensureCapacity(int addedBytes) {
     if (addedBytes > bytes.length - length) {
+      growBuffer(addedBytes);
+    }
+  }
+
+  private void growBuffer(int addedBytes) {
+    if (segmentSink == null) {
       bytes = Arrays.copyOf(bytes, 2 * length + addedBytes);
+    } else if (length + addedBytes <= SEGMENT_BYTES) {
+      bytes = Arrays.copyOf(bytes, Math.min(SEGMENT_BYTES, 2 * length + addedBytes));
+    } else {
+      segmentSink.accept(length == bytes.length ? bytes : toByteArray());
+      bytes = new byte[Math.max(SEGMENT_BYTES, addedBytes)];
+      length = 0;
     }
   }
 }

@@ -1,29 +1,23 @@
 package io.orgledger.server;
 
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import io.orgledger.api.Replica;
+import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.embedded.EmbeddedReplica;
 import io.orgledger.server.endpoint.Endpoints;
 import io.orgledger.server.http.AccessControl;
-import io.orgledger.server.http.ConnectionLimit;
-import io.orgledger.server.http.ConnectionTracker;
-import io.orgledger.server.http.EventBudget;
+import io.orgledger.server.http.BodyWorkers;
 import io.orgledger.server.http.EventLoops;
-import io.orgledger.server.http.HttpRouter;
-import io.orgledger.server.http.RequestBudget;
+import io.orgledger.server.http.HttpListener;
+import io.orgledger.server.http.HttpMemory;
 import io.orgledger.server.http.RequestDispatcher;
-import io.vertx.core.Context;
-import io.vertx.core.Deployable;
-import io.vertx.core.DeploymentOptions;
-import io.vertx.core.Future;
 import io.vertx.core.Vertx;
-import io.vertx.core.http.HttpServer;
-import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the HTTP API of one replica, on event loops of its own so that parsing never delays the
@@ -43,18 +37,26 @@ public final class LedgerServer implements AutoCloseable {
 
   private final Vertx vertx;
   private final ServerSettings settings;
-  private final ConnectionLimit connectionLimit;
-  private final List<HttpServer> listeners = new CopyOnWriteArrayList<>();
-  private final ConnectionTracker connections;
+  private final BodyWorkers workers;
+  private final HttpListener listener;
   private final AtomicBoolean closed = new AtomicBoolean();
   private final CompletableFuture<Void> replicaStart = new CompletableFuture<>();
   private volatile boolean drained;
+  private volatile int port;
 
-  private LedgerServer(Replica replica, ServerSettings settings, ConnectionLimit connectionLimit) {
+  private LedgerServer(Replica replica, ServerSettings settings, MemoryBudget budget) {
     this.settings = settings;
-    this.connectionLimit = connectionLimit;
-    connections = new ConnectionTracker(replica::isReady);
+    HttpMemory memory = new HttpMemory(budget);
+    workers = new BodyWorkers(memory, settings.threadCount());
+    RequestDispatcher dispatcher =
+        new RequestDispatcher(
+            Endpoints.newRouter(replica, memory, settings.threadCount()),
+            new AccessControl(settings.apiToken(), settings.adminToken()),
+            memory,
+            workers,
+            replicaStart);
     vertx = EventLoops.newVertx(settings.threadCount());
+    listener = new HttpListener(vertx, dispatcher, replica::isReady, settings.idleTimeout());
     pollReadiness(replica, System.nanoTime() + REPLICA_START_TIMEOUT.toNanos());
   }
 
@@ -72,20 +74,14 @@ public final class LedgerServer implements AutoCloseable {
    * @throws IllegalStateException if the address cannot be bound or the TLS files cannot be used
    */
   public static LedgerServer start(Replica replica, ServerSettings settings) {
-    return start(replica, settings, new ConnectionLimit(Runtime.getRuntime().maxMemory()));
+    return start(replica, settings, ((EmbeddedReplica) replica).getMemoryBudget());
   }
 
-  static LedgerServer start(
-      Replica replica, ServerSettings settings, ConnectionLimit connectionLimit) {
-    RequestBudget budget = new RequestBudget(settings.maxInFlightBytes());
-    HttpRouter router = Endpoints.newRouter(replica, budget);
-    LedgerServer server = new LedgerServer(replica, settings, connectionLimit);
+  static LedgerServer start(Replica replica, ServerSettings settings, MemoryBudget budget) {
+    LedgerServer server = new LedgerServer(replica, settings, budget);
     try {
-      EventLoops.waitFor(
-          server.vertx.deployVerticle(
-              () -> (Deployable) context -> server.startListener(context, router, budget),
-              new DeploymentOptions().setInstances(settings.threadCount())));
-    } catch (CompletionException e) {
+      server.port = server.listener.bindAddress(settings.address(), server.createTlsContext());
+    } catch (Exception e) {
       server.close();
       throw new IllegalStateException(
           "cannot serve HTTP on " + settings.address() + ": " + e.getMessage(), e);
@@ -99,7 +95,7 @@ public final class LedgerServer implements AutoCloseable {
     return (settings.certificateChain() == null ? "http://" : "https://")
         + (host.contains(":") ? "[" + host + "]" : host)
         + ":"
-        + listeners.get(0).actualPort();
+        + port;
   }
 
   /**
@@ -109,64 +105,28 @@ public final class LedgerServer implements AutoCloseable {
    */
   public void drain(Duration timeout) {
     drained = true;
-    connections.drainConnections(timeout);
+    listener.drainConnections(timeout);
   }
 
   /** Drains for up to 3 seconds unless that was done, and releases the port and the threads. */
   @Override
   public void close() {
     if (!closed.getAndSet(true)) {
-      connections.drainConnections(drained ? FLUSH_TIMEOUT : CLOSE_DRAIN_TIMEOUT);
+      listener.drainConnections(drained ? FLUSH_TIMEOUT : CLOSE_DRAIN_TIMEOUT);
       EventLoops.waitFor(vertx.close());
+      workers.close();
     }
   }
 
-  private Future<HttpServer> startListener(
-      Context context, HttpRouter router, RequestBudget budget) {
-    AccessControl accessControl = new AccessControl(settings.apiToken(), settings.adminToken());
-    RequestDispatcher dispatcher =
-        new RequestDispatcher(
-            context,
-            router,
-            accessControl,
-            budget,
-            EventBudget.createForLoop(settings.threadCount()),
-            replicaStart);
-    int port = settings.address().getPort();
-    return vertx
-        .createHttpServer(newOptions())
-        .connectionHandler(
-            connection -> {
-              connections.addConnection(connection);
-              connectionLimit.admitConnection(connection);
-            })
-        .requestHandler(dispatcher::dispatchRequest)
-        .invalidRequestHandler(dispatcher::refuseMalformedRequest)
-        // A negative port makes the event loops share one free port.
-        .listen(port == 0 ? -1 : port, settings.address().getAddress().getHostAddress())
-        .onSuccess(listeners::add);
-  }
-
-  private HttpServerOptions newOptions() {
-    HttpServerOptions options =
-        new HttpServerOptions()
-            .setHttp2ClearTextEnabled(false)
-            .setHandle100ContinueAutomatically(true)
-            .setPerFrameWebSocketCompressionSupported(false)
-            .setPerMessageWebSocketCompressionSupported(false)
-            .setStrictThreadMode(true)
-            .setMaxInitialLineLength(RequestDispatcher.MAX_REQUEST_LINE_BYTES)
-            .setMaxHeaderSize(RequestDispatcher.MAX_HEADER_BYTES)
-            .setMaxChunkSize(64 << 10)
-            .setIdleTimeout((int) settings.idleTimeout().toSeconds());
-    if (settings.certificateChain() != null) {
-      options
-          .setSsl(true)
-          .setKeyCertOptions(
-              new PemKeyCertOptions()
-                  .setCertPath(settings.certificateChain().toString())
-                  .setKeyPath(String.valueOf(settings.privateKey())));
+  private @Nullable SslContext createTlsContext() throws Exception {
+    if (settings.certificateChain() == null) {
+      return null;
     }
-    return options;
+    // Netty's own reader accepts only PKCS #8 keys.
+    PemKeyCertOptions files =
+        new PemKeyCertOptions()
+            .setCertPath(settings.certificateChain().toString())
+            .setKeyPath(String.valueOf(settings.privateKey()));
+    return SslContextBuilder.forServer(files.getKeyManagerFactory(vertx)).build();
   }
 }

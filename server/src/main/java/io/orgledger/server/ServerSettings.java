@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param certificateChain a PEM file that turns on TLS, together with {@code privateKey}
  * @param privateKey the PEM file of the first certificate's key
  * @param threadCount the number of event loops
- * @param maxInFlightBytes the limit on the bodies of unanswered requests, plus 1 KiB for each
  * @param idleTimeout how long a connection may be silent while it awaits no answer
  */
 public record ServerSettings(
@@ -24,10 +23,7 @@ public record ServerSettings(
     @Nullable Path certificateChain,
     @Nullable Path privateKey,
     int threadCount,
-    long maxInFlightBytes,
     Duration idleTimeout) {
-  public static final long DEFAULT_MAX_IN_FLIGHT_BYTES = 48 << 20;
-
   /** Above the 60 s of common load balancers, which must close an idle connection first. */
   public static final Duration DEFAULT_IDLE_TIMEOUT = Duration.ofMinutes(3);
 
@@ -38,8 +34,7 @@ public record ServerSettings(
       @Nullable String adminToken,
       @Nullable Path certificateChain,
       @Nullable Path privateKey,
-      int threadCount,
-      long maxInFlightBytes) {
+      int threadCount) {
     this(
         address,
         apiToken,
@@ -47,7 +42,6 @@ public record ServerSettings(
         certificateChain,
         privateKey,
         threadCount,
-        maxInFlightBytes,
         DEFAULT_IDLE_TIMEOUT);
   }
 

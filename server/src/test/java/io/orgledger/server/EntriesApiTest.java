@@ -1,16 +1,10 @@
 package io.orgledger.server;
 
 import static io.orgledger.server.ApiClient.toJson;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.server.ApiClient.Answer;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
-import java.net.URI;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -94,35 +88,6 @@ class EntriesApiTest {
         .containsExactly("p é1", "p é2", "p é3");
     api.sendRequest("GET", path + "&cursor=!", "").expectProblem(400, "invalid");
     api.sendRequest("GET", path + "&limit=1001", "").expectProblem(400, "invalid");
-  }
-
-  @Test
-  void refusesLargeAnswersWhileEarlierOnesAreUnread() throws IOException {
-    String value = "x".repeat(8_000_000);
-    applyTransaction("unread", "", "{'type':'put','name':'v','value':'" + value + "'}")
-        .expectStatus(200);
-    String path = "/v1/orgs/unread/entries/v";
-    URI uri = api.sendRequest("GET", "/healthz", "").response().uri();
-    List<Socket> sockets = new ArrayList<>();
-    List<String> statusLines = new ArrayList<>();
-
-    for (int count = 0; count < 4; count++) {
-      Socket socket = new Socket();
-      sockets.add(socket);
-      socket.setReceiveBufferSize(4096);
-      socket.connect(new InetSocketAddress(uri.getHost(), uri.getPort()));
-      socket
-          .getOutputStream()
-          .write(("GET " + path + " HTTP/1.1\r\nHost: test\r\n\r\n").getBytes(UTF_8));
-      statusLines.add(new String(socket.getInputStream().readNBytes(12), UTF_8));
-    }
-
-    assertThat(statusLines).startsWith("HTTP/1.1 200").endsWith("HTTP/1.1 429");
-    applyTransaction("unread", "", "{'type':'add','name':'n','amount':1}").expectStatus(200);
-    for (Socket socket : sockets) {
-      socket.close();
-    }
-    ApiClient.waitUntil(() -> api.sendRequest("GET", path, "").response().statusCode() == 200);
   }
 
   private Answer applyTransaction(String org, String conditions, String operations) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.api.InMemoryCluster;
 import io.orgledger.api.Replica;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.ledger.Ledger;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -127,8 +128,8 @@ class GracefulCloseTest {
                 getClass().getClassLoader(),
                 new Class<?>[] {Replica.class},
                 (proxy, method, arguments) -> method.invoke(current.get(), arguments));
-    var settings = new ServerSettings(FREE_PORT, null, null, null, null, 1, 1 << 20);
-    try (LedgerServer server = LedgerServer.start(starting, settings);
+    var settings = new ServerSettings(FREE_PORT, null, null, null, null, 1);
+    try (LedgerServer server = LedgerServer.start(starting, settings, new MemoryBudget(64 << 20));
         Socket socket = connect(getPort(server));
         Socket probe = connect(getPort(server))) {
       socket.getOutputStream().write(formatWrite("e").getBytes(US_ASCII));
@@ -156,7 +157,7 @@ class GracefulCloseTest {
 
   private LedgerServer startServer(Duration idleTimeout) {
     return LedgerServer.start(
-        replica, new ServerSettings(FREE_PORT, null, null, null, null, 2, 1 << 20, idleTimeout));
+        replica, new ServerSettings(FREE_PORT, null, null, null, null, 2, idleTimeout));
   }
 
   private static int getPort(LedgerServer server) {

@@ -9,8 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.api.InMemoryCluster;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.ledger.Ledger;
-import io.orgledger.server.http.ConnectionLimit;
 import io.orgledger.server.webhook.WebhookSender;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -43,7 +43,7 @@ class LedgerServerTest {
   @Test
   void requiresTheTokenForEverythingButProbes() {
     try (LedgerServer server =
-        startServer(new ServerSettings(FREE_PORT, "api", "admin", null, null, 1, 1 << 20))) {
+        startServer(new ServerSettings(FREE_PORT, "api", "admin", null, null, 1))) {
       ApiClient api = new ApiClient(server);
       api.getJson("/readyz");
       api.sendRequest("GET", "/metrics", "").expectProblem(401, "unauthorized");
@@ -62,7 +62,7 @@ class LedgerServerTest {
   @Test
   void erasesTheStateButKeepsRequestIdsAndTheInvoiceNumber() {
     try (LedgerServer server =
-        startServer(new ServerSettings(FREE_PORT, null, "admin", null, null, 1, 1 << 20))) {
+        startServer(new ServerSettings(FREE_PORT, null, "admin", null, null, 1))) {
       ApiClient api = new ApiClient(server);
       String invoice = "{'id':'i','currency':'USD','collect':true}";
       api.sendRequest("POST", "/v1/events", events).expectStatus(200);
@@ -85,8 +85,8 @@ class LedgerServerTest {
 
   @Test
   void closesConnectionsOverTheLimitUntilAnotherCloses() throws Exception {
-    ServerSettings settings = new ServerSettings(FREE_PORT, null, null, null, null, 1, 1 << 20);
-    ConnectionLimit oneConnection = new ConnectionLimit(/* heapBytes= */ 8192);
+    ServerSettings settings = new ServerSettings(FREE_PORT, null, null, null, null, 1);
+    MemoryBudget oneConnection = new MemoryBudget(/* limitBytes= */ 16 << 10);
     try (LedgerServer server = LedgerServer.start(cluster.getReplica(0), settings, oneConnection)) {
       int port = URI.create(server.getUrl()).getPort();
       try (Socket first = new Socket(FREE_PORT.getAddress(), port)) {
@@ -114,36 +114,10 @@ class LedgerServerTest {
   }
 
   @Test
-  void refusesRequestsOverTheBudgetUntilAStalledClientDisconnects() throws Exception {
-    try (LedgerServer server =
-        startServer(new ServerSettings(FREE_PORT, null, null, null, null, 1, 8192))) {
-      ApiClient api = new ApiClient(server);
-      waitUntil(() -> api.sendRequest("GET", "/v1/members", "").response().statusCode() == 200);
-      try (Socket stalled =
-          new Socket(FREE_PORT.getAddress(), URI.create(server.getUrl()).getPort())) {
-        String head = "POST /v1/events HTTP/1.1\r\nHost: a\r\nContent-Length: 9999\r\n\r\n";
-        stalled.getOutputStream().write((head + " ".repeat(6100)).getBytes(US_ASCII));
-        // 8,148 bytes: the stalled body, and 1 KiB each for its request and for this one.
-        waitUntil(
-            () ->
-                api.sendRequest("GET", "/metrics", "")
-                    .response()
-                    .body()
-                    .contains("in_flight_bytes 8148"));
-        api.sendRequest("POST", "/v1/events", events).expectProblem(429, "unavailable");
-        api.getJson("/healthz");
-      }
-      waitUntil(() -> api.sendRequest("POST", "/v1/events", events).response().statusCode() == 200);
-      assertThat(api.sendRequest("GET", "/metrics", "").response().body())
-          .contains("in_flight_bytes 1024\n");
-    }
-  }
-
-  @Test
   void defersPipelinedRequestsUntilTheClientReadsItsAnswers() throws Exception {
     int requestCount = 500;
     try (LedgerServer server =
-            startServer(new ServerSettings(FREE_PORT, null, null, null, null, 1, 1 << 20));
+            startServer(new ServerSettings(FREE_PORT, null, null, null, null, 1));
         Socket socket = new Socket(FREE_PORT.getAddress(), URI.create(server.getUrl()).getPort())) {
       ApiClient api = new ApiClient(server);
       String last =
@@ -172,7 +146,7 @@ class LedgerServerTest {
   @Test
   void reportsThatNothingWasAppliedOnceTheReplicaHasStopped() {
     try (LedgerServer server =
-        startServer(new ServerSettings(FREE_PORT, null, null, null, null, 1, 1 << 20))) {
+        startServer(new ServerSettings(FREE_PORT, null, null, null, null, 1))) {
       ApiClient api = new ApiClient(server);
       cluster.stop(cluster.getReplica(0));
       api.sendRequest("GET", "/readyz", "").expectProblem(503, "unavailable");
@@ -216,7 +190,7 @@ class LedgerServerTest {
     tls.init(null, trust.getTrustManagers(), null);
 
     try (LedgerServer server =
-        startServer(new ServerSettings(FREE_PORT, null, null, certificate, key, 1, 1 << 20))) {
+        startServer(new ServerSettings(FREE_PORT, null, null, certificate, key, 1))) {
       assertThat(server.getUrl()).startsWith("https://");
       new ApiClient(HttpClient.newBuilder().sslContext(tls).build(), server.getUrl())
           .getJson("/readyz");
@@ -226,11 +200,11 @@ class LedgerServerTest {
   @Test
   void refusesUnsafeSettingsWithoutPrintingSecrets() {
     assertThatThrownBy(
-            () -> new ServerSettings(new InetSocketAddress(0), null, "admin", null, null, 1, 1))
+            () -> new ServerSettings(new InetSocketAddress(0), null, "admin", null, null, 1))
         .hasMessageContaining("--api-token is required");
-    assertThatThrownBy(() -> new ServerSettings(FREE_PORT, "same", "same", null, null, 1, 1))
+    assertThatThrownBy(() -> new ServerSettings(FREE_PORT, "same", "same", null, null, 1))
         .hasMessageContaining("must differ");
-    assertThat(new ServerSettings(FREE_PORT, "hunter2", null, null, null, 1, 1).toString())
+    assertThat(new ServerSettings(FREE_PORT, "hunter2", null, null, null, 1).toString())
         .doesNotContain("hunter2");
     assertThatThrownBy(
             () -> new WebhookSender(URI.create("http://127.0.0.1:1/"), List.of("hunter2")))

@@ -7,8 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orgledger.api.ErrorCodes;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.server.endpoint.Endpoints;
-import io.orgledger.server.http.RequestBudget;
+import io.orgledger.server.http.HttpMemory;
 import java.lang.reflect.Field;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -40,7 +41,9 @@ class OperationsApiTest {
 
   @Test
   void documentsExactlyTheRoutesThatExist() {
-    var routes = Endpoints.newRouter(FLEET.getCluster().getReplica(0), new RequestBudget(1));
+    var routes =
+        Endpoints.newRouter(
+            FLEET.getCluster().getReplica(0), new HttpMemory(new MemoryBudget(1)), 1);
     assertThat(routes.getLatencies().keySet()).isEqualTo(OPEN_API.getOperations());
     assertThat(api.getJson("/openapi.json").get("openapi").asText()).isEqualTo("3.1.0");
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.api.Command;
 import io.orgledger.api.RequestId;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.ledger.entry.Transactions;
 import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.job.Jobs;
@@ -14,7 +15,7 @@ import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.JobDefinition;
 import io.orgledger.ledger.proto.TransactionRequest;
 import io.orgledger.server.endpoint.Endpoints;
-import io.orgledger.server.http.RequestBudget;
+import io.orgledger.server.http.HttpMemory;
 import io.orgledger.server.http.Route;
 import java.time.Instant;
 import java.util.List;
@@ -84,7 +85,9 @@ class RequestInputApiTest {
   void acceptsExactlyTheDocumentedParametersAndBodies() {
     JsonNode document = api.getJson("/openapi.json");
     Map<String, Route> routes =
-        Endpoints.newRouter(FLEET.getCluster().getReplica(0), new RequestBudget(1)).getRoutes();
+        Endpoints.newRouter(
+                FLEET.getCluster().getReplica(0), new HttpMemory(new MemoryBudget(1)), 1)
+            .getRoutes();
     routes.forEach(
         (name, route) -> {
           String[] parts = name.split(" ", 2);

@@ -92,15 +92,7 @@ class StatusPageTest {
   @Test
   void asksForTheTokenAndReportsAStoppedServer() {
     Replica replica = FLEET.getCluster().getReplica(0);
-    var settings =
-        new ServerSettings(
-            TestFleet.FREE_PORT,
-            TOKEN,
-            null,
-            null,
-            null,
-            1,
-            ServerSettings.DEFAULT_MAX_IN_FLIGHT_BYTES);
+    var settings = new ServerSettings(TestFleet.FREE_PORT, TOKEN, null, null, null, 1);
     try (LedgerServer server = LedgerServer.start(replica, settings)) {
       browser.get(server.getUrl() + "/");
       WebElement tokenField = browser.findElement(By.id("token"));

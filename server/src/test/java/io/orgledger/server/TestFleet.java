@@ -54,9 +54,7 @@ final class TestFleet implements BeforeAllCallback, AfterAllCallback {
   ApiClient addReplica() {
     Replica replica =
         cluster.addReplica(builder -> builder.addApplication(Ledger.newApplication(sender)));
-    ServerSettings settings =
-        new ServerSettings(
-            FREE_PORT, null, adminToken, null, null, 2, ServerSettings.DEFAULT_MAX_IN_FLIGHT_BYTES);
+    ServerSettings settings = new ServerSettings(FREE_PORT, null, adminToken, null, null, 2);
     servers.add(LedgerServer.start(replica, settings));
     return getClient(servers.size() - 1);
   }

@@ -107,13 +107,7 @@ public final class WarmUp implements AutoCloseable {
         LedgerServer.start(
             replica,
             new ServerSettings(
-                new InetSocketAddress(HOST, 0),
-                LoopbackLoad.API_TOKEN,
-                null,
-                null,
-                null,
-                1,
-                ServerSettings.DEFAULT_MAX_IN_FLIGHT_BYTES));
+                new InetSocketAddress(HOST, 0), LoopbackLoad.API_TOKEN, null, null, null, 1));
     closeActions.push(server::close);
     return URI.create(server.getUrl());
   }

@@ -1,18 +1,18 @@
 package io.orgledger.server.endpoint;
 
 import io.orgledger.api.Replica;
+import io.orgledger.server.http.HttpMemory;
 import io.orgledger.server.http.HttpRouter;
-import io.orgledger.server.http.RequestBudget;
 import io.orgledger.server.metrics.MetricsPage;
 
 /** Assembles all routes. */
 public final class Endpoints {
   private Endpoints() {}
 
-  public static HttpRouter newRouter(Replica replica, RequestBudget budget) {
+  public static HttpRouter newRouter(Replica replica, HttpMemory memory, int eventLoopCount) {
     HttpRouter router = new HttpRouter();
     OwnerCalls owner = new OwnerCalls(replica);
-    UsageEndpoints.addRoutes(router, replica, owner);
+    UsageEndpoints.addRoutes(router, replica, owner, eventLoopCount);
     new InvoiceEndpoints(owner).addRoutes(router);
     new JobEndpoints(owner).addRoutes(router);
     new EntryEndpoints(owner).addRoutes(router);
@@ -20,7 +20,7 @@ public final class Endpoints {
     new FleetEndpoints(replica).addRoutes(router);
     new StatusEndpoints(replica).addRoutes(router);
     OperationsEndpoints.addRoutes(router, replica);
-    router.addRoute("GET", "/metrics", new MetricsPage(replica, router, budget)::sendMetrics);
+    router.addRoute("GET", "/metrics", new MetricsPage(replica, router, memory)::sendMetrics);
     return router;
   }
 }

@@ -11,6 +11,7 @@ import io.orgledger.api.WriteResult;
 import io.orgledger.json.JsonWriter;
 import io.orgledger.ledger.usage.Usage;
 import io.orgledger.server.endpoint.DotSegments.Lookup;
+import io.orgledger.server.http.EventBudget;
 import io.orgledger.server.http.Exchange;
 import io.orgledger.server.json.EventBatchParser;
 import io.orgledger.server.json.EventBatchParser.InvalidEvent;
@@ -23,6 +24,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One {@code POST /v1/events}, from its body to its last result. Confined to its event loop. */
 final class EventBatch implements WriteListener<Empty> {
@@ -41,6 +44,7 @@ final class EventBatch implements WriteListener<Empty> {
   private static final int TYPICAL_RESULT_BYTES = 128;
 
   private final Exchange exchange;
+  private final EventBudget budget;
   // The ids and organizations as one text, since young collections copy what waits for a commit.
   private final JsonWriter identities;
   private final int[] identityOffsets;
@@ -53,17 +57,37 @@ final class EventBatch implements WriteListener<Empty> {
   private int unsentCount;
   private int pendingCount;
 
-  static void submitEvents(Exchange exchange, Replica replica) {
-    exchange.getEventBudget().checkCapacity();
+  static void submitEvents(Exchange exchange, Replica replica, Supplier<EventBudget> budgets) {
+    budgets.get().checkCapacity();
     List<ParsedEvent> events = EventBatchParser.parseBatch(exchange.takeBody());
+    exchange.reserveBytes(estimateBytes(events));
     Map<String, CompletableFuture<Lookup>> dotOrgs = lookUpDotOrgs(exchange, replica, events);
+    Runnable submission =
+        () -> {
+          EventBudget budget = budgets.get();
+          budget.checkCapacity();
+          new EventBatch(exchange, events, budget).submitWrites(events, dotOrgs, replica);
+        };
     if (dotOrgs.isEmpty()) {
-      new EventBatch(exchange, events).submitWrites(events, dotOrgs, replica);
+      exchange.continueOnEventLoop(submission);
     } else {
       exchange.awaitResult(
           CompletableFuture.allOf(dotOrgs.values().toArray(CompletableFuture<?>[]::new)),
-          unused -> new EventBatch(exchange, events).submitWrites(events, dotOrgs, replica));
+          unused -> exchange.continueOnEventLoop(submission));
     }
+  }
+
+  /** Returns the memory of the results and the answer, which repeats each id and organization. */
+  private static long estimateBytes(List<ParsedEvent> events) {
+    long byteCount = (long) events.size() * 2 * TYPICAL_RESULT_BYTES;
+    for (ParsedEvent event : events) {
+      byteCount += 2L * (getLength(event.id()) + getLength(event.org()));
+    }
+    return byteCount;
+  }
+
+  private static int getLength(@Nullable String text) {
+    return text == null ? 0 : text.length();
   }
 
   private static Map<String, CompletableFuture<Lookup>> lookUpDotOrgs(
@@ -78,7 +102,8 @@ final class EventBatch implements WriteListener<Empty> {
     return lookups;
   }
 
-  private EventBatch(Exchange exchange, List<ParsedEvent> events) {
+  private EventBatch(Exchange exchange, List<ParsedEvent> events, EventBudget budget) {
+    this.budget = budget;
     this.exchange = exchange;
     identities = new JsonWriter(events.size() * TYPICAL_IDENTITY_BYTES);
     identityOffsets = new int[events.size() + 1];
@@ -126,13 +151,13 @@ final class EventBatch implements WriteListener<Empty> {
     }
     // Last, so that an exception leaks no count. Results arrive in a later task of this event loop.
     for (int index = 0; index < writes.size(); index++) {
-      budgetIndexByWrite[index] = exchange.getEventBudget().addEvent(writes.get(index).key());
+      budgetIndexByWrite[index] = budget.addEvent(writes.get(index).key());
     }
   }
 
   @Override
   public void onResult(int index, WriteResult<Empty> result) {
-    exchange.getEventBudget().removeEvent(budgetIndexByWrite[index]);
+    budget.removeEvent(budgetIndexByWrite[index]);
     completeEvent(eventIndexByWrite[index], result);
   }
 
@@ -165,9 +190,7 @@ final class EventBatch implements WriteListener<Empty> {
     } else if (unsentCount == 1) {
       // Results of one commit arrive in one task, so even without a delay they share a chunk.
       int delayMillis =
-          Math.min(
-              MAX_CHUNK_DELAY_MILLIS,
-              exchange.getEventBudget().getEventCount() / EVENTS_PER_CHUNK_DELAY_MILLI);
+          Math.min(MAX_CHUNK_DELAY_MILLIS, budget.getEventCount() / EVENTS_PER_CHUNK_DELAY_MILLI);
       Object unused = exchange.getEventLoop().schedule(this::flushLines, delayMillis, MILLISECONDS);
     }
   }

@@ -132,9 +132,7 @@ final class OwnerCalls {
   /** Where in an organization's history a request was answered. */
   private record Outcome(Exchange exchange, long round, long version) {
     <R> void sendValue(int status, R value, BiConsumer<JsonWriter, R> putMembers) {
-      JsonWriter json = putPosition(new JsonWriter().beginObject());
-      putMembers.accept(json, value);
-      exchange.sendJson(status, json.endObject());
+      exchange.renderJson(status, json -> putMembers.accept(putPosition(json), value));
     }
 
     void sendRejection(String code, String message) {

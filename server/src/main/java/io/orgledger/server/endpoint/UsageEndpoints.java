@@ -3,6 +3,7 @@ package io.orgledger.server.endpoint;
 import io.orgledger.api.Empty;
 import io.orgledger.api.Replica;
 import io.orgledger.ledger.usage.Usage;
+import io.orgledger.server.http.EventBudget;
 import io.orgledger.server.http.HttpRouter;
 import io.orgledger.server.json.UsageJson;
 
@@ -10,9 +11,14 @@ import io.orgledger.server.json.UsageJson;
 final class UsageEndpoints {
   private UsageEndpoints() {}
 
-  static void addRoutes(HttpRouter router, Replica replica, OwnerCalls owner) {
+  static void addRoutes(HttpRouter router, Replica replica, OwnerCalls owner, int eventLoopCount) {
+    ThreadLocal<EventBudget> budgets =
+        ThreadLocal.withInitial(() -> EventBudget.createForLoop(eventLoopCount));
     router
-        .addRoute("POST", "/v1/events", exchange -> EventBatch.submitEvents(exchange, replica))
+        .addRoute(
+            "POST",
+            "/v1/events",
+            exchange -> EventBatch.submitEvents(exchange, replica, budgets::get))
         .allowBody();
     router.addRoute(
         "GET",

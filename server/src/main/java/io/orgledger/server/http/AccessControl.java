@@ -3,10 +3,10 @@ package io.orgledger.server.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.orgledger.server.http.HttpRouter.Access;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpMethod;
-import io.vertx.core.http.HttpServerRequest;
 import java.security.MessageDigest;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,7 @@ public final class AccessControl {
   }
 
   /** Throws a {@link Problem} unless {@code request} has the credential for {@code access}. */
-  void checkAccess(HttpServerRequest request, Access access) {
+  void checkAccess(HttpRequest request, Access access) {
     if (access == Access.API_TOKEN) {
       checkApiAccess(request);
     } else if (access == Access.ADMIN_TOKEN) {
@@ -31,10 +31,11 @@ public final class AccessControl {
     }
   }
 
-  private void checkApiAccess(HttpServerRequest request) {
+  private void checkApiAccess(HttpRequest request) {
     if (apiToken == null) {
       // Any web page can make a browser post to loopback. Browsers mark such requests with Origin.
-      if (request.method() != HttpMethod.GET && request.headers().contains(HttpHeaders.ORIGIN)) {
+      if (!request.method().equals(HttpMethod.GET)
+          && request.headers().contains(HttpHeaderNames.ORIGIN)) {
         throw new Problem(403, "forbidden", "a write with an Origin header requires --api-token");
       }
     } else if (!hasToken(request, apiToken) && !hasToken(request, adminToken)) {
@@ -42,7 +43,7 @@ public final class AccessControl {
     }
   }
 
-  private void checkAdminAccess(HttpServerRequest request) {
+  private void checkAdminAccess(HttpRequest request) {
     if (!hasToken(request, adminToken)) {
       checkApiAccess(request);
       throw new Problem(
@@ -54,8 +55,8 @@ public final class AccessControl {
     }
   }
 
-  private static boolean hasToken(HttpServerRequest request, byte @Nullable [] expected) {
-    String header = request.getHeader(HttpHeaders.AUTHORIZATION);
+  private static boolean hasToken(HttpRequest request, byte @Nullable [] expected) {
+    String header = request.headers().get(HttpHeaderNames.AUTHORIZATION);
     return expected != null
         && header != null
         && header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())

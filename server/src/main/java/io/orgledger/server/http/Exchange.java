@@ -2,20 +2,27 @@ package io.orgledger.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpHeadersFactory;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.RejectedException;
+import io.orgledger.internal.base.MemoryBudget.Reservation;
 import io.orgledger.json.JsonLimitException;
 import io.orgledger.json.JsonWriter;
 import io.orgledger.ledger.value.InvalidInputException;
+import io.orgledger.server.http.HttpMemory.BufferReservation;
 import io.orgledger.server.http.HttpRouter.Access;
-import io.vertx.core.Future;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpMethod;
-import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.http.HttpServerResponse;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
@@ -28,48 +35,45 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One request and its answer. Confined to the request's event loop. It holds its share of the
- * {@link RequestBudget} until it is answered, even if the client has disconnected, because its work
- * is still queued.
+ * One request and its answer. One thread uses it at a time: a handler may run on an event loop or a
+ * worker, and must not use it after passing it on. It holds its memory until it is answered, even
+ * if the client has disconnected, because its work is still queued.
  */
 public final class Exchange {
-  public static final int MAX_BODY_BYTES = 10 << 20;
-  public static final CharSequence JSON = HttpHeaders.createOptimized("application/json");
+  public static final CharSequence JSON = HttpHeaderValues.APPLICATION_JSON;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Exchange.class);
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_TIMEOUT_MILLIS = 120_000;
-  private static final int REQUEST_OVERHEAD_BYTES = 1024;
 
-  /** A smaller answer usually fits the socket buffer at once. */
-  private static final int MIN_COUNTED_ANSWER_BYTES = 256 << 10;
+  /** No header of an answer contains a client's text. */
+  private static final HttpHeadersFactory HEADERS_FACTORY =
+      DefaultHttpHeadersFactory.headersFactory().withValidation(false);
 
-  private static final byte[] NO_BYTES = {};
   private static final Pattern NO_ARGUMENTS =
       Pattern.compile("\\uFEFF?\\s*+(\\{\\s*+}|null)?\\s*+");
 
-  private final ScheduledExecutorService eventLoop;
-  private final HttpServerRequest request;
-  private final RequestBudget budget;
-  private final EventBudget eventBudget;
+  private final HttpRequest request;
+  private final RequestBody body;
+  private final ResponseWriter writer;
+  private final HttpMemory memory;
+  private final HttpHeaders answerHeaders = HEADERS_FACTORY.newHeaders();
   private final long startNanos = System.nanoTime();
   private Map<String, String> pathParameters = Map.of();
   private Map<String, String> queryParameters = Map.of();
   private Duration timeout = DEFAULT_TIMEOUT;
   private @Nullable Route route;
-  private @Nullable Buffer body;
-  private long reservedBytes;
+  private @Nullable Reservation handlerMemory;
+  private boolean buffering;
+  private boolean streaming;
   private boolean finished;
 
-  Exchange(
-      ScheduledExecutorService eventLoop,
-      HttpServerRequest request,
-      RequestBudget budget,
-      EventBudget eventBudget) {
-    this.eventBudget = eventBudget;
-    this.eventLoop = eventLoop;
+  /** {@code headBytes} is the memory of {@code request}. */
+  Exchange(HttpRequest request, int headBytes, ResponseWriter writer, HttpMemory memory) {
     this.request = request;
-    this.budget = budget;
+    this.writer = writer;
+    this.memory = memory;
+    body = new RequestBody(memory.createBufferReservation(), headBytes);
   }
 
   public String getPathParameter(String name) {
@@ -101,93 +105,116 @@ public final class Exchange {
 
   /** Returns whether the client would rather have the media type {@code type} than JSON. */
   public boolean prefersToJson(String type) {
-    return AcceptHeader.isPreferred(
-        request.headers().getAll(HttpHeaders.ACCEPT), type, "application/json");
+    return request.headers().contains(HttpHeaderNames.ACCEPT)
+        && AcceptHeader.isPreferred(
+            request.headers().getAll(HttpHeaderNames.ACCEPT), type, "application/json");
   }
 
   /** Returns whether the body is other than what clients send for "no arguments". */
   public boolean hasArguments() {
-    return body != null && !NO_ARGUMENTS.matcher(body.toString(UTF_8)).matches();
+    return body.getLength() > 0
+        && !NO_ARGUMENTS.matcher(new String(body.getBytes(), UTF_8)).matches();
   }
 
   public @Nullable String getHeader(CharSequence name) {
-    return request.getHeader(name);
+    return request.headers().get(name);
   }
 
   /**
    * Returns the body and drops this object's reference, so a waiting request does not retain it.
    */
   public byte[] takeBody() {
-    byte[] bytes = body == null ? NO_BYTES : body.getBytes();
-    body = null;
+    byte[] bytes = body.getBytes();
+    body.clearContent();
     return bytes;
   }
 
   public void putHeader(CharSequence name, CharSequence value) {
-    request.response().putHeader(name, value);
-  }
-
-  public EventBudget getEventBudget() {
-    return eventBudget;
+    answerHeaders.set(name, value);
   }
 
   /** Returns the executor that all requests of this event loop share. */
   public ScheduledExecutorService getEventLoop() {
-    return eventLoop;
+    return writer.getEventLoop();
   }
 
-  /** Passes the value of {@code stage} to {@code action} on this request's event loop. */
+  /**
+   * Reserves the memory of the handler's state and answer until that is sent, or throws a {@link
+   * Problem}. Call it at most once.
+   */
+  public void reserveBytes(long byteCount) {
+    handlerMemory = memory.reserveForHandler(byteCount);
+  }
+
+  /** Continues the handler with {@code action}, on this request's event loop. */
+  public void continueOnEventLoop(Runnable action) {
+    runOnEventLoop(() -> runGuarded(action));
+  }
+
+  /**
+   * Passes the value of {@code stage} to {@code action}, on the thread that completes it. For a
+   * replica's result that is a callback thread, so rendering a large one delays no event loop, and
+   * the replica counts its memory until {@code action} returns.
+   */
   public <T> void awaitResult(CompletionStage<T> stage, Consumer<T> action) {
-    stage.whenCompleteAsync(
-        (value, failure) ->
-            runGuarded(
-                () -> {
-                  if (failure == null) {
-                    action.accept(value);
-                  } else {
-                    sendError(failure);
-                  }
-                }),
-        eventLoop);
+    stage.whenComplete(
+        (value, failure) -> {
+          if (failure == null) {
+            runGuarded(() -> action.accept(value));
+          } else {
+            sendError(failure);
+          }
+        });
   }
 
-  /** Sends a part of a streamed 200 answer, which {@link #sendResponse} ends. */
+  /** Sends a part of a streamed 200 answer, which {@link #sendResponse} ends. Event loop only. */
   public void sendChunk(CharSequence contentType, byte[] chunk) {
-    HttpServerResponse response = request.response();
-    if (!response.closed() && !finished) {
-      if (!response.headWritten()) {
-        response.setChunked(true).putHeader(HttpHeaders.CONTENT_TYPE, contentType);
-      }
-      response.write(Buffer.buffer(chunk));
-    }
-  }
-
-  public void sendResponse(int status, CharSequence contentType, byte[] content) {
-    HttpServerResponse response = request.response();
-    // The answer to a write is never refused, and has at most 1 MiB.
-    boolean isCounted =
-        !finished
-            && content.length >= MIN_COUNTED_ANSWER_BYTES
-            && request.method().equals(HttpMethod.GET);
-    if (isCounted && !budget.tryReserveAnswer(content.length)) {
-      sendError(new Problem(429, "unavailable", "too many large answers are being sent"));
+    if (finished) {
       return;
     }
-    Future<Void> sent = Future.succeededFuture();
-    if (finishExchange() && !response.closed()) {
-      if (!response.headWritten()) {
-        response.setStatusCode(status).putHeader(HttpHeaders.CONTENT_TYPE, contentType);
-      }
-      sent = response.end(Buffer.buffer(content));
+    if (!streaming) {
+      streaming = true;
+      putHeader(HttpHeaderNames.CONTENT_TYPE, contentType);
+      writer.beginAnswer(request, 200, answerHeaders);
     }
-    if (isCounted) {
-      int byteCount = content.length;
-      sent.onComplete(result -> budget.releaseBytes(byteCount));
-    }
+    writer.sendContent(List.of(chunk), /* isLast= */ false, handlerMemory != null);
   }
 
+  /** Sends an answer that is small, or that {@link #reserveBytes} has covered. */
+  public void sendResponse(int status, CharSequence contentType, byte[] content) {
+    runOnEventLoop(() -> endAnswer(status, contentType, List.of(content), handlerMemory != null));
+  }
+
+  /** Like {@link #sendResponse}. */
   public void sendJson(int status, JsonWriter json) {
     sendResponse(status, JSON, json.toByteArray());
+  }
+
+  /** Sends an object of any size, whose memory is reserved while {@code putMembers} writes it. */
+  public void renderJson(int status, Consumer<JsonWriter> putMembers) {
+    BufferReservation reservation = memory.createBufferReservation();
+    List<byte[]> segments = new ArrayList<>();
+    JsonWriter json =
+        new JsonWriter(
+            segment -> {
+              if (!reservation.tryResize(reservation.getByteCount() + segment.length)) {
+                throw newAnswerRefusal();
+              }
+              segments.add(segment);
+            });
+    try {
+      putMembers.accept(json.beginObject());
+      // The last segment is never refused, so neither is a small answer.
+      segments.add(json.endObject().toByteArray());
+    } catch (RuntimeException e) {
+      reservation.release();
+      throw e;
+    }
+    runOnEventLoop(
+        () -> {
+          reservation.release();
+          endAnswer(status, JSON, segments, /* isReserved= */ segments.size() > 1);
+        });
   }
 
   /** Starts a problem document, for a caller that adds members. */
@@ -203,17 +230,16 @@ public final class Exchange {
 
   /** Sends {@code document}, which {@link #beginProblem} started. */
   public void sendProblem(int status, JsonWriter document) {
-    if (request.response().headWritten()) {
+    if (streaming) {
       // Only an aborted stream can still tell the client that the answer is incomplete.
-      if (finishExchange()) {
-        request.connection().close();
-      }
+      finishExchange();
+      writer.closeConnection();
       return;
     }
     if (status == 401) {
       putHeader("www-authenticate", "Bearer");
     } else if (status == 429 || status == 503) {
-      putHeader(HttpHeaders.RETRY_AFTER, "1");
+      putHeader(HttpHeaderNames.RETRY_AFTER, "1");
     }
     sendResponse(status, "application/problem+json", document.endObject().toByteArray());
   }
@@ -242,38 +268,17 @@ public final class Exchange {
     this.pathParameters = pathParameters;
   }
 
-  /**
-   * Buffers the body and then runs the handler. After a refusal the rest of the body is read and
-   * discarded: closing the connection would reset it before the client has read the answer.
-   */
-  void readBody(Route matchedRoute) {
-    route = matchedRoute;
-    parseQuery(matchedRoute);
-    if (matchedRoute.access == Access.PUBLIC) {
-      // Outside the budget: overload must not fail a probe, nor an anonymous body use the budget.
-      matchedRoute.handler.accept(this);
-      return;
-    }
-    String encoding = request.getHeader(HttpHeaders.CONTENT_ENCODING);
-    if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
-      throw new Problem(415, "invalid", "Content-Encoding is not supported; send plain JSON");
-    }
-    String declaredLength = request.getHeader(HttpHeaders.CONTENT_LENGTH);
-    if (declaredLength != null) {
-      checkBodyLength(Long.parseLong(declaredLength));
-    }
-    reserveBytes(REQUEST_OVERHEAD_BYTES);
-    request.exceptionHandler(disconnect -> finishExchange());
-    request.handler(this::appendChunk);
-    request.endHandler(
-        unused -> {
-          request.exceptionHandler(null);
-          runGuarded(() -> runHandler(matchedRoute));
-        });
+  RequestBody getBody() {
+    return body;
   }
 
-  private void parseQuery(Route matchedRoute) {
-    String query = request.query();
+  boolean isFinished() {
+    return finished;
+  }
+
+  /** Checks everything that precedes the body, and answers a public route at once. */
+  void acceptRoute(Route matchedRoute, @Nullable String query) {
+    route = matchedRoute;
     if (query != null) {
       queryParameters = QueryString.parseParameters(query, matchedRoute.getParameterNames());
       timeout =
@@ -281,62 +286,102 @@ public final class Exchange {
               getPositiveParameter(
                   Route.TIMEOUT_PARAMETER, (int) DEFAULT_TIMEOUT.toMillis(), MAX_TIMEOUT_MILLIS));
     }
-  }
-
-  private void runHandler(Route matchedRoute) {
-    if (!matchedRoute.isBodyAllowed() && hasArguments()) {
-      throw new InvalidInputException("the body of this request must be empty or {}");
-    }
-    matchedRoute.handler.accept(this);
-  }
-
-  private void appendChunk(Buffer chunk) {
-    if (finished) {
+    if (matchedRoute.access == Access.PUBLIC) {
+      // Outside the budget: overload must not fail a probe, nor an anonymous body use the budget.
+      matchedRoute.handler.accept(this);
       return;
     }
+    String encoding = getHeader(HttpHeaderNames.CONTENT_ENCODING);
+    if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
+      throw new Problem(415, "invalid", "Content-Encoding is not supported; send plain JSON");
+    }
+    body.beginBody(HttpUtil.getContentLength(request, 0L));
+    buffering = true;
+  }
+
+  /** Returns whether the body is buffered for a handler that has yet to run. */
+  boolean isBuffering() {
+    return buffering && !finished;
+  }
+
+  /** Buffers a part of the body. After a refusal, the rest is read and discarded. */
+  void appendChunk(ByteBuf chunk) {
     try {
-      checkBodyLength((body == null ? 0L : body.length()) + chunk.length());
-      reserveBytes(chunk.length());
-      body = body == null ? chunk : body.appendBuffer(chunk);
+      if (isBuffering()) {
+        body.appendChunk(chunk);
+      }
     } catch (Problem refusal) {
       sendError(refusal);
     }
   }
 
-  private static void checkBodyLength(long byteCount) {
-    if (byteCount > MAX_BODY_BYTES) {
-      throw new Problem(413, "limit_exceeded", "the body exceeds " + MAX_BODY_BYTES + " bytes");
-    }
-  }
-
-  private void reserveBytes(int byteCount) {
-    if (!budget.tryReserve(byteCount)) {
-      throw new Problem(429, "unavailable", "too many requests in flight; nothing was applied");
-    }
-    reservedBytes += byteCount;
-  }
-
-  private void runGuarded(Runnable action) {
+  void runHandler() {
+    Route matchedRoute = Objects.requireNonNull(route);
     try {
-      if (!finished) {
-        action.run();
+      if (!matchedRoute.isBodyAllowed() && hasArguments()) {
+        throw new InvalidInputException("the body of this request must be empty or {}");
       }
+      matchedRoute.handler.accept(this);
     } catch (RuntimeException e) {
       sendError(e);
     }
   }
 
-  /** Releases this request's resources. Returns false if that was already done. */
-  private boolean finishExchange() {
-    if (finished) {
-      return false;
-    }
+  /** Releases the request's memory, and suppresses any later answer. Idempotent. */
+  void finishExchange() {
     finished = true;
-    body = null;
-    budget.releaseBytes(reservedBytes);
+    body.releaseMemory();
+    if (handlerMemory != null) {
+      handlerMemory.release();
+    }
+  }
+
+  private void endAnswer(
+      int status, CharSequence contentType, List<byte[]> segments, boolean isReserved) {
+    if (finished) {
+      return;
+    }
+    finishExchange();
     if (route != null) {
       route.latency.recordNanos(System.nanoTime() - startNanos);
     }
-    return true;
+    if (!streaming) {
+      int contentLength = 0;
+      for (byte[] segment : segments) {
+        contentLength += segment.length;
+      }
+      answerHeaders
+          .add(HttpHeaderNames.CONTENT_TYPE, contentType)
+          .addInt(HttpHeaderNames.CONTENT_LENGTH, contentLength);
+      writer.beginAnswer(request, status, answerHeaders);
+    }
+    writer.sendContent(segments, /* isLast= */ true, isReserved);
+  }
+
+  private Problem newAnswerRefusal() {
+    HttpMethod method = request.method();
+    return method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD)
+        ? HttpMemory.newRefusal()
+        : new Problem(
+            504,
+            "unknown",
+            "the write is saved, but the replica has no free memory for its answer;"
+                + " retry with the same Idempotency-Key");
+  }
+
+  private void runOnEventLoop(Runnable action) {
+    if (writer.getEventLoop().inEventLoop()) {
+      action.run();
+    } else {
+      writer.getEventLoop().execute(action);
+    }
+  }
+
+  private void runGuarded(Runnable action) {
+    try {
+      action.run();
+    } catch (RuntimeException e) {
+      sendError(e);
+    }
   }
 }

@@ -17,7 +17,7 @@ public final class Route {
 
   final Access access;
 
-  /** Runs on the request's event loop, once the body has arrived. */
+  /** Runs once the body has arrived: on the event loop, or on a worker if the body is large. */
   final Consumer<Exchange> handler;
 
   final LatencyHistogram latency = new LatencyHistogram();

@@ -6,15 +6,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.orgledger.api.Replica;
 import io.orgledger.api.StorePrices;
 import io.orgledger.server.http.Exchange;
+import io.orgledger.server.http.HttpMemory;
 import io.orgledger.server.http.HttpRouter;
-import io.orgledger.server.http.RequestBudget;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
 
 /** Serves the library's metrics, together with the store's cost and those of HTTP and the JVM. */
-public record MetricsPage(Replica replica, HttpRouter router, RequestBudget budget) {
+public record MetricsPage(Replica replica, HttpRouter router, HttpMemory memory) {
   private static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
   private static final int MAX_BUSIEST_COUNT = 10;
 
@@ -40,8 +40,8 @@ public record MetricsPage(Replica replica, HttpRouter router, RequestBudget budg
                 page.addSample(
                     "busiest_org_requests{" + formatLabel("org", key.getKey()) + "}",
                     key.getValue()));
-    page.addSample("http_in_flight_bytes", budget.getReservedBytes());
-    page.addSample("http_overload_refusals_total", budget.getRefusalCount());
+    page.addSample("http_in_flight_bytes", memory.getInFlightBytes());
+    page.addSample("http_overload_refusals_total", memory.getRefusalCount());
     router
         .getLatencies()
         .forEach(

@@ -1,0 +1,90 @@
+package io.orgledger.server.http;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.orgledger.internal.base.MemoryBudget.Account;
+import io.orgledger.internal.base.MemoryBudget.Priority;
+import io.orgledger.internal.base.MemoryBudget.Reservation;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the handlers of requests with large bodies, whose parsing would block an event loop for up
+ * to a second. Two size classes have their own threads, so that a batch of events does not wait
+ * behind values of megabytes. Thread-safe.
+ */
+public final class BodyWorkers implements AutoCloseable {
+  /** A batch of 1,000 events is of medium size. */
+  private static final int MAX_MEDIUM_BYTES = 512 << 10;
+
+  /** The body, the parser's UTF-16 buffer, the parsed text and the encoded request. */
+  private static final int PARSING_BYTES_PER_BODY_BYTE = 6;
+
+  /** The queued bodies may hold the memory, so a wait without a timeout could deadlock. */
+  private static final long MEMORY_TIMEOUT_MILLIS = 1000;
+
+  private final HttpMemory memory;
+  private final SizeClass medium;
+  private final SizeClass large;
+
+  private record SizeClass(Account account, ExecutorService executor) {}
+
+  public BodyWorkers(HttpMemory memory, int threadCount) {
+    this.memory = memory;
+    medium = createSizeClass("medium", threadCount);
+    large = createSizeClass("large", 1);
+  }
+
+  /** Runs {@code handler} on a worker thread, or {@code refusal} if there is no memory for it. */
+  void runHandler(int bodyBytes, Runnable handler, Runnable refusal) {
+    SizeClass sizeClass = bodyBytes <= MAX_MEDIUM_BYTES ? medium : large;
+    long parsingBytes = (long) bodyBytes * PARSING_BYTES_PER_BODY_BYTE;
+    sizeClass
+        .executor()
+        .execute(() -> runWithMemory(sizeClass.account(), parsingBytes, handler, refusal));
+  }
+
+  @Override
+  public void close() {
+    medium.executor().shutdownNow();
+    large.executor().shutdownNow();
+  }
+
+  private void runWithMemory(Account account, long byteCount, Runnable handler, Runnable refusal) {
+    Reservation reservation = waitForMemory(account, byteCount);
+    if (reservation == null) {
+      memory.recordRefusal();
+      refusal.run();
+      return;
+    }
+    try {
+      handler.run();
+    } finally {
+      reservation.release();
+    }
+  }
+
+  private static @Nullable Reservation waitForMemory(Account account, long byteCount) {
+    CompletableFuture<@Nullable Reservation> granted = new CompletableFuture<>();
+    account.reserveAsync(
+        byteCount,
+        Runnable::run,
+        reservation -> {
+          if (!granted.complete(reservation)) {
+            reservation.release();
+          }
+        });
+    return granted.completeOnTimeout(null, MEMORY_TIMEOUT_MILLIS, MILLISECONDS).join();
+  }
+
+  private SizeClass createSizeClass(String name, int threadCount) {
+    return new SizeClass(
+        memory.getBudget().getAccount("http_parsing_" + name, Priority.REQUEST),
+        Executors.newFixedThreadPool(
+            threadCount,
+            new DefaultThreadFactory("orgledger-" + name + "-bodies", /* daemon= */ true)));
+  }
+}

@@ -1,0 +1,145 @@
+package io.orgledger.server.http;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.api.ErrorCodes;
+import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.base.MemoryBudget.Account;
+import io.orgledger.internal.base.MemoryBudget.Priority;
+import io.orgledger.internal.base.MemoryBudget.Reservation;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The HTTP server's accounts in the replica's memory budget. Thread-safe.
+ *
+ * <p>A client decides how long its upload or its answer stays in memory. Large buffers therefore
+ * have an account of their own, which leaves half of the budget to small requests and to the core.
+ */
+public final class HttpMemory {
+  /** A batch of 100 events is small. */
+  static final int MAX_SMALL_BYTES = 32 << 10;
+
+  /** Long enough for one refusal to end every stalled transfer. */
+  private static final long CONTENTION_NANOS = SECONDS.toNanos(2);
+
+  private final MemoryBudget budget;
+  private final Account connections;
+  private final Account requests;
+  private final Account largeBuffers;
+  private final AtomicLong refusalCount = new AtomicLong();
+  private volatile long contentionEndNanos = System.nanoTime();
+
+  public HttpMemory(MemoryBudget budget) {
+    this.budget = budget;
+    connections = budget.getAccount("http_connections", Priority.LOAD);
+    requests = budget.getAccount("http_requests", Priority.REQUEST);
+    largeBuffers = budget.getAccount("http_large_buffers", Priority.LOAD);
+  }
+
+  public MemoryBudget getBudget() {
+    return budget;
+  }
+
+  /** Returns the bytes of unanswered requests and unsent answers. */
+  public long getInFlightBytes() {
+    return requests.getHeldBytes() + largeBuffers.getHeldBytes();
+  }
+
+  public long getRefusalCount() {
+    return refusalCount.get();
+  }
+
+  /** Returns the refusal of a request for which there is no memory. */
+  public static Problem newRefusal() {
+    return new Problem(
+        429,
+        ErrorCodes.UNAVAILABLE,
+        "the replica has no free memory for a request or answer of this size; nothing was applied");
+  }
+
+  /** Returns whether a reservation was refused recently. */
+  boolean isContended() {
+    return System.nanoTime() - contentionEndNanos < 0;
+  }
+
+  /** Only other connections can cause a refusal, because a probe needs a new connection. */
+  @Nullable Reservation tryReserveConnection(int byteCount) {
+    if (connections.getHeldBytes() + byteCount > budget.getWorkLimitBytes() / 2) {
+      return null;
+    }
+    Reservation reservation = connections.createReservation();
+    reservation.resize(byteCount);
+    return reservation;
+  }
+
+  /** Reserves memory that is held only while the server works, or throws a {@link Problem}. */
+  Reservation reserveForHandler(long byteCount) {
+    Reservation reservation = requests.tryReserve(byteCount);
+    if (reservation == null) {
+      recordRefusal();
+      throw newRefusal();
+    }
+    return reservation;
+  }
+
+  BufferReservation createBufferReservation() {
+    return new BufferReservation();
+  }
+
+  void recordRefusal() {
+    refusalCount.incrementAndGet();
+    contentionEndNanos = System.nanoTime() + CONTENTION_NANOS;
+  }
+
+  /** The memory of one request or answer, in the account for its size. Not thread-safe. */
+  final class BufferReservation {
+    private Reservation reservation = requests.createReservation();
+    private boolean large;
+
+    long getByteCount() {
+      return reservation.getByteCount();
+    }
+
+    /** Changes the size, unless it grows by more than is available. */
+    boolean tryResize(long byteCount) {
+      if (byteCount <= getByteCount()) {
+        reservation.resize(byteCount);
+        return true;
+      }
+      selectAccount(byteCount);
+      if ((!large || leavesRoomForSmallerBuffers(byteCount)) && reservation.tryResize(byteCount)) {
+        return true;
+      }
+      recordRefusal();
+      return false;
+    }
+
+    /** Takes over {@code byteCount} bytes that the caller releases elsewhere. */
+    void resize(long byteCount) {
+      selectAccount(byteCount);
+      reservation.resize(byteCount);
+    }
+
+    void release() {
+      reservation.release();
+    }
+
+    /** The budget alone would refuse a batch of 100 KB as soon as a value of 8 MB. */
+    private boolean leavesRoomForSmallerBuffers(long byteCount) {
+      long otherBytes = largeBuffers.getHeldBytes() - getByteCount();
+      long freeBytes = budget.getWorkLimitBytes() - budget.getReservedBytes();
+      return otherBytes == 0 || freeBytes >= otherBytes + byteCount;
+    }
+
+    private void selectAccount(long byteCount) {
+      if (large != (byteCount > MAX_SMALL_BYTES)) {
+        large = !large;
+        Reservation previous = reservation;
+        reservation = (large ? largeBuffers : requests).createReservation();
+        reservation.resize(previous.getByteCount());
+        previous.release();
+      }
+    }
+  }
+}

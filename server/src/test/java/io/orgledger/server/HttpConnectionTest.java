@@ -1,0 +1,134 @@
+package io.orgledger.server;
+
+import static io.orgledger.server.ApiClient.formatEvent;
+import static io.orgledger.server.RawConnection.formatRequest;
+import static io.orgledger.server.TestFleet.FREE_PORT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.api.InMemoryCluster;
+import io.orgledger.api.MemberInfo;
+import io.orgledger.api.Replica;
+import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.ledger.Ledger;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The framing of requests and answers, and the points at which a connection closes. */
+class HttpConnectionTest {
+  private static final String PROBE = formatRequest("GET", "/healthz", "");
+  private static final String CLOSE_HEADER = "connection: close\r\n";
+
+  private final InMemoryCluster cluster = InMemoryCluster.start(Ledger.newApplication(), 1);
+  private final String events = "{'events':[" + formatEvent("e", "a", "m", 1, Instant.now()) + "]}";
+  private final String write = formatRequest("POST", "/v1/events", events);
+  private final CompletableFuture<List<MemberInfo>> members = new CompletableFuture<>();
+  private volatile boolean ready = true;
+  private LedgerServer server;
+  private RawConnection connection;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    var replica =
+        (Replica)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Replica.class},
+                (proxy, method, arguments) ->
+                    switch (method.getName()) {
+                      case "isReady" -> ready;
+                      case "getMembers" -> members;
+                      default -> method.invoke(cluster.getReplica(0), arguments);
+                    });
+    var settings = new ServerSettings(FREE_PORT, null, null, null, null, 1, Duration.ofSeconds(2));
+    server = LedgerServer.start(replica, settings, new MemoryBudget(64 << 20));
+    connection = new RawConnection(server);
+  }
+
+  @AfterEach
+  void stopServer() throws IOException {
+    connection.close();
+    server.close();
+    cluster.close();
+  }
+
+  @Test
+  void appliesTheIdleTimeoutToAStalledUploadButNotToAClientThatAwaitsItsAnswer() throws Exception {
+    connection.sendText(formatRequest("GET", "/v1/members", ""));
+    try (RawConnection stalled = new RawConnection(server)) {
+      // Starts the stalled connection's timeout two checks after that of the waiting one.
+      Thread.sleep(600);
+      stalled.sendText(write.substring(0, write.length() - 1));
+      assertThat(stalled.readToEnd()).startsWith("HTTP/1.1 408").contains(CLOSE_HEADER);
+    }
+    members.complete(List.of());
+
+    assertThat(connection.readAnswer()).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void closesOnlyAfterTheLastPipelinedRequest() throws IOException {
+    ready = false;
+    connection.sendText(write + PROBE + write);
+
+    assertThat(connection.readAnswer()).contains("saved").doesNotContain(CLOSE_HEADER);
+    assertThat(connection.readAnswer()).contains("ok").doesNotContain(CLOSE_HEADER);
+    assertThat(connection.readToEnd()).contains("duplicate", CLOSE_HEADER);
+  }
+
+  @Test
+  void readsTheRestOfARefusedRequestBeforeItCloses() throws IOException {
+    ready = false;
+    int length = 11 << 20;
+    connection.sendText(
+        "POST /v1/events HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n"
+            .formatted(length));
+
+    assertThat(connection.readHead()).startsWith("HTTP/1.1 100").doesNotContain(CLOSE_HEADER);
+    assertThat(connection.readAnswer()).startsWith("HTTP/1.1 413").contains(CLOSE_HEADER);
+    assertThat(connection.sendText(" ".repeat(length)).readToEnd()).isEmpty();
+  }
+
+  @Test
+  void joinsABodyOfOneByteChunks() throws IOException {
+    var request =
+        new StringBuilder("POST /v1/events HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n");
+    events
+        .replace('\'', '"')
+        .chars()
+        .forEach(unit -> request.append("1\r\n%c\r\n".formatted(unit)));
+
+    assertThat(connection.sendText(request + "0\r\n\r\n").readAnswer()).contains("saved");
+    assertThat(connection.sendText(request + "x\r\n").readToEnd()).startsWith("HTTP/1.1 400");
+  }
+
+  @Test
+  void omitsTheContentOfAnAnswerToHead() throws IOException {
+    connection.sendText(PROBE.replace("GET", "HEAD") + PROBE.replace("/h", "http://a/h"));
+
+    assertThat(connection.readHead()).contains("content-length: 15");
+    assertThat(connection.readAnswer()).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void endsAStreamToAnHttp10ClientByClosing() throws IOException {
+    String version10 = "HTTP/1.0\r\nConnection: keep-alive\r\nAccept: application/x-ndjson";
+
+    assertThat(connection.sendText(PROBE.replace("HTTP/1.1", version10)).readAnswer())
+        .contains("connection: keep-alive");
+    assertThat(
+            connection
+                .sendText(
+                    formatRequest("POST", "/v1/events", events.replace("[", "[{},"))
+                        .replace("HTTP/1.1", version10))
+                .readToEnd())
+        .contains("\r\n\r\n{\"index\":0", "}\n{\"index\":1")
+        .endsWith("}\n");
+  }
+}
