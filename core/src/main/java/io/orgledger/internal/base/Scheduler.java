@@ -30,6 +30,11 @@ public interface Scheduler {
     return 0;
   }
 
+  /** Returns the total time in which the process was kept from running; 0 if it is not measured. */
+  default long getPausedNanos() {
+    return 0;
+  }
+
   /** Runs {@code task} after the current event and the I/O that is ready, in submission order. */
   void execute(Runnable task);
 

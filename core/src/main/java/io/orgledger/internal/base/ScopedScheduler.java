@@ -38,6 +38,11 @@ public final class ScopedScheduler implements Scheduler {
   }
 
   @Override
+  public long getPausedNanos() {
+    return delegate.getPausedNanos();
+  }
+
+  @Override
   public void execute(Runnable task) {
     delegate.execute(lifetime.bindTask(task));
   }

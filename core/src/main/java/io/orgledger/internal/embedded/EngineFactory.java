@@ -1,5 +1,6 @@
 package io.orgledger.internal.embedded;
 
+import io.orgledger.internal.store.StoreMonitor;
 import io.orgledger.api.Application;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
@@ -19,14 +20,14 @@ import java.util.concurrent.Executor;
 /** Assembles a replica's protocol on its adapters, in production and in simulations alike. */
 public final class EngineFactory {
   private final Scheduler scheduler;
-  private final ObjectStore store;
+  private final StoreMonitor store;
   private final Network network;
   private final Metrics metrics;
   private final Containment containment;
 
   public EngineFactory(Scheduler scheduler, ObjectStore store, Network network, Metrics metrics) {
     this.scheduler = scheduler;
-    this.store = store;
+    this.store = new StoreMonitor(store, scheduler);
     this.network = network;
     this.metrics = metrics;
     containment = Containment.create(scheduler, store, metrics);

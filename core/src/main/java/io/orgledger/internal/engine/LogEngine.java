@@ -314,11 +314,8 @@ public final class LogEngine implements Engine {
     if (state != State.RUNNING) {
       return "it is draining";
     }
-    return switch (membership.getConnectivity()) {
-      case NORMAL -> serving && hasServed ? null : "it is joining with a new log";
-      case STORE_LOST -> "the store answers its peers and not this replica";
-      case CUT_OFF -> "it is cut off from its peers";
-    };
+    String fault = membership.findFault();
+    return fault != null || (serving && hasServed) ? fault : "it is joining with a new log";
   }
 
   @Override
@@ -393,11 +390,6 @@ public final class LogEngine implements Engine {
     @Override
     public long getCommitStallNanos() {
       return current == null ? 0 : current.writer().getCommitStallNanos();
-    }
-
-    @Override
-    public long getStoreResponseCount() {
-      return stores.getResponseCount();
     }
 
     @Override

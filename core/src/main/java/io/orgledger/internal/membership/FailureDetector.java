@@ -30,9 +30,6 @@ final class FailureDetector {
   /** Members other than ring monitors wait for 1 to 2 times this, so that few read the root. */
   private static final int NON_MONITOR_DELAY_TICKS = 15;
 
-  /** Covers the store's request timeout and backoff, by which recoveries from an outage differ. */
-  private static final int OUTAGE_SEAL_WAIT_TICKS = 70;
-
   /** Far above the longest run of one side's members that a random ring has in an even split. */
   private static final int PARTITION_DISTANCE_LIMIT = 16;
 
@@ -48,7 +45,7 @@ final class FailureDetector {
   private final LivenessChallenge challenge;
   private final Overlay overlay;
   private final PeerLinks links;
-  private final StoreHealth health;
+  private final RootHeartbeat heartbeat;
   private final Map<Long, RootWatch> watches = new LinkedHashMap<>();
 
   /** For each refused neighbor whose short wait is over, the ack count at the refusal. */
@@ -67,7 +64,7 @@ final class FailureDetector {
       PeerLinks links,
       LogSealer sealer,
       LivenessChallenge challenge,
-      StoreHealth health) {
+      RootHeartbeat heartbeat) {
     this.scheduler = scheduler;
     this.clock = clock;
     this.localMember = localMember;
@@ -77,7 +74,7 @@ final class FailureDetector {
     this.links = links;
     this.sealer = sealer;
     this.challenge = challenge;
-    this.health = health;
+    this.heartbeat = heartbeat;
     nonMonitorDelayTicks =
         scheduler.getRandom().nextLong(NON_MONITOR_DELAY_TICKS, 2 * NON_MONITOR_DELAY_TICKS);
   }
@@ -98,12 +95,11 @@ final class FailureDetector {
   /** See {@link Membership#isSuspected}. A tick earlier than a watch, since it seals nothing. */
   boolean isSuspected(long logId) {
     Member member = table.getRing().get(logId);
-    if (member == null || health.isCommitStalled()) {
+    if (member == null) {
       return false;
     }
     Link link = links.getLink(member);
-    return link.getSilentTicks(clock.getTick()) >= clock.suspicionTicks - 1
-        || (link.commitStalled && !link.storeAnswering && !health.hasRecentFailure());
+    return link.getSilentTicks(clock.getTick()) >= clock.suspicionTicks - 1 || link.storeLost;
   }
 
   /** Monitors past the members of a losing side, so that all their seals are seen at once. */
@@ -111,28 +107,9 @@ final class FailureDetector {
     lastExtensionTick = clock.getTick();
   }
 
-  Connectivity computeConnectivity() {
-    if (!health.isStoreLost()) {
-      return Connectivity.NORMAL;
-    }
-    int silentCount = 0;
-    int stalledCount = 0;
-    int committingCount = 0;
-    for (Member peer : overlay.getPeers()) {
-      Link link = links.getLink(peer);
-      if (isSilent(link)) {
-        silentCount++;
-      } else if (link.commitStalled) {
-        stalledCount++;
-      } else if (clock.getTicksSince(link.lastAckTick) <= PING_INTERVAL_TICKS) {
-        // An older ack, of a finger, may be from before an outage.
-        committingCount++;
-      }
-    }
-    if (silentCount > stalledCount + committingCount) {
-      return Connectivity.CUT_OFF;
-    }
-    return committingCount > stalledCount ? Connectivity.STORE_LOST : Connectivity.NORMAL;
+  boolean areMostPeersSilent() {
+    List<Member> peers = overlay.getPeers();
+    return 2 * peers.stream().filter(peer -> isSilent(links.getLink(peer))).count() > peers.size();
   }
 
   void onTick() {
@@ -198,13 +175,13 @@ final class FailureDetector {
       position = member.logId();
       Link link = links.getLink(member);
       links.monitor(link, PING_INTERVAL_TICKS, distance < Overlay.NEIGHBORS_PER_SIDE);
-      if (isSilent(link) || link.commitStalled) {
+      if (isSilent(link)) {
         suspects.add(link);
       }
       RootWatch watch = watches.get(position);
       if (isExtended) {
         aliveCount += clock.getTicksSince(link.lastAckTick) <= PeerLinks.RECENT_ACK_TICKS ? 1 : 0;
-      } else if (!isSilent(link) && link.commitStalled && !health.hasRecentFailure()) {
+      } else if (!isSilent(link) && link.storeLost) {
         // A member without the store cannot seal its own neighbors.
         distanceLimit++;
       } else if (!isSilent(link)) {
@@ -240,7 +217,7 @@ final class FailureDetector {
       if (!watch.isUnreadable()) {
         // This is both the proof that the store works and the defense against the suspect, which
         // may be alive and watching this replica's root.
-        health.requestCommit();
+        heartbeat.requestCommit();
       }
       if (readCount < MAX_CONCURRENT_READ_COUNT && watch.isReadDue()) {
         readCount++;
@@ -253,10 +230,8 @@ final class FailureDetector {
     RootWatch watch = watches.get(link.logId);
     if (watch == null) {
       long silenceStartTick = clock.getTick() - link.getSilentTicks(clock.getTick());
-      boolean isMutual =
-          (!isSilent(link) && link.commitStalled)
-              || silenceStartTick - link.lastNeighborPingTick <= MUTUAL_PING_TICKS;
-      watch = new RootWatch(clock, sealer, challenge, health, this::findSealReason, link, isMutual);
+      boolean isMutual = silenceStartTick - link.lastNeighborPingTick <= MUTUAL_PING_TICKS;
+      watch = new RootWatch(clock, sealer, challenge, heartbeat, this::findSealReason, link, isMutual);
       watches.put(link.logId, watch);
       metrics.getCounter("suspicions_total").increment();
     }
@@ -278,15 +253,8 @@ final class FailureDetector {
         watch.getStalledTicks()
             - link.sealWaitExtensionTicks
             - (rank < 0 ? 2 * Overlay.NEIGHBORS_PER_SIDE : rank);
-    if (isSilent(link)) {
-      long waitTicks = watch.isMutual ? clock.sealWaitTicks : challenge.getAnswerTicks();
-      return stalledTicks >= waitTicks ? LogSealer.Reason.SUSPECTED : null;
-    }
-    boolean isStoreImpaired = health.hasRecentFailure() || link.storeAnswering;
-    return link.commitStalled
-            && stalledTicks >= (isStoreImpaired ? OUTAGE_SEAL_WAIT_TICKS : clock.sealWaitTicks)
-        ? LogSealer.Reason.STORE_UNREACHABLE
-        : null;
+    long waitTicks = watch.isMutual ? clock.sealWaitTicks : challenge.getAnswerTicks();
+    return isSilent(link) && stalledTicks >= waitTicks ? LogSealer.Reason.SUSPECTED : null;
   }
 
   /** A replica behind a rejecting firewall sees every peer refuse, and must not seal them all. */

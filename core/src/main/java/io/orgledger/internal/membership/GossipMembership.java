@@ -1,5 +1,8 @@
 package io.orgledger.internal.membership;
 
+import io.orgledger.internal.proto.SealRequest;
+import io.orgledger.internal.proto.PeerMessage;
+import io.orgledger.internal.store.StoreMonitor;
 import static io.orgledger.internal.membership.TickClock.NEVER;
 import static io.orgledger.internal.store.ObjectNames.formatLogId;
 import static java.util.Objects.requireNonNull;
@@ -28,8 +31,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>{@code Joining} to {@code Serving}: the host has opened the log.
- *   <li>{@code Serving} to {@code SelfSealing}: it loses a partition, or peers cannot read its
- *       root.
+ *   <li>{@code Serving} to {@code SelfSealing}: the {@link HealthCheck} finds a fault, it loses a
+ *       partition, or peers cannot read its root.
  *   <li>{@code Joining}, {@code Serving} or {@code SelfSealing} to {@code Fenced}: the log is
  *       sealed.
  *   <li>{@code Fenced} to {@code Joining}: the {@link RejoinGate} opens, unless draining.
@@ -42,6 +45,8 @@ public final class GossipMembership implements Membership {
   private static final Backoff REJOIN_TICKS = new Backoff(2, 32);
 
   private static final int BACKOFF_RESET_TICKS = 300;
+  private static final int SEAL_REQUEST_INTERVAL_TICKS = 3;
+  private static final String CUT_OFF_FAULT = "it is cut off from its peers";
 
   private sealed interface Phase {}
 
@@ -50,10 +55,10 @@ public final class GossipMembership implements Membership {
   private record Joining(long logId) implements Phase {}
 
   private record Serving(
-      StoreHealth health, FailureDetector detector, PartitionRule partitionRule, Standby standby)
+      RootHeartbeat heartbeat, FailureDetector detector, PartitionRule partitionRule, Standby standby)
       implements Phase {}
 
-  private record SelfSealing(LogSealer.Reason reason, long winnerLogId) implements Phase {}
+  private record SelfSealing(String cause, long winnerLogId, long startTick) implements Phase {}
 
   private record Fenced(RejoinGate gate) implements Phase {}
 
@@ -61,7 +66,6 @@ public final class GossipMembership implements Membership {
   private final Scheduler processScheduler;
   private final Scheduler scheduler;
   private final TickClock clock;
-  private final ObjectStore store;
   private final Metrics metrics;
   private final MembershipSettings settings;
   private final LocalMember localMember;
@@ -75,12 +79,14 @@ public final class GossipMembership implements Membership {
   private final Overlay overlay;
   private final LivenessChallenge challenge;
   private final MessageReceiver receiver;
-  private final LocalHealth localHealth;
+  private final StallPredictor stalls;
+  private final Symptoms symptoms;
+  private final HealthCheck health;
   private final List<Runnable> stopCallbacks = new ArrayList<>();
 
   private @Nullable Host host;
   private Phase phase = new Inactive();
-  private Connectivity connectivity = Connectivity.NORMAL;
+  private boolean cutOff;
   private boolean hasOpenedLog;
   private boolean viewLoaded;
   private boolean draining;
@@ -91,12 +97,11 @@ public final class GossipMembership implements Membership {
   public GossipMembership(
       Scheduler processScheduler,
       Network network,
-      ObjectStore store,
+      StoreMonitor store,
       Metrics metrics,
       MembershipSettings settings) {
     this.network = network;
     this.processScheduler = processScheduler;
-    this.store = store;
     this.metrics = metrics;
     this.settings = settings;
     scheduler = new ScopedScheduler(processScheduler, lifetime);
@@ -130,7 +135,12 @@ public final class GossipMembership implements Membership {
             metrics,
             this::onChallenger);
 
-    localHealth = new LocalHealth(scheduler, clock);
+    stalls = new StallPredictor(scheduler, clock);
+    symptoms =
+        new Symptoms(scheduler, clock, store, localMember, () -> getHost().getCommitStallNanos());
+    health =
+        new HealthCheck(
+            clock, scheduler.getRandom(), store, localMember, overlay, links, symptoms, stalls, metrics);
     receiver =
         new MessageReceiver(
             lifetime,
@@ -138,8 +148,9 @@ public final class GossipMembership implements Membership {
             links,
             gossip,
             publisher,
-            localHealth,
-            () -> phase instanceof Serving serving ? serving.health() : null,
+            stalls,
+            health,
+ sealer,
             message -> getHost().onMessage(message.getSender().getLogId(), message.getOwnership()));
     table.addListener((member, source) -> onMemberChanged(member));
     metrics.setGauge("live_members", () -> table.getRing().size());
@@ -160,8 +171,16 @@ public final class GossipMembership implements Membership {
   }
 
   @Override
-  public Connectivity getConnectivity() {
-    return connectivity;
+  public boolean isCutOff() {
+    return cutOff;
+  }
+
+  @Override
+  public @Nullable String findFault() {
+    if (phase instanceof SelfSealing sealing) {
+      return sealing.cause();
+    }
+    return cutOff ? CUT_OFF_FAULT : health.getFault();
   }
 
   @Override
@@ -196,7 +215,7 @@ public final class GossipMembership implements Membership {
 
   @Override
   public boolean isSuspected(long logId) {
-    return phase instanceof Serving serving && serving.detector().isSuspected(logId);
+    return phase instanceof Serving serving && !symptoms.isCommitStalled() && serving.detector().isSuspected(logId);
   }
 
   @Override
@@ -266,7 +285,7 @@ public final class GossipMembership implements Membership {
       serving.detector().stop();
     }
     phase = nextPhase;
-    connectivity = computeConnectivity();
+    updateCutOff();
   }
 
   private void join() {
@@ -320,7 +339,7 @@ public final class GossipMembership implements Membership {
     if (!isJoining(logId)) {
       return;
     }
-    StoreHealth health = new StoreHealth(clock, store, settings, getHost());
+    RootHeartbeat heartbeat = new RootHeartbeat(clock, getHost());
     FailureDetector detector =
         new FailureDetector(
             scheduler,
@@ -332,13 +351,13 @@ public final class GossipMembership implements Membership {
             links,
             sealer,
             challenge,
-            health);
+            heartbeat);
     setPhase(
         new Serving(
-            health,
+            heartbeat,
             detector,
             new PartitionRule(
-                clock, localMember, table, overlay, links, getHost(), detector, localHealth),
+                clock, localMember, table, overlay, links, getHost(), detector, stalls),
             new Standby(clock, localMember, table, gossip, links, settings.standbyNanos())));
     viewLoaded = false;
     hasOpenedLog = true;
@@ -378,47 +397,84 @@ public final class GossipMembership implements Membership {
   private void runTick() {
     scheduler.schedule(clock.tickNanos, this::runTick);
     clock.advanceTick();
-    localHealth.onTick();
+    stalls.onTick();
+    symptoms.onTick();
+    if (hasOpenedLog && !(phase instanceof Inactive)) {
+      health.onTick();
+    }
     if (phase instanceof Serving serving) {
-      if (getHost().hasReceivedRequest()) {
-        localHealth.recordActivity();
-      }
-      serving.health().beginTick();
-      challenge.pollIfDue(serving.health());
-      serving.detector().onTick();
-      Link winner = serving.partitionRule().findWinner();
-      if (winner != null) {
-        sealOwnLog(LogSealer.Reason.PARTITION, winner.logId);
-      } else {
-        serving.health().endTick();
-        if (localMember.getMember().state() == Member.State.STANDBY && viewLoaded) {
-          serving.standby().connectToMembers();
-        }
-        advanceOwnState();
-      }
-    } else if (phase instanceof Fenced fenced && fenced.gate().pollReadiness()) {
+      runServingTick(serving);
+    } else if (phase instanceof Fenced fenced
+        && fenced.gate().pollReadiness()
+        && health.getFault() == null) {
       join();
     }
-    links.onTick();
-    connectivity = computeConnectivity();
-  }
-
-  private Connectivity computeConnectivity() {
-    if (phase instanceof Serving serving) {
-      return serving.detector().computeConnectivity();
+    if (phase instanceof SelfSealing sealing) {
+      requestSealIfDue(clock.getTicksSince(sealing.startTick()));
     }
-    boolean isCutOff =
-        (phase instanceof SelfSealing sealing
-                && sealing.reason() != LogSealer.Reason.UNREADABLE_ROOT)
-            || (phase instanceof Fenced fenced && fenced.gate().isCutOff());
-    return isCutOff ? Connectivity.CUT_OFF : Connectivity.NORMAL;
+    links.onTick();
+    updateCutOff();
   }
 
-  private void sealOwnLog(LogSealer.Reason reason, long winnerLogId) {
-    setPhase(new SelfSealing(reason, winnerLogId));
+  private void runServingTick(Serving serving) {
+    String fault = health.getFault();
+    if (fault != null) {
+      sealOwnLog(LogSealer.Reason.UNHEALTHY, fault, 0);
+      // New keys must go elsewhere even if the store accepts no put of this root.
+      recordState(localMember.getMember().logId(), Member.State.LEAVING);
+      return;
+    }
+    if (getHost().hasReceivedRequest()) {
+      stalls.recordActivity();
+    }
+    serving.heartbeat().beginTick(symptoms.isCommitStalled());
+    challenge.pollIfDue(serving.heartbeat());
+    serving.detector().onTick();
+    Link winner = serving.partitionRule().findWinner();
+    if (winner != null) {
+      sealOwnLog(LogSealer.Reason.PARTITION, CUT_OFF_FAULT, winner.logId);
+      return;
+    }
+    serving.heartbeat().endTick();
+    if (localMember.getMember().state() == Member.State.STANDBY && viewLoaded) {
+      serving.standby().connectToMembers();
+    }
+    advanceOwnState();
+  }
+
+  private void updateCutOff() {
+    cutOff =
+        (phase instanceof Serving serving
+                && symptoms.isCommitStalled()
+                && symptoms.hasSilentShard(clock.sealWaitTicks)
+                && serving.detector().areMostPeersSilent())
+            || (phase instanceof SelfSealing sealing && sealing.winnerLogId() != 0)
+            || (phase instanceof Fenced fenced && fenced.gate().isCutOff());
+  }
+
+  private void sealOwnLog(LogSealer.Reason reason, String cause, long winnerLogId) {
+    LOGGER.warn("replica {} gives up its keys: {}", settings.name(), cause);
+    setPhase(new SelfSealing(cause, winnerLogId, clock.getTick()));
     // Otherwise the seal would compete with this replica's own commits.
     getHost().closeLog();
     sealer.seal(localMember.getMember().logId(), reason, () -> {});
+  }
+
+  /** Asks the peer that is known to reach the store first, and then the others in turn. */
+  private void requestSealIfDue(long elapsedTicks) {
+    List<Member> peers = overlay.getPeers();
+    if (peers.isEmpty() || elapsedTicks % SEAL_REQUEST_INTERVAL_TICKS != 0) {
+      return;
+    }
+    Member peer =
+        elapsedTicks == 0
+            ? health.getReference()
+            : peers.get((int) (elapsedTicks / SEAL_REQUEST_INTERVAL_TICKS % peers.size()));
+    if (peer != null) {
+      links.send(
+          links.getLink(peer),
+          PeerMessage.newBuilder().setSealRequest(SealRequest.getDefaultInstance()));
+    }
   }
 
   private void onMemberChanged(Member member) {
@@ -439,7 +495,7 @@ public final class GossipMembership implements Membership {
       if (self.state().compareTo(Member.State.JOINED) > 0
           && !draining
           && !(phase instanceof SelfSealing)) {
-        sealOwnLog(LogSealer.Reason.UNREADABLE_ROOT, 0);
+        sealOwnLog(LogSealer.Reason.UNREADABLE_ROOT, "its peers cannot read its root", 0);
       }
       return;
     }

@@ -42,8 +42,7 @@ final class Link {
   /** Since the last ack, nothing listened at the address, or another process answered there. */
   boolean refused;
 
-  boolean commitStalled;
-  boolean storeAnswering;
+  boolean storeLost;
   long sealWaitExtensionTicks;
 
   Link(long logId, String address, long firstSequence) {

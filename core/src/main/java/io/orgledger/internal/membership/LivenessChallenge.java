@@ -85,11 +85,10 @@ final class LivenessChallenge {
   }
 
   /** Polls for a challenge, which also shows an idle replica that it has lost the store. */
-  void pollIfDue(StoreHealth health) {
+  void pollIfDue(RootHeartbeat heartbeat) {
     long ageTicks = clock.getTicksSince(lastPollTick);
     if (pollInFlight && ageTicks > clock.suspicionTicks) {
-      health.recordFailure();
-      health.requestCommit();
+      heartbeat.requestCommit();
     }
     if (pollInFlight || ageTicks < POLL_INTERVAL_TICKS) {
       return;
@@ -102,11 +101,10 @@ final class LivenessChallenge {
           pollInFlight = false;
           if (result instanceof Failed) {
             // The poll may have missed a challenge.
-            health.recordFailure();
-            health.requestCommit();
+            heartbeat.requestCommit();
           } else if (result instanceof Found found && lifetime.isActive()) {
             lastEtag = found.etag();
-            health.requestCommit();
+            heartbeat.requestCommit();
             mergeChallenger(found.body());
           }
         });

@@ -1,5 +1,7 @@
 package io.orgledger.internal.membership;
 
+import java.util.HashSet;
+import java.util.Set;
 import static io.orgledger.internal.store.ObjectNames.formatLogId;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -35,8 +37,8 @@ final class LogSealer {
     REFUSED("refused"),
     /** The member answers no ping. */
     SUSPECTED("suspected"),
-    /** The member answers pings and cannot commit. */
-    STORE_UNREACHABLE("store_unreachable"),
+    /** The member has found that a peer would serve its keys better. */
+    UNHEALTHY("unhealthy"),
     /** This replica is on the losing side of a peer partition. */
     PARTITION("partition"),
 
@@ -74,6 +76,7 @@ final class LogSealer {
   private final RootRegister register;
   private final Consumer<Member> onSealed;
   private final Metrics.Counter unreadableCount;
+  private final Set<Long> requestedLogIds = new HashSet<>();
 
   LogSealer(
       StoreClient storeClient,
@@ -144,6 +147,13 @@ final class LogSealer {
   /** Seals the log even if it advances. {@code onDone} also runs if the root is unreadable. */
   void seal(long logId, Reason reason, Runnable onDone) {
     readRoot(logId, null, status -> continueSeal(logId, status, reason, onDone));
+  }
+
+  /** Seals the log of a peer that has asked for that. Cheap to repeat. */
+  void sealOnRequest(long logId) {
+    if (table.isLive(logId) && requestedLogIds.add(logId)) {
+      seal(logId, Reason.UNHEALTHY, () -> requestedLogIds.remove(logId));
+    }
   }
 
   private void continueSeal(long logId, RootStatus status, Reason reason, Runnable onDone) {

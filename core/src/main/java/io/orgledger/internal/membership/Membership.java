@@ -1,5 +1,6 @@
 package io.orgledger.internal.membership;
 
+import org.jspecify.annotations.Nullable;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.OwnershipMessage;
@@ -19,8 +20,14 @@ public interface Membership {
    */
   View getView();
 
-  /** Returns the state as of the last tick. Cheap enough to call for each request. */
-  Connectivity getConnectivity();
+  /**
+   * Returns whether, as of the last tick, the replica can neither commit nor forward. Cheap enough
+   * to call for each request.
+   */
+  boolean isCutOff();
+
+  /** Returns why the replica is worse off than its peers; null also in an outage that they share. */
+  @Nullable String findFault();
 
   /**
    * Sends {@code message} directly or through a relay. It reaches the process that writes or wrote
@@ -81,9 +88,6 @@ public interface Membership {
 
     /** Returns for how long the root put in flight has had no outcome; 0 if none is in flight. */
     long getCommitStallNanos();
-
-    /** Returns the number of the replica's requests that the store has served or throttled. */
-    long getStoreResponseCount();
 
     boolean hasReceivedRequest();
 

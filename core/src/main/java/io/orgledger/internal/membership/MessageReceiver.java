@@ -25,11 +25,9 @@ final class MessageReceiver implements Network.Listener {
   private final PeerLinks links;
   private final Gossip gossip;
   private final ViewPublisher publisher;
-  private final LocalHealth localHealth;
-
-  /** Returns null while no log is open. */
-  private final Supplier<@Nullable StoreHealth> findStoreHealth;
-
+  private final StallPredictor stalls;
+  private final HealthCheck health;
+  private final LogSealer sealer;
   private final Consumer<PeerMessage> onOwnershipMessage;
   private final DuplicateFilter duplicateFilter = new DuplicateFilter();
   private final Set<Long> ownLogIds = new LinkedHashSet<>();
@@ -45,16 +43,18 @@ final class MessageReceiver implements Network.Listener {
       PeerLinks links,
       Gossip gossip,
       ViewPublisher publisher,
-      LocalHealth localHealth,
-      Supplier<@Nullable StoreHealth> findStoreHealth,
+      StallPredictor stalls,
+      HealthCheck health,
+      LogSealer sealer,
       Consumer<PeerMessage> onOwnershipMessage) {
     this.lifetime = lifetime;
     this.table = table;
     this.links = links;
     this.gossip = gossip;
     this.publisher = publisher;
-    this.localHealth = localHealth;
-    this.findStoreHealth = findStoreHealth;
+    this.stalls = stalls;
+    this.health = health;
+    this.sealer = sealer;
     this.onOwnershipMessage = onOwnershipMessage;
   }
 
@@ -109,6 +109,9 @@ final class MessageReceiver implements Network.Listener {
         }
       }
       case UPDATES -> gossip.onUpdates(sender, message.getUpdates());
+      case PROBE_REQUEST -> health.onProbeRequest(sender, message.getProbeRequest());
+      case PROBE_RESULT -> health.onProbeResult(sender, message.getProbeResult());
+      case SEAL_REQUEST -> sealer.sealOnRequest(sender.logId());
       // A later release may add bodies, which this one ignores.
       case BODY_NOT_SET -> {}
     }
@@ -128,13 +131,10 @@ final class MessageReceiver implements Network.Listener {
   }
 
   private Ack.Builder buildAck(long targetLogId) {
-    StoreHealth storeHealth = findStoreHealth.get();
-
     return Ack.newBuilder()
         .setWrongProcess(!isOwnLog(targetLogId))
-        .setCommitStalled(storeHealth != null && storeHealth.isCommitStalled())
-        .setStoreAnswering(storeHealth != null && storeHealth.isStoreAnswering())
-        .setSealWaitExtensionMillis(localHealth.getSealWaitExtensionMillis())
+        .setStoreLost(health.expectsFault())
+        .setSealWaitExtensionMillis(stalls.getSealWaitExtensionMillis())
         .setTableDigest(table.getDigest());
   }
 
@@ -146,7 +146,7 @@ final class MessageReceiver implements Network.Listener {
         || !duplicateFilter.acceptMessage(sender.logId(), targetLogId, message.getSequence())) {
       return;
     }
-    localHealth.recordActivity();
+    stalls.recordActivity();
     publisher.publish(sender);
     if (targetLogId != openingLogId) {
       onOwnershipMessage.accept(message);

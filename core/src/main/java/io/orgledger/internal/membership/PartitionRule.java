@@ -49,7 +49,7 @@ final class PartitionRule {
   private final Membership.Host host;
   private final PeerLinks links;
   private final FailureDetector detector;
-  private final LocalHealth localHealth;
+  private final StallPredictor stalls;
 
   private @Nullable Census census;
   private boolean lostWarmLink;
@@ -63,7 +63,7 @@ final class PartitionRule {
       PeerLinks links,
       Membership.Host host,
       FailureDetector detector,
-      LocalHealth localHealth) {
+      StallPredictor stalls) {
     this.clock = clock;
     this.localMember = localMember;
     this.table = table;
@@ -71,7 +71,7 @@ final class PartitionRule {
     this.links = links;
     this.host = host;
     this.detector = detector;
-    this.localHealth = localHealth;
+    this.stalls = stalls;
   }
 
   /** Runs once per tick. Returns the link to a member that this replica must yield to, or null. */
@@ -123,7 +123,7 @@ final class PartitionRule {
       }
       // The silence may be this replica's own delay in reading the acks.
       long silentTicks =
-          rival.link.getSilentTicks(clock.getTick()) - localHealth.getStallMarginTicks();
+          rival.link.getSilentTicks(clock.getTick()) - stalls.getStallMarginTicks();
       if (silentTicks < 0) {
         continue;
       }

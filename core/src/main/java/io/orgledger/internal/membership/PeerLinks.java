@@ -270,9 +270,7 @@ final class PeerLinks {
     if (wasRefused) {
       reportLoss(link);
     }
-    link.commitStalled = ack.getCommitStalled();
-    link.storeAnswering = ack.getStoreAnswering();
-
+    link.storeLost = ack.getStoreLost();
     link.sealWaitExtensionTicks =
         clock.toTicks(MILLISECONDS.toNanos(ack.getSealWaitExtensionMillis()));
     String route = ack.getRelayAddress();

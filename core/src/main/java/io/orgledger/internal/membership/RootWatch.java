@@ -29,7 +29,7 @@ final class RootWatch {
   private final TickClock clock;
   private final LogSealer sealer;
   private final LivenessChallenge challenge;
-  private final StoreHealth health;
+  private final RootHeartbeat heartbeat;
   private final Policy policy;
 
   private LogSealer.@Nullable Open baseline;
@@ -50,14 +50,14 @@ final class RootWatch {
       TickClock clock,
       LogSealer sealer,
       LivenessChallenge challenge,
-      StoreHealth health,
+      RootHeartbeat heartbeat,
       Policy policy,
       Link link,
       boolean isMutual) {
     this.clock = clock;
     this.sealer = sealer;
     this.challenge = challenge;
-    this.health = health;
+    this.heartbeat = heartbeat;
     this.policy = policy;
     this.link = link;
     this.isMutual = isMutual;
@@ -77,7 +77,7 @@ final class RootWatch {
 
   /** Returns for how many healthy ticks the root has stayed unchanged although it should not. */
   long getStalledTicks() {
-    return waitStart == NEVER ? 0 : health.getHealthyTickCount() - waitStart;
+    return waitStart == NEVER ? 0 : heartbeat.getHealthyTickCount() - waitStart;
   }
 
   /** A killed process may have had one put in flight, so a second one proves that it runs. */
@@ -151,13 +151,13 @@ final class RootWatch {
     }
     baseline = root;
     baselineTick = clock.getTick();
-    waitStart = isMutual ? health.getHealthyTickCount() : NEVER;
+    waitStart = isMutual ? heartbeat.getHealthyTickCount() : NEVER;
     if (!isMutual) {
       String etag = root.etag();
       challenge.issueChallenge(
           () -> {
             if (baseline != null && Objects.equals(baseline.etag(), etag)) {
-              waitStart = health.getHealthyTickCount();
+              waitStart = heartbeat.getHealthyTickCount();
             }
           });
     }

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.orgledger.internal.base.Backoff;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.membership.Connectivity;
 import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.routing.Call.Location;
 import java.util.HashSet;
@@ -89,7 +88,7 @@ final class CallSweeper {
 
   /** Applies deadlines and resends; one periodic pass is cheaper than a timer for each call. */
   private void sweepCalls() {
-    if (membership.getConnectivity() == Connectivity.CUT_OFF) {
+    if (membership.isCutOff()) {
       for (Call call : pending.selectCalls(call -> !call.isAnswered())) {
         cutOffCount.increment();
         responder.expireCall(call, Refusals.CUT_OFF, true);

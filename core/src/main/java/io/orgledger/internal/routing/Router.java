@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.orgledger.internal.base.CpuCache;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.membership.Connectivity;
 import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
@@ -181,7 +180,7 @@ public final class Router {
   private void admitCall(Call call) {
     if (!accepting) {
       responder.sendAnswer(call, Refusals.STOPPED, true);
-    } else if (membership.getConnectivity() == Connectivity.CUT_OFF) {
+    } else if (membership.isCutOff()) {
       cutOffCount.increment();
       responder.sendAnswer(call, Refusals.CUT_OFF, true);
     } else if (!pending.tryAdd(call, clock)) {

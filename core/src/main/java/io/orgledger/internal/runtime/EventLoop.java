@@ -48,6 +48,9 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
   /** Created by the first move of a key, since its classes would lengthen the start. */
   private @Nullable CpuLoadSampler cpuLoad;
 
+  /** Started by its first use, since clients and readers have none. */
+  private @Nullable PauseDetector pauseDetector;
+
   private final Runnable runQueuedTasks = this::runQueuedTasks;
   private final Object queueLock = new Object();
 
@@ -133,7 +136,6 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
     submitToThread(runQueuedTasks);
   }
 
-  /** Uses the store thread if there is one, since it is the least busy. */
   @Override
   public double sampleCpuLoad() {
     if (cpuLoad == null) {
@@ -142,6 +144,16 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
     return cpuLoad.sampleLoad();
   }
 
+  @Override
+  public long getPausedNanos() {
+    if (pauseDetector == null) {
+      pauseDetector = new PauseDetector();
+      pauseDetector.start(this::isStopped);
+    }
+    return pauseDetector.getPausedNanos();
+  }
+
+  /** Uses the store thread if there is one, since it is the least busy. */
   @Override
   public <T> void computeAsync(Supplier<T> computation, Consumer<T> callback) {
     if (storeContext.nettyEventLoop().inEventLoop()) {

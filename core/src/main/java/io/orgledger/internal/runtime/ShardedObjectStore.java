@@ -1,5 +1,6 @@
 package io.orgledger.internal.runtime;
 
+import io.orgledger.internal.store.ShardPlacement;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -13,17 +14,8 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Spreads objects over shards by the hash digits that follow {@code heads/}, {@code pages/} or
- * {@code logs/}. A key's head and pages therefore share a shard, and so do a log's objects. Every
- * other object is in the first shard. This placement is part of the storage format.
- */
+/** Spreads objects over shards by {@link ShardPlacement}. */
 final class ShardedObjectStore implements ObjectStore {
-  private static final List<String> SHARDED_PREFIXES =
-      List.of(ObjectNames.HEAD_PREFIX, ObjectNames.PAGE_PREFIX, ObjectNames.LOG_PREFIX);
-  private static final int HASH_DIGIT_COUNT = 8;
-  private static final int ALL_SHARDS = -1;
-
   private final List<ObjectStore> shards;
 
   ShardedObjectStore(List<ObjectStore> shards) {
@@ -50,8 +42,8 @@ final class ShardedObjectStore implements ObjectStore {
   @Override
   public void list(
       String prefix, @Nullable String continuationToken, Consumer<ListResult> callback) {
-    int prefixShard = findPrefixShard(prefix);
-    if (prefixShard != ALL_SHARDS) {
+    int prefixShard = ShardPlacement.findShard(prefix, shards.size());
+    if (prefixShard != ShardPlacement.ALL_SHARDS) {
       shards.get(prefixShard).list(prefix, continuationToken, callback);
       return;
     }
@@ -116,24 +108,6 @@ final class ShardedObjectStore implements ObjectStore {
 
   @Override
   public int getShardIndex(String name) {
-    return Math.max(0, findPrefixShard(name));
-  }
-
-  /** Returns the shard of all names that start with {@code prefix}, or {@link #ALL_SHARDS}. */
-  private int findPrefixShard(String prefix) {
-    for (String shardedPrefix : SHARDED_PREFIXES) {
-      if (shardedPrefix.startsWith(prefix)) {
-        return ALL_SHARDS;
-      }
-      if (prefix.startsWith(shardedPrefix)) {
-        int endIndex = shardedPrefix.length() + HASH_DIGIT_COUNT;
-        if (prefix.length() < endIndex) {
-          return ALL_SHARDS;
-        }
-        byte[] digits = prefix.substring(shardedPrefix.length(), endIndex).getBytes(UTF_8);
-        return Math.floorMod(Hashing.xxh3_64().hashBytesToLong(digits), shards.size());
-      }
-    }
-    return 0;
+    return Math.max(0, ShardPlacement.findShard(name, shards.size()));
   }
 }

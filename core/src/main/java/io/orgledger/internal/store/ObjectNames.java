@@ -20,6 +20,7 @@ public final class ObjectNames {
   public static final String QUARANTINE = "quarantine";
   public static final String HEAD_PREFIX = "heads/";
   public static final String PAGE_PREFIX = "pages/";
+  public static final String PROBE_PREFIX = "probes/";
   public static final String LOG_PREFIX = "logs/";
   public static final String MEMBER_PREFIX = "members/";
   public static final String GENERATION_PREFIX = "generations/";

@@ -25,7 +25,6 @@ public final class StoreScheduler {
   private final Map<Priority, RequestQueue> queues = new EnumMap<>(Priority.class);
   private final List<Shard> shards = new ArrayList<>();
   private int activeCount;
-  private long responseCount;
 
   /** Request classes, most urgent first, each with the share of the bound that it may use. */
   public enum Priority {
@@ -68,11 +67,6 @@ public final class StoreScheduler {
   /** Returns a client whose requests have {@code priority}, and end with {@code lifetime}. */
   public StoreClient createClient(Priority priority, Lifetime lifetime) {
     return new StoreClient(getStore(priority), scheduler, lifetime::isActive);
-  }
-
-  /** Returns the number of results for which {@link ObjectStore#isResponse} held. */
-  public long getResponseCount() {
-    return responseCount;
   }
 
   private void dispatchAllRequests() {
@@ -179,7 +173,6 @@ public final class StoreScheduler {
           result -> {
             addActiveCount(queue, -1);
             if (ObjectStore.isResponse(result)) {
-              responseCount++;
               queue.shard.limit.recordResponse(otherActiveCount, result instanceof Failed);
             }
             dispatchAllRequests();

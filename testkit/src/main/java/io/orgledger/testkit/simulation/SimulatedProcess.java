@@ -44,6 +44,8 @@ public final class SimulatedProcess implements Scheduler {
   private double externalCpuLoad;
   private long wallOffsetMillis;
   private long lastTaskNanos;
+  private long pauseStartNanos;
+  private long pausedNanos;
 
   SimulatedProcess(SimulatedWorld world, String address, RandomGenerator random) {
     this.world = world;
@@ -157,12 +159,14 @@ public final class SimulatedProcess implements Scheduler {
   public void pause() {
     if (state == State.RUNNING) {
       transitionTo(State.PAUSED);
+      pauseStartNanos = world.getNanos();
     }
   }
 
   public void resume() {
     if (state == State.PAUSED) {
       transitionTo(State.RUNNING);
+      pausedNanos += world.getNanos() - pauseStartNanos;
       world.schedule(0, this::runDeferredTasks);
     }
   }
@@ -195,6 +199,11 @@ public final class SimulatedProcess implements Scheduler {
     loadSampleNanos += elapsedNanos;
     loadSampleBusyNanos += busyNanos;
     return externalCpuLoad + (double) busyNanos / (elapsedNanos + 1);
+  }
+
+  @Override
+  public long getPausedNanos() {
+    return pausedNanos;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.orgledger.testkit.simulation;
 
+import io.orgledger.internal.store.ShardPlacement;
 import com.google.protobuf.ByteString;
 import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.internal.store.InMemoryObjectStore;
@@ -37,6 +38,8 @@ public final class SimulatedStore {
     default void onDeleted(String clientAddress, String name) {}
   }
 
+  private record Rule(Predicate<StoreRequest> filter, StoreFault fault, Duration delay) {}
+
   private static final Failed TIMEOUT = new Failed(FailureKind.TRANSIENT, "timeout");
   private static final Failed RESET = new Failed(FailureKind.TRANSIENT, "connection reset");
   private static final Failed CONFLICT = new Failed(FailureKind.CONFLICT, "status 409");
@@ -47,6 +50,7 @@ public final class SimulatedStore {
   private final NavigableMap<String, Found> objects = new TreeMap<>();
   private final List<Observer> observers = new ArrayList<>();
   private final List<HeldRequest> pendingHolds = new ArrayList<>();
+  private final List<Rule> rules = new ArrayList<>();
   private final Set<String> disconnectedAddresses = new HashSet<>();
   private final long[] requestCounts = new long[Method.values().length];
   private final AtomicInteger maxConcurrency = new AtomicInteger();
@@ -54,6 +58,7 @@ public final class SimulatedStore {
   private Function<StoreRequest, StoreFault> faultSelector = request -> StoreFault.NONE;
   private LatencyModel latency = LatencyModel.S3_STANDARD;
 
+  private int shardCount = 1;
   private long timeoutNanos = Duration.ofSeconds(2).toNanos();
   private long maxDelayNanos = Duration.ofSeconds(5).toNanos();
 
@@ -69,6 +74,29 @@ public final class SimulatedStore {
 
   public void setLatency(LatencyModel latency) {
     this.latency = latency;
+  }
+
+  /** Sets the number of shards that the processes see; only before the first replica starts. */
+  public void setShardCount(int shardCount) {
+    this.shardCount = shardCount;
+  }
+
+  public int getShardCount() {
+    return shardCount;
+  }
+
+  public int getShardIndex(String name) {
+    return Math.max(0, ShardPlacement.findShard(name, shardCount));
+  }
+
+  /**
+   * Gives the requests that {@code filter} selects {@code fault} and {@code delay}, whatever the
+   * fault selector returns. Returns the action that ends that.
+   */
+  public Runnable addRule(Predicate<StoreRequest> filter, StoreFault fault, Duration delay) {
+    Rule rule = new Rule(filter, fault, delay);
+    rules.add(rule);
+    return () -> rules.remove(rule);
   }
 
   public void setListPageSize(int listPageSize) {
@@ -119,11 +147,12 @@ public final class SimulatedStore {
     disconnectedAddresses.remove(clientAddress);
   }
 
-  /** Reconnects all clients, and removes the fault selector and the holds without a request. */
+  /** Reconnects all clients, and removes all faults except the holds that have a request. */
   public void heal() {
     world.traceEvent(() -> "store heals");
     disconnectedAddresses.clear();
     pendingHolds.clear();
+    rules.clear();
     faultSelector = request -> StoreFault.NONE;
   }
 
@@ -159,6 +188,13 @@ public final class SimulatedStore {
     StoreRequest request = call.getRequest();
     requestCounts[request.method().ordinal()]++;
     StoreFault selectedFault = faultSelector.apply(request);
+    long delayNanos = 0;
+    for (Rule rule : rules) {
+      if (rule.filter().test(request)) {
+        selectedFault = rule.fault();
+        delayNanos += rule.delay().toNanos();
+      }
+    }
     for (Iterator<HeldRequest> holds = pendingHolds.iterator(); holds.hasNext(); ) {
       if (holds.next().tryCapture(call)) {
         holds.remove();
@@ -176,7 +212,7 @@ public final class SimulatedStore {
         request.method() == Method.GET || request.method() == Method.LIST
             ? latency.sampleReadNanos(random, 0)
             : latency.sampleWriteNanos(random, request.body().size());
-    scheduleCall(call, fault, totalNanos);
+    scheduleCall(call, fault, totalNanos + delayNanos);
   }
 
   private void scheduleCall(StoreCall<?> call, StoreFault fault, long totalNanos) {
@@ -233,6 +269,16 @@ public final class SimulatedStore {
 
     Client(SimulatedProcess process) {
       this.process = process;
+    }
+
+    @Override
+    public int getShardCount() {
+      return shardCount;
+    }
+
+    @Override
+    public int getShardIndex(String name) {
+      return SimulatedStore.this.getShardIndex(name);
     }
 
     @Override

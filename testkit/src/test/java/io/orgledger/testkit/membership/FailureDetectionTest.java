@@ -55,7 +55,7 @@ class FailureDetectionTest {
     fleet.waitUntilSealed(cut.getLogId(), fleet.replicas);
     fleet.runForMillis(5000);
     assertThat(Fleet.isConverged(fleet.replicas.subList(1, 5))).isTrue();
-    assertThat(fleet.getSealCount("store_unreachable")).isPositive();
+    assertThat(fleet.getSealCount("unhealthy")).isPositive();
     fleet.world.getStore().heal();
     fleet.waitUntilConverged();
   }
@@ -81,7 +81,7 @@ class FailureDetectionTest {
                 request.method() == Method.PUT && request.clientAddress().equals(address)
                     ? StoreFault.TIME_OUT
                     : StoreFault.NONE);
-    fleet.runForMillis(6000);
+    fleet.runForMillis(2500);
     assertThat(fleet.getSealCount()).isZero();
 
     assertThat(fleet.waitUntilFirstAreSealed(1)).isLessThan(3000);

@@ -1,5 +1,6 @@
 package io.orgledger.testkit.membership;
 
+import io.orgledger.internal.store.StoreMonitor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -51,8 +52,9 @@ final class FakeReplica implements Membership.Host {
     this.process = process;
     this.loaded = loaded;
     name = settings.name();
-    storeClient = new StoreClient(process.getStore(), process, () -> true);
-    membership = new GossipMembership(process, network, process.getStore(), metrics, settings);
+    var store = new StoreMonitor(process.getStore(), process);
+    storeClient = new StoreClient(store, process, () -> true);
+    membership = new GossipMembership(process, network, store, metrics, settings);
     membership.start(this);
   }
 
@@ -103,12 +105,7 @@ final class FakeReplica implements Membership.Host {
 
   @Override
   public long getCommitStallNanos() {
-    return log.putInFlight ? process.getNanos() - log.putStartNanos : 0;
-  }
-
-  @Override
-  public long getStoreResponseCount() {
-    return log.root.getSequence() - (log.putInFlight ? 1 : 0);
+    return log != null && log.putInFlight && !log.fenced ? process.getNanos() - log.putStartNanos : 0;
   }
 
   @Override

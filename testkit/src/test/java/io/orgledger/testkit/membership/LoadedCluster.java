@@ -24,7 +24,12 @@ final class LoadedCluster {
   final List<SimulatedReplica> replicas = new ArrayList<>();
 
   LoadedCluster(long seed, int replicaCount) {
+    this(seed, replicaCount, /* shardCount= */ 1);
+  }
+
+  LoadedCluster(long seed, int replicaCount, int shardCount) {
     world = new SimulatedWorld(seed);
+    world.getStore().setShardCount(shardCount);
     world.getStore().setListPageSize(3);
     cluster = new SimulatedCluster(world, ClusterSettings.DEFAULT);
     for (int index = 0; index < replicaCount; index++) {
@@ -72,7 +77,7 @@ final class LoadedCluster {
     assertThat(calls.stream().filter(call -> !call.isAcknowledged()).limit(5)).isEmpty();
   }
 
-  private Call submitWrite(SimulatedReplica replica, int keyIndex) {
+  Call submitWrite(SimulatedReplica replica, int keyIndex) {
     return cluster.submitWrite(
         replica,
         cluster.createWrite(getKey(keyIndex), Action.Kind.ADD, 0, 1, /* timestamped= */ false),

@@ -1,6 +1,5 @@
 package io.orgledger.testkit.simulation.cluster;
 
-import io.orgledger.internal.membership.Connectivity;
 import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
@@ -61,8 +60,13 @@ final class FalsifiedMembership implements Membership {
   }
 
   @Override
-  public Connectivity getConnectivity() {
-    return delegate.getConnectivity();
+  public boolean isCutOff() {
+    return delegate.isCutOff();
+  }
+
+  @Override
+  public @Nullable String findFault() {
+    return delegate.findFault();
   }
 
   @Override
@@ -160,11 +164,6 @@ final class FalsifiedMembership implements Membership {
     @Override
     public long getCommitStallNanos() {
       return engine.getCommitStallNanos();
-    }
-
-    @Override
-    public long getStoreResponseCount() {
-      return engine.getStoreResponseCount();
     }
 
     @Override

@@ -11,7 +11,7 @@ import io.orgledger.internal.base.Scheduler;
  * Predicts stalls of this replica's protocol thread, so that its acks can ask its monitors to wait
  * longer before a seal. A refused connection is not subject to that wait.
  */
-final class LocalHealth {
+final class StallPredictor {
   /**
    * The first requests load classes and run in the interpreter, in events that can take seconds.
    */
@@ -33,7 +33,7 @@ final class LocalHealth {
   private long extensionTick = NEVER;
   private long firstActivityTick = NEVER;
 
-  LocalHealth(Scheduler scheduler, TickClock clock) {
+  StallPredictor(Scheduler scheduler, TickClock clock) {
     this.scheduler = scheduler;
     this.clock = clock;
     lastTickNanos = scheduler.getNanos();

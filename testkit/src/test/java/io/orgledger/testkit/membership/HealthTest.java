@@ -1,0 +1,217 @@
+package io.orgledger.testkit.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.testkit.membership.Seeds.SeededTest;
+import io.orgledger.testkit.simulation.Machine;
+import io.orgledger.testkit.simulation.SimulatedProcess;
+import io.orgledger.testkit.simulation.SimulatedStore;
+import io.orgledger.testkit.simulation.StoreFault;
+import io.orgledger.testkit.simulation.StoreRequest;
+import io.orgledger.testkit.simulation.cluster.Call;
+import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+
+/** A replica gives up its keys if a peer would serve them better, and only then. */
+class HealthTest {
+  private static final List<StoreFault> FAILURES =
+      List.of(StoreFault.TIME_OUT, StoreFault.THROTTLE, StoreFault.DROP_RESPONSE);
+  private static final Duration STORE_DELAY = Duration.ofMillis(600);
+
+  private LoadedCluster loaded;
+  private SimulatedStore store;
+  private SimulatedReplica faulty;
+  private List<SimulatedReplica> peers;
+
+  private void startCluster(long seed, int replicaCount, int shardCount) {
+    loaded = new LoadedCluster(seed, replicaCount, shardCount);
+    store = loaded.world.getStore();
+    faulty = loaded.replicas.get(0);
+    peers = new ArrayList<>(loaded.replicas.subList(1, replicaCount));
+  }
+
+  @SeededTest
+  void givesEveryKeyAnOwnerWhenOneReplicaLosesAShardAndAnotherIsKilled(long seed) {
+    startCluster(seed, 3, 2);
+    int lostShard = 1 - store.getShardIndex(ObjectNames.getRootName(faulty.getLogId()));
+    store.addRule(selectShard(faulty, lostShard), getFailure(seed), Duration.ZERO);
+    peers.remove(0).getProcess().crash();
+
+    loaded.runLoad(loaded.cluster.getLiveReplicas(), Fleet.RECOVERY_TIMEOUT);
+
+    assertWithdrawnUntilRepair("store shard " + (lostShard + 1) + " of 2", store::heal);
+  }
+
+  @SeededTest
+  void leavesAllKeysToOnlyReplicaThatReachesEveryShard(long seed) {
+    startCluster(seed, 3, 2);
+    store.addRule(selectShard(peers.get(0), 0), StoreFault.TIME_OUT, Duration.ZERO);
+    store.addRule(selectShard(peers.get(1), 1), StoreFault.TIME_OUT, Duration.ZERO);
+
+    List<Call> calls = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      calls.add(loaded.submitWrite(faulty, LoadedCluster.KEY_COUNT + index));
+    }
+
+    loaded.assertAcknowledged(calls);
+    assertThat(peers).noneMatch(SimulatedReplica::isReady);
+  }
+
+  @SeededTest
+  void withdrawsReplicaWhoseStoreRequestsAreSlow(long seed) {
+    startCluster(seed, 2 + (int) (seed % 4), 1);
+    store.addRule(selectShard(faulty, 0), StoreFault.NONE, STORE_DELAY);
+
+    loaded.assertAcknowledged(loaded.runLoad(loaded.replicas, Fleet.RECOVERY_TIMEOUT));
+
+    assertWithdrawnUntilRepair("are slow", store::heal);
+  }
+
+  @SeededTest
+  void withdrawsReplicaThatIsPausedRepeatedly(long seed) {
+    startCluster(seed, 2 + (int) (seed % 4), 1);
+    boolean[] repaired = {false};
+    pauseRepeatedly(faulty.getProcess(), () -> repaired[0]);
+
+    loaded.assertAcknowledged(loaded.runLoad(peers, Fleet.RECOVERY_TIMEOUT));
+
+    assertWithdrawnUntilRepair(
+        "was paused",
+        () -> {
+          repaired[0] = true;
+          loaded.world.runFor(Duration.ofSeconds(2));
+        });
+  }
+
+  @SeededTest
+  void movesToNewLogWhenItsRootAcceptsOnePutInFiveSeconds(long seed) {
+    startCluster(seed, 3, 1);
+    long logId = faulty.getLogId();
+    long[] acceptedNanos = {loaded.world.getNanos()};
+    store.addRule(
+        request -> {
+          if (!request.isPut(ObjectNames.getRootName(logId))) {
+            return false;
+          }
+          boolean isThrottled = loaded.world.getNanos() - acceptedNanos[0] < 5_000_000_000L;
+          acceptedNanos[0] = isThrottled ? acceptedNanos[0] : loaded.world.getNanos();
+          return isThrottled;
+        },
+        StoreFault.THROTTLE,
+        Duration.ZERO);
+
+    loaded.runLoad(loaded.replicas, Fleet.RECOVERY_TIMEOUT);
+
+    assertThat(faulty.getLogId()).isNotEqualTo(logId);
+    loaded.assertEveryWriteSucceeds(loaded.replicas);
+  }
+
+  @SeededTest
+  void rejoinsDespiteItsFaultWhenNoPeerIsLeft(long seed) {
+    startCluster(seed, 2, 1);
+    store.addRule(selectShard(faulty, 0), StoreFault.NONE, Duration.ofMillis(450));
+    loaded.runLoad(loaded.replicas, Fleet.RECOVERY_TIMEOUT);
+    assertThat(faulty.isReady()).isFalse();
+
+    peers.get(0).getProcess().crash();
+    loaded.runLoad(List.of(faulty), Duration.ofSeconds(15));
+
+    loaded.assertEveryWriteSucceeds(List.of(faulty));
+  }
+
+  @SeededTest
+  void withdrawsNobodyWhenAllHaveTheSameFault(long seed) {
+    startCluster(seed, 2 + (int) (seed % 4), 2);
+    Predicate<StoreRequest> isSecondShard = request -> store.getShardIndex(request.name()) == 1;
+
+    store.addRule(isSecondShard, getFailure(seed), Duration.ZERO);
+    assertAllStayReady();
+    store.heal();
+    store.addRule(request -> true, StoreFault.NONE, STORE_DELAY);
+    assertAllStayReady();
+    store.heal();
+    for (double probability : List.of(0.3, 0.6, 0.9)) {
+      store.setFaultProbabilities(Map.of(getFailure(seed), probability));
+      assertAllStayReady();
+    }
+    store.heal();
+    for (SimulatedReplica replica : loaded.replicas) {
+      pauseRepeatedly(replica.getProcess(), () -> false);
+    }
+    assertAllStayReady();
+  }
+
+  @SeededTest
+  void keepsKeysOfReplicaThatHotKeySaturates(long seed) {
+    startCluster(seed, 3, 1);
+    faulty.getProcess().setMachine(Machine.sampleReference(loaded.world.getRandom()));
+    faulty.getProcess().setContention(20);
+    int hotKeyIndex = 0;
+    while (!faulty.holdsKey(LoadedCluster.getKey(hotKeyIndex))) {
+      hotKeyIndex++;
+    }
+
+    for (int count = 0; count < 6000; count++) {
+      loaded.submitWrite(loaded.replicas.get(count % 3), hotKeyIndex);
+      loaded.world.runFor(Duration.ofMillis(2));
+    }
+
+    assertThat(faulty.getMetric("health_trials_total")).isPositive();
+    assertThat(loaded.replicas)
+        .allMatch(replica -> replica.getMetric("seals_total{reason=\"unhealthy\"}") == 0);
+  }
+
+  private void assertWithdrawnUntilRepair(String expectedReason, Runnable repair) {
+    long logId = faulty.getLogId();
+    for (int second = 0; second < 10; second++) {
+      assertThat(faulty.getEngine().findUnreadyReason()).contains(expectedReason, "is healthy");
+      List<Call> calls = loaded.runLoad(peers, Duration.ofMillis(600));
+      loaded.world.runFor(Duration.ofMillis(400));
+      assertThat(calls).allMatch(Call::isAcknowledged);
+    }
+    loaded.assertEveryWriteSucceeds(peers);
+    assertThat(faulty.getLogId()).as("log after the fault").isEqualTo(logId);
+
+    repair.run();
+    loaded.runLoad(peers, Fleet.RECOVERY_TIMEOUT);
+
+    loaded.assertEveryWriteSucceeds(loaded.cluster.getLiveReplicas());
+    assertThat(faulty.getHeldKeyCount()).isPositive();
+    assertThat(peers).allMatch(peer -> peer.getMetric("fences_total") == 0);
+  }
+
+  private void assertAllStayReady() {
+    for (int step = 0; step < 40; step++) {
+      loaded.runLoad(loaded.replicas, Duration.ofMillis(200));
+      assertThat(loaded.replicas)
+          .map(replica -> replica.getEngine().findUnreadyReason())
+          .containsOnlyNulls();
+    }
+    assertThat(loaded.getSealCount()).isZero();
+  }
+
+  private void pauseRepeatedly(SimulatedProcess process, BooleanSupplier isRepaired) {
+    if (!isRepaired.getAsBoolean()) {
+      process.pause();
+      loaded.world.schedule(Duration.ofMillis(450).toNanos(), process::resume);
+      loaded.world.schedule(
+          Duration.ofMillis(500).toNanos(), () -> pauseRepeatedly(process, isRepaired));
+    }
+  }
+
+  private Predicate<StoreRequest> selectShard(SimulatedReplica replica, int shardIndex) {
+    return request ->
+        request.clientAddress().equals(replica.getAddress())
+            && store.getShardIndex(request.name()) == shardIndex;
+  }
+
+  private static StoreFault getFailure(long seed) {
+    return FAILURES.get((int) (seed % FAILURES.size()));
+  }
+}
