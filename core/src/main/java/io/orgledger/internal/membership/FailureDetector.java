@@ -99,7 +99,7 @@ final class FailureDetector {
       return false;
     }
     Link link = links.getLink(member);
-    return link.getSilentTicks(clock.getTick()) >= clock.suspicionTicks - 1 || link.storeLost;
+    return link.getSilentTicks(clock.getTick()) >= clock.suspicionTicks - 1 || link.refused || link.storeLost;
   }
 
   /** Monitors past the members of a losing side, so that all their seals are seen at once. */

@@ -19,12 +19,12 @@ import org.jspecify.annotations.Nullable;
  * fault: every replica may have it, or load may cause it. {@link HealthCheck} decides that.
  */
 final class Symptoms {
-  private static final long PAUSE_WINDOW_NANOS = SECONDS.toNanos(10);
+  private static final long PAUSE_WINDOW_NANOS = SECONDS.toNanos(8);
 
   /** Fewer pauses are single events, which the failure detector tolerates or seals. */
   private static final int MIN_PAUSE_COUNT = 5;
 
-  private static final long MIN_PAUSED_NANOS = PAUSE_WINDOW_NANOS / 5;
+  private static final long MIN_PAUSED_NANOS = PAUSE_WINDOW_NANOS / 4;
 
   private record Pause(long endNanos, long durationNanos) {}
 

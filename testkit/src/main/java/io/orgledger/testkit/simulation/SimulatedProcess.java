@@ -1,5 +1,6 @@
 package io.orgledger.testkit.simulation;
 
+import io.orgledger.internal.base.Lifetime;
 import static java.util.Objects.requireNonNull;
 
 import io.orgledger.internal.base.Scheduler;
@@ -169,6 +170,24 @@ public final class SimulatedProcess implements Scheduler {
       pausedNanos += world.getNanos() - pauseStartNanos;
       world.schedule(0, this::runDeferredTasks);
     }
+  }
+
+  /** Alternates pauses and runs, and returns the action that ends that. */
+  public Runnable pauseRepeatedly(Duration pauseDuration, Duration runDuration) {
+    Lifetime lifetime = new Lifetime();
+    pauseRepeatedly(lifetime, pauseDuration.toNanos(), runDuration.toNanos());
+    return () -> {
+      lifetime.close();
+      resume();
+    };
+  }
+
+  private void pauseRepeatedly(Lifetime lifetime, long pauseNanos, long runNanos) {
+    pause();
+    world.schedule(pauseNanos, lifetime.bindTask(this::resume));
+    world.schedule(
+        pauseNanos + runNanos,
+        lifetime.bindTask(() -> pauseRepeatedly(lifetime, pauseNanos, runNanos)));
   }
 
   /** Moves the wall clock, in either direction. Monotonic time is unaffected. */

@@ -23,6 +23,8 @@ class HealthTest {
   private static final List<StoreFault> FAILURES =
       List.of(StoreFault.TIME_OUT, StoreFault.THROTTLE, StoreFault.DROP_RESPONSE);
   private static final Duration STORE_DELAY = Duration.ofMillis(600);
+  private static final Duration PAUSE_DURATION = Duration.ofMillis(450);
+  private static final Duration RUN_DURATION = Duration.ofMillis(50);
 
   private LoadedCluster loaded;
   private SimulatedStore store;
@@ -76,17 +78,11 @@ class HealthTest {
   @SeededTest
   void withdrawsReplicaThatIsPausedRepeatedly(long seed) {
     startCluster(seed, 2 + (int) (seed % 4), 1);
-    boolean[] repaired = {false};
-    pauseRepeatedly(faulty.getProcess(), () -> repaired[0]);
+    Runnable repair = faulty.getProcess().pauseRepeatedly(PAUSE_DURATION, RUN_DURATION);
 
     loaded.assertAcknowledged(loaded.runLoad(peers, Fleet.RECOVERY_TIMEOUT));
 
-    assertWithdrawnUntilRepair(
-        "was paused",
-        () -> {
-          repaired[0] = true;
-          loaded.world.runFor(Duration.ofSeconds(2));
-        });
+    assertWithdrawnUntilRepair("was paused", repair);
   }
 
   @SeededTest
@@ -142,7 +138,7 @@ class HealthTest {
     }
     store.heal();
     for (SimulatedReplica replica : loaded.replicas) {
-      pauseRepeatedly(replica.getProcess(), () -> false);
+      replica.getProcess().pauseRepeatedly(PAUSE_DURATION, RUN_DURATION);
     }
     assertAllStayReady();
   }
@@ -194,15 +190,6 @@ class HealthTest {
           .containsOnlyNulls();
     }
     assertThat(loaded.getSealCount()).isZero();
-  }
-
-  private void pauseRepeatedly(SimulatedProcess process, BooleanSupplier isRepaired) {
-    if (!isRepaired.getAsBoolean()) {
-      process.pause();
-      loaded.world.schedule(Duration.ofMillis(450).toNanos(), process::resume);
-      loaded.world.schedule(
-          Duration.ofMillis(500).toNanos(), () -> pauseRepeatedly(process, isRepaired));
-    }
   }
 
   private Predicate<StoreRequest> selectShard(SimulatedReplica replica, int shardIndex) {

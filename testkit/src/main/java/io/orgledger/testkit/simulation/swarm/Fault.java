@@ -7,6 +7,7 @@ enum Fault {
   /** Most or all replicas die at once. */
   MASS_FAILURE,
   PAUSE,
+  REPEATED_PAUSES,
   /** A replica gets a small fraction of its core. Has no effect unless work takes CPU time. */
   SLOWDOWN,
   /** The replica that next puts a head or a root dies or pauses before it sees the response. */
@@ -28,6 +29,10 @@ enum Fault {
   ISOLATION,
   MESSAGE_FAULTS,
   STORE_DISCONNECT,
+  /** One shard fails or is slow for one replica, or for all. */
+  SHARD_CUT,
+  /** Every put of one replica's root, or of one head, is throttled, whoever sends it. */
+  THROTTLED_OBJECT,
   STORE_OUTAGE,
   STORE_FAULTS,
   HELD_REQUEST,

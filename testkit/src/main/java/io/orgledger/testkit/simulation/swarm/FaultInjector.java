@@ -65,6 +65,10 @@ final class FaultInjector {
     return faults.contains(Fault.LARGE_CLOCK_JUMP);
   }
 
+  boolean hasShardCuts() {
+    return faults.contains(Fault.SHARD_CUT);
+  }
+
   void start() {
     world.traceEvent(() -> "faults: mean gap " + meanGap + ", kinds " + faults);
     if (!faults.isEmpty()) {
@@ -106,6 +110,11 @@ final class FaultInjector {
       case MASS_FAILURE ->
           sampler.sampleSubset(cluster.getLiveReplicas(), 0.8).forEach(processes::killReplica);
       case PAUSE -> pauseProcess(target.getProcess());
+      case REPEATED_PAUSES ->
+          scheduleUndo(
+              target
+                  .getProcess()
+                  .pauseRepeatedly(sampler.sampleMillis(150, 900), sampler.sampleMillis(20, 500)));
       case SLOWDOWN -> slowProcess(target.getProcess());
       case STOP_AT_PUT -> stopAtPutPrefix = sampler.sampleElement(OBJECT_PREFIXES);
       case BLOCKING_COMMAND -> blocking.injectFault(target);
@@ -119,6 +128,8 @@ final class FaultInjector {
       case ISOLATION -> isolateReplica(target);
       case MESSAGE_FAULTS -> injectMessageFaults();
       case STORE_DISCONNECT -> disconnectStore(target);
+      case SHARD_CUT -> scheduleUndo(cutShard(sampler.sampleBoolean(0.8) ? target : null));
+      case THROTTLED_OBJECT -> throttleObject(target);
       case STORE_OUTAGE -> injectStoreFaults(1, List.of(sampleStoreFault()));
       case STORE_FAULTS ->
           injectStoreFaults(
@@ -204,6 +215,35 @@ final class FaultInjector {
   private void disconnectStore(SimulatedReplica replica) {
     store.disconnectClient(replica.getAddress());
     scheduleUndo(() -> store.reconnectClient(replica.getAddress()));
+  }
+
+  /** Cuts a shard off from {@code replica}, or from all if that is null, and returns the repair. */
+  Runnable cutShard(@Nullable SimulatedReplica replica) {
+    int shardIndex = sampler.random().nextInt(store.getShardCount());
+    StoreFault fault =
+        sampler.sampleElement(
+            List.of(
+                StoreFault.TIME_OUT, StoreFault.THROTTLE, StoreFault.DROP_RESPONSE, StoreFault.NONE));
+    world.traceEvent(() -> "shard " + shardIndex + " has the fault " + fault);
+    return store.addRule(
+        request ->
+            store.getShardIndex(request.name()) == shardIndex
+                && (replica == null || request.clientAddress().equals(replica.getAddress())),
+        fault,
+        fault == StoreFault.NONE ? MAX_DELAY : Duration.ZERO);
+  }
+
+  private void throttleObject(SimulatedReplica replica) {
+    String headName =
+        store
+            .getObjects()
+            .ceilingKey(ObjectNames.HEAD_PREFIX + Integer.toHexString(sampler.random().nextInt(16)));
+    String name =
+        headName != null && sampler.sampleBoolean(0.3)
+            ? headName
+            : ObjectNames.getRootName(replica.getLogId());
+    world.traceEvent(() -> "puts of " + name + " are throttled");
+    scheduleUndo(store.addRule(request -> request.isPut(name), StoreFault.THROTTLE, Duration.ZERO));
   }
 
   private void injectMessageFaults() {

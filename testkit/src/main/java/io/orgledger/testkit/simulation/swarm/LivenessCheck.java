@@ -104,6 +104,20 @@ final class LivenessCheck {
     checkReads(key -> cluster.submitNoTakeoverRead(sampleReplica(), key, WRITE_TIMEOUT));
   }
 
+  /** Checks promise 5 while one replica lacks a shard, also after another one has died. */
+  void runWithLastingShardCut(FaultInjector faults) {
+    List<SimulatedReplica> replicas = cluster.getLiveReplicas();
+    if (replicas.size() < 2) {
+      return;
+    }
+    faults.cutShard(replicas.get(0));
+    if (replicas.size() > 2) {
+      replicas.get(1).getProcess().crash();
+    }
+    world.runFor(STABLE_PERIOD);
+    checkWrites(List.copyOf(keys));
+  }
+
   /** Polls {@code findProblem}, which returns null once there is none. */
   private void waitUntilResolved(Supplier<@Nullable String> findProblem, Duration timeout) {
     long deadlineNanos = world.getNanos() + timeout.toNanos();

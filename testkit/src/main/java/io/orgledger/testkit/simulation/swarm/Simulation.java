@@ -91,8 +91,13 @@ public final class Simulation {
       ledger.stop();
     }
     cluster.setDeliveryFailureProbability(0);
-    new LivenessCheck(cluster, sampler, workload.getKeys()).run(processes, blocking);
+    LivenessCheck liveness = new LivenessCheck(cluster, sampler, workload.getKeys());
+    liveness.run(processes, blocking);
     blocking.checkOtherWrites();
-    return ledger == null ? Map.of() : ledger.finish();
+    Map<Property, Long> ledgerCheckCounts = ledger == null ? Map.of() : ledger.finish();
+    if (faults.hasShardCuts()) {
+      liveness.runWithLastingShardCut(faults);
+    }
+    return ledgerCheckCounts;
   }
 }

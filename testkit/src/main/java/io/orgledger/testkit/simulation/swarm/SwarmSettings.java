@@ -35,6 +35,7 @@ final class SwarmSettings {
         sampler.sampleElement(
             List.of(LatencyModel.S3_STANDARD, LatencyModel.S3_EXPRESS, LONG_TAIL));
     world.getStore().setLatency(latency);
+    world.getStore().setShardCount(sampler.sampleElement(List.of(1, 2, 4)));
     world.getStore().setListPageSize(sampler.sampleElement(List.of(2, 5, 1000)));
     world.getStore().setRequestTimeout(sampler.sampleMillis(500, 2000));
     world
