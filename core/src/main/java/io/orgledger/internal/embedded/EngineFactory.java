@@ -1,6 +1,5 @@
 package io.orgledger.internal.embedded;
 
-import io.orgledger.internal.store.StoreMonitor;
 import io.orgledger.api.Application;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
@@ -15,6 +14,7 @@ import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.membership.MembershipSettings;
 import io.orgledger.internal.network.Network;
 import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.internal.store.StoreMonitor;
 import java.util.concurrent.Executor;
 
 /** Assembles a replica's protocol on its adapters, in production and in simulations alike. */

@@ -99,7 +99,9 @@ final class FailureDetector {
       return false;
     }
     Link link = links.getLink(member);
-    return link.getSilentTicks(clock.getTick()) >= clock.suspicionTicks - 1 || link.refused || link.storeLost;
+    return link.getSilentTicks(clock.getTick()) >= clock.suspicionTicks - 1
+        || link.refused
+        || link.storeLost;
   }
 
   /** Monitors past the members of a losing side, so that all their seals are seen at once. */
@@ -231,7 +233,8 @@ final class FailureDetector {
     if (watch == null) {
       long silenceStartTick = clock.getTick() - link.getSilentTicks(clock.getTick());
       boolean isMutual = silenceStartTick - link.lastNeighborPingTick <= MUTUAL_PING_TICKS;
-      watch = new RootWatch(clock, sealer, challenge, heartbeat, this::findSealReason, link, isMutual);
+      watch =
+          new RootWatch(clock, sealer, challenge, heartbeat, this::findSealReason, link, isMutual);
       watches.put(link.logId, watch);
       metrics.getCounter("suspicions_total").increment();
     }

@@ -1,8 +1,5 @@
 package io.orgledger.internal.membership;
 
-import io.orgledger.internal.proto.SealRequest;
-import io.orgledger.internal.proto.PeerMessage;
-import io.orgledger.internal.store.StoreMonitor;
 import static io.orgledger.internal.membership.TickClock.NEVER;
 import static io.orgledger.internal.store.ObjectNames.formatLogId;
 import static java.util.Objects.requireNonNull;
@@ -16,8 +13,10 @@ import io.orgledger.internal.network.Network;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.OwnershipMessage;
-import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.internal.proto.PeerMessage;
+import io.orgledger.internal.proto.SealRequest;
 import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.store.StoreMonitor;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -55,7 +54,10 @@ public final class GossipMembership implements Membership {
   private record Joining(long logId) implements Phase {}
 
   private record Serving(
-      RootHeartbeat heartbeat, FailureDetector detector, PartitionRule partitionRule, Standby standby)
+      RootHeartbeat heartbeat,
+      FailureDetector detector,
+      PartitionRule partitionRule,
+      Standby standby)
       implements Phase {}
 
   private record SelfSealing(String cause, long winnerLogId, long startTick) implements Phase {}
@@ -140,7 +142,15 @@ public final class GossipMembership implements Membership {
         new Symptoms(scheduler, clock, store, localMember, () -> getHost().getCommitStallNanos());
     health =
         new HealthCheck(
-            clock, scheduler.getRandom(), store, localMember, overlay, links, symptoms, stalls, metrics);
+            clock,
+            scheduler.getRandom(),
+            store,
+            localMember,
+            overlay,
+            links,
+            symptoms,
+            stalls,
+            metrics);
     receiver =
         new MessageReceiver(
             lifetime,
@@ -150,7 +160,7 @@ public final class GossipMembership implements Membership {
             publisher,
             stalls,
             health,
- sealer,
+            sealer,
             message -> getHost().onMessage(message.getSender().getLogId(), message.getOwnership()));
     table.addListener((member, source) -> onMemberChanged(member));
     metrics.setGauge("live_members", () -> table.getRing().size());
@@ -215,7 +225,9 @@ public final class GossipMembership implements Membership {
 
   @Override
   public boolean isSuspected(long logId) {
-    return phase instanceof Serving serving && !symptoms.isCommitStalled() && serving.detector().isSuspected(logId);
+    return phase instanceof Serving serving
+        && !symptoms.isCommitStalled()
+        && serving.detector().isSuspected(logId);
   }
 
   @Override
@@ -410,7 +422,12 @@ public final class GossipMembership implements Membership {
       join();
     }
     if (phase instanceof SelfSealing sealing) {
-      requestSealIfDue(clock.getTicksSince(sealing.startTick()));
+      long elapsedTicks = clock.getTicksSince(sealing.startTick());
+      requestSealIfDue(elapsedTicks);
+      if (elapsedTicks == clock.sealWaitTicks) {
+        // Other keys must go elsewhere even if the store accepts no put of this root.
+        recordState(localMember.getMember().logId(), Member.State.LEAVING);
+      }
     }
     links.onTick();
     updateCutOff();
@@ -420,8 +437,6 @@ public final class GossipMembership implements Membership {
     String fault = health.getFault();
     if (fault != null) {
       sealOwnLog(LogSealer.Reason.UNHEALTHY, fault, 0);
-      // New keys must go elsewhere even if the store accepts no put of this root.
-      recordState(localMember.getMember().logId(), Member.State.LEAVING);
       return;
     }
     if (getHost().hasReceivedRequest()) {
@@ -445,8 +460,7 @@ public final class GossipMembership implements Membership {
   private void updateCutOff() {
     cutOff =
         (phase instanceof Serving serving
-                && symptoms.isCommitStalled()
-                && symptoms.hasSilentShard(clock.sealWaitTicks)
+                && symptoms.isStoreLost()
                 && serving.detector().areMostPeersSilent())
             || (phase instanceof SelfSealing sealing && sealing.winnerLogId() != 0)
             || (phase instanceof Fenced fenced && fenced.gate().isCutOff());

@@ -1,7 +1,5 @@
 package io.orgledger.internal.membership;
 
-import java.util.HashSet;
-import java.util.Set;
 import static io.orgledger.internal.store.ObjectNames.formatLogId;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -19,6 +17,8 @@ import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreClient.Superseded;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

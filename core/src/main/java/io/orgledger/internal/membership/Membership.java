@@ -1,10 +1,10 @@
 package io.orgledger.internal.membership;
 
-import org.jspecify.annotations.Nullable;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.Reachability;
+import org.jspecify.annotations.Nullable;
 
 /** One replica's view and its messaging with the members. Confined to the protocol thread. */
 public interface Membership {
@@ -26,7 +26,9 @@ public interface Membership {
    */
   boolean isCutOff();
 
-  /** Returns why the replica is worse off than its peers; null also in an outage that they share. */
+  /**
+   * Returns why the replica is worse off than its peers; null also in an outage that they share.
+   */
   @Nullable String findFault();
 
   /**

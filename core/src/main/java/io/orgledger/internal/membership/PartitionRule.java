@@ -122,8 +122,7 @@ final class PartitionRule {
         continue;
       }
       // The silence may be this replica's own delay in reading the acks.
-      long silentTicks =
-          rival.link.getSilentTicks(clock.getTick()) - stalls.getStallMarginTicks();
+      long silentTicks = rival.link.getSilentTicks(clock.getTick()) - stalls.getStallMarginTicks();
       if (silentTicks < 0) {
         continue;
       }

@@ -48,6 +48,7 @@ final class Symptoms {
   private final List<ShardState> shards = new ArrayList<>();
   private final Queue<Pause> pauses = new ArrayDeque<>();
   private long totalPausedNanos;
+  private long stalledTickCount;
   private int nextShardIndex;
 
   Symptoms(
@@ -79,7 +80,8 @@ final class Symptoms {
     for (int index = 0; index < shards.size(); index++) {
       updateShard(shards.get(index), store.getShard(index), nowNanos);
     }
-    if (isCommitStalled() || describePauses() != null) {
+    stalledTickCount = isCommitStalled() ? stalledTickCount + 1 : 0;
+    if (stalledTickCount > 0 || describePauses() != null) {
       shards.get(store.getShardIndex(getRootName())).isSuspect = true;
     }
   }
@@ -128,6 +130,11 @@ final class Symptoms {
 
   boolean isCommitStalled() {
     return commitStallNanos.getAsLong() >= overdueNanos;
+  }
+
+  /** Returns whether a commit has been stalled, and a shard silent, for a seal wait. */
+  boolean isStoreLost() {
+    return stalledTickCount >= clock.sealWaitTicks && hasSilentShard(clock.sealWaitTicks);
   }
 
   /** Returns null unless an attempt of the commit in flight has failed; a slow one may be large. */

@@ -1,12 +1,9 @@
 package io.orgledger.internal.runtime;
 
-import io.orgledger.internal.store.ShardPlacement;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.internal.store.ShardPlacement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package io.orgledger.testkit.simulation;
 
-import io.orgledger.internal.base.Lifetime;
 import static java.util.Objects.requireNonNull;
 
+import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.network.Network;
 import io.orgledger.internal.store.ObjectStore;

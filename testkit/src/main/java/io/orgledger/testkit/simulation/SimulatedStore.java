@@ -1,6 +1,5 @@
 package io.orgledger.testkit.simulation;
 
-import io.orgledger.internal.store.ShardPlacement;
 import com.google.protobuf.ByteString;
 import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.internal.store.InMemoryObjectStore;
@@ -8,6 +7,7 @@ import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.ObjectStore.Failed;
 import io.orgledger.internal.store.ObjectStore.FailureKind;
 import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ShardPlacement;
 import io.orgledger.testkit.simulation.StoreRequest.Method;
 import java.time.Duration;
 import java.util.ArrayList;

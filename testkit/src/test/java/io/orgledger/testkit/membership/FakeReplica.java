@@ -1,6 +1,5 @@
 package io.orgledger.testkit.membership;
 
-import io.orgledger.internal.store.StoreMonitor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +19,7 @@ import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreClient.Swapped;
+import io.orgledger.internal.store.StoreMonitor;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -105,7 +105,9 @@ final class FakeReplica implements Membership.Host {
 
   @Override
   public long getCommitStallNanos() {
-    return log != null && log.putInFlight && !log.fenced ? process.getNanos() - log.putStartNanos : 0;
+    return log != null && log.putInFlight && !log.fenced
+        ? process.getNanos() - log.putStartNanos
+        : 0;
   }
 
   @Override

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.testkit.membership.Seeds.SeededTest;
 import io.orgledger.testkit.simulation.Machine;
-import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedStore;
 import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.StoreRequest;
@@ -15,7 +14,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /** A replica gives up its keys if a peer would serve them better, and only then. */

@@ -223,7 +223,10 @@ final class FaultInjector {
     StoreFault fault =
         sampler.sampleElement(
             List.of(
-                StoreFault.TIME_OUT, StoreFault.THROTTLE, StoreFault.DROP_RESPONSE, StoreFault.NONE));
+                StoreFault.TIME_OUT,
+                StoreFault.THROTTLE,
+                StoreFault.DROP_RESPONSE,
+                StoreFault.NONE));
     world.traceEvent(() -> "shard " + shardIndex + " has the fault " + fault);
     return store.addRule(
         request ->
@@ -237,7 +240,8 @@ final class FaultInjector {
     String headName =
         store
             .getObjects()
-            .ceilingKey(ObjectNames.HEAD_PREFIX + Integer.toHexString(sampler.random().nextInt(16)));
+            .ceilingKey(
+                ObjectNames.HEAD_PREFIX + Integer.toHexString(sampler.random().nextInt(16)));
     String name =
         headName != null && sampler.sampleBoolean(0.3)
             ? headName
