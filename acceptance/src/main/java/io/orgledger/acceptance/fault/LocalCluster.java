@@ -60,6 +60,7 @@ public final class LocalCluster implements AutoCloseable {
           .version(HttpClient.Version.HTTP_1_1)
           .proxy(HttpClient.Builder.NO_PROXY)
           .build();
+  private volatile boolean restartsOnExit;
 
   public LocalCluster(String launcher, Path directory, Recorder recorder) throws IOException {
     storePort = FreePorts.findPort();
@@ -144,6 +145,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public void killProcesses() {
+    restartsOnExit = false;
     replicas.forEach(replica -> replica.process().killProcess());
     store.killProcess();
   }
@@ -156,6 +158,11 @@ public final class LocalCluster implements AutoCloseable {
   public void restartReplica(int index) {
     replicas.get(index).process().killProcess();
     replicas.get(index).process().startProcess();
+  }
+
+  /** From now on starts a replica again when it exits by itself, as a supervisor would. */
+  public void enableRestartOnExit() {
+    restartsOnExit = true;
   }
 
   /** Describes each exit without a signal from here. */
@@ -213,6 +220,9 @@ public final class LocalCluster implements AutoCloseable {
         recorder.getTimeMicros(),
         200,
         Json.newObject("exit_code", exitCode));
+    replicas.stream()
+        .filter(replica -> restartsOnExit && replica.name().equals(name))
+        .forEach(replica -> replica.process().startProcess());
   }
 
   private static boolean isListening(int port) {

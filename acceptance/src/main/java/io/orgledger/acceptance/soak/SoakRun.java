@@ -89,6 +89,7 @@ public final class SoakRun implements AutoCloseable {
 
   public SoakReport runLoad() {
     preloadOrgs();
+    cluster.enableRestartOnExit();
     long deadlineNanos = System.nanoTime() + settings.duration().toNanos();
     List<CompletableFuture<Void>> tasks = new ArrayList<>();
     for (int index = 0; index < settings.tenantCount(); index++) {
