@@ -59,6 +59,10 @@ public final class Main implements Callable<Integer> {
 
   public static void main(String[] arguments) {
     exitIfUndecodable(arguments);
+    if (List.of(arguments).indexOf("simulate") == 0 && !List.of(arguments).contains("--trace")) {
+      // Thousands of replicas would log the faults that they are given on purpose.
+      System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "off");
+    }
     System.exit(
         execute(
             List.of(arguments),

@@ -87,10 +87,6 @@ final class SimulateCommand implements Callable<Integer> {
             .formatted(seedCount, threadCount, maxFailureCount));
     Flags.checkUsage(spec, !trace || seedCount == 1, "--trace needs one seed, as in --seed 17");
     long firstSeed = seed != null ? seed : ThreadLocalRandom.current().nextLong(MAX_RANDOM_SEED);
-    if (!trace) {
-      // Thousands of replicas would log the faults that they are given on purpose.
-      System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "off");
-    }
     if (deployOptions != null) {
       Flags.checkUsage(spec, !trace && count == null, "--deploy excludes --trace and --count");
       return deployOptions.runSimulation(spec, firstSeed, threadCount);

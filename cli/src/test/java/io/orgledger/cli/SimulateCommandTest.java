@@ -3,19 +3,11 @@ package io.orgledger.cli;
 import static io.orgledger.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.slf4j.LoggerFactory;
 
 final class SimulateCommandTest {
-  /** The command would otherwise turn logging off for the later tests of this JVM. */
-  @BeforeAll
-  static void initializeLogging() {
-    LoggerFactory.getILoggerFactory();
-  }
-
   @Test
   void printsSameDigestWithAndWithoutTrace() {
     CommandResult plain = runCommand("simulate --seed 2");
