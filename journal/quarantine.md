@@ -41,6 +41,21 @@ A run that ends the process at once is not contained. Its name would have to lea
 | The same only after two short rounds | Three holders, and every key that was in its trial at the crash shares the blame |
 | A message to a peer before and after each such run | Two packets a write during recovery, and `kill -9` during a run blames that run |
 
+## Results
+
+Five processes with one I/O and protocol thread each, 512 MB and `-XX:+ExitOnOutOfMemoryError`, on `s3-standard`. A Java client wrote 100 times a second
+to 30 keys, the faulty one included, and none of those writes failed. One run each, on a busy machine:
+
+| Fault | Holders that ran it | Seals | Slowest other write, s |
+| --- | --- | --- | --- |
+| A timer that never returns and ignores interrupts | 1 | 1 | 1.7 |
+| A command that sleeps for 3 s | 1 | 0 | 1.4 |
+| A command that spins for 3 s | 2 | 2 | 2.7 |
+| 50 commands that sleep for 200 ms | 1 | 0 | 1.7 |
+| A timer that calls `System.exit` | 1 | 1 | 1.0 |
+| A timer that fills the heap with small objects; with arrays of 100 KB | 1; 1 | 1; 1 | 1.4; 1.6 |
+| An innocent timer under SIGSTOP for 3.9 s: not quarantined | 1 | 1 | 1.8 |
+
 ## Wrong guess
 
 Guarding the holder's runs seemed enough. `queryWithoutTakeover` falls back to the caller's store reader, which runs the query on the caller's

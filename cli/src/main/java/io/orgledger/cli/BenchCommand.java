@@ -63,6 +63,7 @@ final class BenchCommand implements Callable<Integer> {
   @Mixin BenchHistoryOptions history;
   @Mixin GeneratorOptions generator;
   @Mixin ClusterOptions cluster;
+  @Mixin StoreLimitOptions storeLimits;
 
   @Option(
       names = "--latency",
@@ -125,6 +126,9 @@ final class BenchCommand implements Callable<Integer> {
     if (workload.scenario.isDeploy()) {
       cluster.storeFlags.add("--audit");
     }
+    if (storeLimits.s3LimitsEnabled && !cluster.storeOptions.isGiven()) {
+      cluster.enableStoreTls();
+    }
     try (ProxyNetwork proxies = workload.scenario.isPartition() ? new ProxyNetwork() : null;
         Deployment deployment = cluster.startStore(modelName)) {
       if (setsLatency && !skipsPreload) {
@@ -148,8 +152,10 @@ final class BenchCommand implements Callable<Integer> {
         deployment.setLatencyModel(latencyModel);
       }
       attachReplicas(deployment, requireNonNullElse(proxies, Routing.DIRECT));
+      storeLimits.applyLimits(deployment);
       RunResult run = runLoad(loadRun, deployment, jobs);
       deployment.killReplicas();
+      storeLimits.removeLimits(deployment);
       run.expectedTotals().get(0).addInitialTotals(initialTotals);
       if (workload.scenario.isDeploy() && deployment.getLocalStore() != null) {
         for (int index = 0; index < cluster.shardCount; index++) {

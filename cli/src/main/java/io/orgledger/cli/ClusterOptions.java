@@ -7,6 +7,7 @@ import io.orgledger.testkit.cluster.LocalCluster;
 import io.orgledger.testkit.cluster.LocalStore;
 import io.orgledger.testkit.cluster.ProcessSettings;
 import io.orgledger.testkit.cluster.StoreAddress;
+import io.orgledger.testkit.cluster.StoreCertificate;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -99,6 +100,7 @@ final class ClusterOptions {
   CommandSpec spec;
 
   private @Nullable Path directory;
+  private @Nullable StoreCertificate storeCertificate;
 
   /** Accepts a value that is also a flag of this command, such as {@code --warm-up}. */
   static final class VerbatimConsumer implements IParameterConsumer {
@@ -115,6 +117,12 @@ final class ClusterOptions {
       directory = DataDirectory.createDirectory(requestedDirectory);
     }
     return directory;
+  }
+
+  /** Makes the replicas use TLS to the emulators, which must not have started. */
+  void enableStoreTls() throws IOException, InterruptedException {
+    storeCertificate = StoreCertificate.createCertificate(getDirectory());
+    storeFlags.addAll(storeCertificate.getEmulatorFlags());
   }
 
   /** Returns a deployment without replicas, on the given store or on new emulator processes. */
@@ -151,7 +159,8 @@ final class ClusterOptions {
         new ArrayList<>(List.of("-Xms" + replicaHeap, "-Xmx" + replicaHeap, GcSummary.LOG_OPTION));
     javaOptions.addAll(replicaJavaOptions);
     var settings = new ProcessSettings(launcher, javaOptions, replicaCpuLists, replicaFlags);
-    deployment.startReplicas(
-        new LocalCluster(getDirectory(), deployment.getStore(), settings, routing), replicaCount);
+    var cluster = new LocalCluster(getDirectory(), deployment.getStore(), settings, routing);
+    cluster.setStoreCertificate(storeCertificate);
+    deployment.startReplicas(cluster, replicaCount);
   }
 }

@@ -1,5 +1,6 @@
 package io.orgledger.cli;
 
+import io.orgledger.emulator.admin.ServiceLimits;
 import io.orgledger.testkit.simulation.deploy.Deploy;
 import io.orgledger.testkit.simulation.deploy.FleetSettings;
 import io.orgledger.testkit.simulation.deploy.FleetSimulation;
@@ -78,6 +79,11 @@ final class DeploySimulationOptions {
       description = "Delay each change of each view by up to this long. Default: 0s.")
   Duration maxViewDelay = Duration.ZERO;
 
+  @Option(
+      names = "--s3-limits",
+      description = "Give the store the request rates of one S3 partition, and stragglers.")
+  boolean s3LimitsEnabled;
+
   private final List<Phase> phases = new ArrayList<>();
   private long startNanos;
 
@@ -98,6 +104,7 @@ final class DeploySimulationOptions {
     startNanos = System.nanoTime();
     FleetSimulation simulation =
         new FleetSimulation(seed, settings, Math.min(threadCount, MAX_THREAD_COUNT));
+    simulation.getStore().setLimits(s3LimitsEnabled ? ServiceLimits.S3 : ServiceLimits.NONE);
     runPhase(spec, "steady load", () -> simulation.runSteadyLoad(STEADY_PERIOD));
     if (restarts > 0) {
       runPhase(spec, "deploy", () -> simulation.runDeploy(style, restarts, restartInterval));

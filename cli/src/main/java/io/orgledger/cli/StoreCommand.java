@@ -4,6 +4,7 @@ import io.orgledger.emulator.Emulator;
 import io.orgledger.emulator.EmulatorOptions;
 import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.emulator.admin.LatencyModel.Lognormal;
+import io.orgledger.emulator.admin.ServiceLimits;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -64,6 +65,21 @@ final class StoreCommand implements Callable<Integer> {
   @Nullable String getLatency;
 
   @Option(
+      names = "--s3-limits",
+      description =
+          "Throttle above 3,500 writes and 5,500 reads a second, start 0.2%% of the puts 1 s late, and close connections after 5 s without a request.")
+  boolean s3LimitsEnabled;
+
+  @Option(
+      names = "--tls-cert",
+      paramLabel = "PEM",
+      description = "A certificate with which the port also accepts TLS.")
+  @Nullable Path tlsCertificate;
+
+  @Option(names = "--tls-key", paramLabel = "PEM", description = "The certificate's private key.")
+  @Nullable Path tlsKey;
+
+  @Option(
       names = "--secret-key",
       paramLabel = "KEY",
       description =
@@ -115,7 +131,13 @@ final class StoreCommand implements Callable<Integer> {
         new EmulatorOptions(dataDirectory, bucket)
             .setAddress(address.getHostString(), address.getPort())
             .setLatencyModel(buildLatencyModel())
+            .setLimits(s3LimitsEnabled ? ServiceLimits.S3 : ServiceLimits.NONE)
             .setStatsPrefix(statsPrefix);
+    if (tlsCertificate != null && tlsKey != null) {
+      options.enableTls(tlsCertificate, tlsKey);
+    } else if (tlsCertificate != null || tlsKey != null) {
+      throw new IllegalArgumentException("--tls-cert and --tls-key require each other");
+    }
     if (secretKey != null) {
       options.setSecretKey(secretKey);
     } else if (!options.isLoopback()) {

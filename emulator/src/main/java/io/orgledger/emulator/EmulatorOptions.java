@@ -1,12 +1,16 @@
 package io.orgledger.emulator;
 
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import io.orgledger.emulator.admin.LatencyModel;
+import io.orgledger.emulator.admin.ServiceLimits;
 import io.orgledger.emulator.server.ServerOptions;
 import io.orgledger.emulator.storage.StorageOptions;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** The settings of an {@link Emulator}. {@link Emulator#start} copies them. */
@@ -18,6 +22,8 @@ public final class EmulatorOptions {
   private InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
   private @Nullable String secretKey;
   private LatencyModel latencyModel = LatencyModel.NONE;
+  private ServiceLimits limits = ServiceLimits.NONE;
+  private @Nullable SslContext tls;
   private boolean auditEnabled;
   private @Nullable Pattern auditBodyPattern;
   private String statsPrefix = "";
@@ -55,6 +61,22 @@ public final class EmulatorOptions {
   /** Default: {@link LatencyModel#NONE}. */
   public EmulatorOptions setLatencyModel(LatencyModel latencyModel) {
     this.latencyModel = latencyModel;
+    return this;
+  }
+
+  /** Default: {@link ServiceLimits#NONE}. */
+  public EmulatorOptions setLimits(ServiceLimits limits) {
+    this.limits = limits;
+    return this;
+  }
+
+  /** Accepts TLS beside plain HTTP on the same port. Both files are PEM, the key in PKCS #8. */
+  public EmulatorOptions enableTls(Path certificate, Path privateKey) {
+    try {
+      tls = SslContextBuilder.forServer(certificate.toFile(), privateKey.toFile()).build();
+    } catch (SSLException e) {
+      throw new IllegalArgumentException("cannot use the certificate " + certificate + ": " + e, e);
+    }
     return this;
   }
 
@@ -105,7 +127,8 @@ public final class EmulatorOptions {
               + address.getHostString()
               + ", which is not loopback");
     }
-    return new ServerOptions(address, bucket, secretKey, latencyModel, statsPrefix, threadCount);
+    return new ServerOptions(
+        address, bucket, secretKey, tls, latencyModel, limits, statsPrefix, threadCount);
   }
 
   StorageOptions toStorageOptions() {

@@ -15,7 +15,9 @@ import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.emulator.admin.LatencyModel.Lognormal;
 import io.orgledger.emulator.admin.RequestHistory;
 import io.orgledger.emulator.admin.RequestType;
+import io.orgledger.emulator.admin.ServiceLimits;
 import io.orgledger.emulator.admin.Stats;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -61,6 +63,27 @@ class ServerTest {
     connection.putObject("counter", "0");
     TestSupport.runConcurrently(8, index -> incrementCounter(25));
     assertThat(connection.getObject("counter").getText()).isEqualTo("200");
+  }
+
+  @Test
+  void throttlesWritesAndReadsSeparately() throws IOException {
+    admin.setLimits(new ServiceLimits(1, 1000, 0, 0, 0));
+    List<Integer> statuses = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      statuses.add(connection.putObject("a", "1").status());
+      assertThat(connection.getObject("a").status()).isEqualTo(200);
+    }
+    assertThat(statuses).startsWith(200).contains(503);
+  }
+
+  @Test
+  void closesIdleConnectionButNotOneThatWaitsForStraggler() throws Exception {
+    admin.setLimits(new ServiceLimits(0, 0, 1, 100, 0));
+    long startNanos = System.nanoTime();
+    assertThat(connection.putObject("a", "1").status()).isEqualTo(200);
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofSeconds(1));
+    assertThatThrownBy(connection::readResponse).isInstanceOf(EOFException.class);
   }
 
   private Void incrementCounter(int count) throws IOException {

@@ -51,6 +51,10 @@ public final class AdminClient {
     sendRequest("PUT", "latency", model);
   }
 
+  public void setLimits(ServiceLimits limits) throws IOException {
+    sendRequest("PUT", "limits", limits);
+  }
+
   public void setBehavior(Behavior behavior) throws IOException {
     sendRequest("PUT", "behavior", behavior);
   }

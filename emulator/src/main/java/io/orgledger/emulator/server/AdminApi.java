@@ -10,6 +10,8 @@ import io.orgledger.emulator.admin.AdminJson;
 import io.orgledger.emulator.admin.Behavior;
 import io.orgledger.emulator.admin.FaultRule;
 import io.orgledger.emulator.admin.LatencyModel;
+import io.orgledger.emulator.admin.LimitEnforcer;
+import io.orgledger.emulator.admin.ServiceLimits;
 import io.orgledger.emulator.server.FaultInjector.Fault;
 import io.orgledger.emulator.storage.ObjectNames;
 import io.orgledger.emulator.storage.Storage;
@@ -56,6 +58,12 @@ record AdminApi(
       case "PUT behavior" -> {
         settings.behavior = AdminJson.decode(body, Behavior.class);
         yield settings.behavior;
+      }
+      case "GET limits" -> settings.limiter.getLimits();
+      case "PUT limits" -> {
+        ServiceLimits limits = AdminJson.decode(body, ServiceLimits.class);
+        settings.limiter = new LimitEnforcer(limits, System.nanoTime());
+        yield limits;
       }
       case "GET faults" -> faults.listFaults().stream().map(Fault::getStatus).toList();
       case "POST faults" -> faults.addFault(AdminJson.decode(body, FaultRule.class)).getStatus();

@@ -15,6 +15,8 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Date;
 import java.util.Queue;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,12 +33,19 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   private final RequestCounters counters;
   private final @Nullable Authenticator authenticator;
   private final Queue<Exchange> pipelinedExchanges = new ArrayDeque<>(1);
+  private final RuntimeSettings settings;
+  private @Nullable Future<?> idleTimer;
   private long arrivalNanos;
   private boolean busy;
   private boolean isAdminRequest;
 
   ConnectionHandler(
-      Channel channel, RequestRouter router, RequestCounters counters, @Nullable String secretKey) {
+      Channel channel,
+      RequestRouter router,
+      RequestCounters counters,
+      RuntimeSettings settings,
+      @Nullable String secretKey) {
+    this.settings = settings;
     this.channel = channel;
     this.router = router;
     this.counters = counters;
@@ -51,6 +60,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
             if (message instanceof HttpMessage) {
               // The upload of the body is part of the simulated latency.
               arrivalNanos = System.nanoTime();
+              cancelIdleTimer();
             }
             super.channelRead(context, message);
           }
@@ -96,8 +106,24 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     Exchange next = pipelinedExchanges.poll();
     if (next == null) {
       busy = false;
+      startIdleTimer();
     } else {
       channel.eventLoop().execute(() -> startExchange(next));
+    }
+  }
+
+  private void startIdleTimer() {
+    long timeoutMillis = settings.limiter.getLimits().idleTimeoutMillis();
+    if (timeoutMillis > 0) {
+      idleTimer =
+          channel.eventLoop().schedule(this::closeConnection, timeoutMillis, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void cancelIdleTimer() {
+    if (idleTimer != null) {
+      idleTimer.cancel(false);
+      idleTimer = null;
     }
   }
 

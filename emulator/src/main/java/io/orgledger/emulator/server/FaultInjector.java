@@ -3,6 +3,7 @@ package io.orgledger.emulator.server;
 import io.orgledger.emulator.admin.FaultRule;
 import io.orgledger.emulator.admin.FaultStatus;
 import io.orgledger.emulator.admin.RequestType;
+import io.orgledger.emulator.admin.TokenBucket;
 import io.orgledger.emulator.storage.ObjectNames;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -27,14 +28,14 @@ final class FaultInjector {
     private final List<Runnable> heldRequests = new ArrayList<>();
     private long affectedCount;
     private boolean removed;
-    private double tokenCount;
-    private long refillNanos = System.nanoTime();
+    private final @Nullable TokenBucket rateLimit;
 
     private Fault(long id, FaultRule rule) {
       this.id = id;
       this.rule = rule;
       namePattern = rule.namePattern() == null ? null : Pattern.compile(rule.namePattern());
-      tokenCount = Objects.requireNonNullElse(rule.requestsPerSecond(), 0);
+      Integer rate = rule.requestsPerSecond();
+      rateLimit = rate == null ? null : new TokenBucket(rate, System.nanoTime());
     }
 
     private boolean matchesRequest(String client, RequestType type, List<String> names) {
@@ -52,15 +53,8 @@ final class FaultInjector {
       if (rule.maxCount() != null && affectedCount >= rule.maxCount()) {
         return false;
       }
-      Integer rate = rule.requestsPerSecond();
-      if (rate != null) {
-        long nowNanos = System.nanoTime();
-        tokenCount = Math.min(rate, tokenCount + (nowNanos - refillNanos) / 1e9 * rate);
-        refillNanos = nowNanos;
-        if (tokenCount >= 1) {
-          tokenCount--;
-          return false;
-        }
+      if (rateLimit != null && rateLimit.tryTake(1, System.nanoTime())) {
+        return false;
       }
       affectedCount++;
       return true;

@@ -6,6 +6,8 @@ import io.orgledger.emulator.server.Authenticator.SignatureChain;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Authenticates, counts and validates a request, applies faults, and starts its operation. */
@@ -13,6 +15,7 @@ record RequestRouter(
     String bucket,
     ReadOperations reads,
     WriteOperations writes,
+    RuntimeSettings settings,
     FaultInjector faults,
     RequestCounters counters,
     AdminApi adminApi) {
@@ -44,6 +47,7 @@ record RequestRouter(
     ByteBuf payload = PayloadDecoder.decodePayload(request, signatures);
     if (isBatchDelete) {
       DeleteList deleteList = DeleteList.parse(request, payload);
+      checkRate(type, deleteList.targets().size());
       faults.runOperation(
           exchange,
           request.client(),
@@ -51,12 +55,31 @@ record RequestRouter(
           deleteList.getNames(),
           () -> writes.deleteObjects(exchange, request, deleteList));
     } else {
+      checkRate(type, 1);
       faults.runOperation(
           exchange,
           request.client(),
           type,
           List.of(name),
           () -> startOperation(exchange, request, type, payload));
+    }
+  }
+
+  private void checkRate(RequestType type, int objectCount) {
+    if (!settings.limiter.tryAdmit(type, objectCount, System.nanoTime())) {
+      throw new S3Exception(S3Error.SLOW_DOWN, "The request rate exceeds the limit");
+    }
+  }
+
+  private void startPut(Exchange exchange, S3Request request, ByteBuf payload) throws IOException {
+    long delayNanos =
+        settings.limiter.samplePutDelayNanos(
+            payload.readableBytes(), System.nanoTime(), ThreadLocalRandom.current());
+    Exchange.Step put = () -> writes.putObject(exchange, request, payload);
+    if (delayNanos == 0) {
+      put.run();
+    } else {
+      exchange.restartAfter(TimeUnit.NANOSECONDS.toMillis(delayNanos), put);
     }
   }
 
@@ -68,7 +91,7 @@ record RequestRouter(
       return;
     }
     switch (type) {
-      case PUT -> writes.putObject(exchange, request, payload);
+      case PUT -> startPut(exchange, request, payload);
       case DELETE -> writes.deleteObject(exchange, request);
       case GET, HEAD -> reads.getObject(exchange, request, type == RequestType.HEAD);
       case LIST -> reads.listObjects(exchange, request);

@@ -15,6 +15,7 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.orgledger.emulator.storage.Storage;
@@ -57,7 +58,7 @@ public final class S3Server implements Closeable {
   }
 
   private ServerBootstrap createBootstrap(ServerOptions options) {
-    RuntimeSettings settings = new RuntimeSettings(options.latencyModel());
+    RuntimeSettings settings = new RuntimeSettings(options.latencyModel(), options.limits());
     FaultInjector faults = new FaultInjector();
     RequestCounters counters = new RequestCounters(options.statsPrefix());
     RequestRouter router =
@@ -65,6 +66,7 @@ public final class S3Server implements Closeable {
             options.bucket(),
             new ReadOperations(storage, settings, largeReadExecutor),
             new WriteOperations(storage, settings),
+            settings,
             faults,
             counters,
             new AdminApi(storage, settings, faults, counters));
@@ -81,7 +83,10 @@ public final class S3Server implements Closeable {
               @Override
               protected void initChannel(Channel channel) {
                 channels.add(channel);
-                new ConnectionHandler(channel, router, counters, options.secretKey())
+                if (options.tls() != null) {
+                  channel.pipeline().addLast(new OptionalSslHandler(options.tls()));
+                }
+                new ConnectionHandler(channel, router, counters, settings, options.secretKey())
                     .installPipeline();
               }
             });

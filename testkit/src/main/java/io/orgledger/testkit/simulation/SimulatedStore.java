@@ -2,6 +2,9 @@ package io.orgledger.testkit.simulation;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.emulator.admin.LatencyModel;
+import io.orgledger.emulator.admin.LimitEnforcer;
+import io.orgledger.emulator.admin.RequestType;
+import io.orgledger.emulator.admin.ServiceLimits;
 import io.orgledger.internal.store.InMemoryObjectStore;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.ObjectStore.Failed;
@@ -59,6 +62,7 @@ public final class SimulatedStore {
   private LatencyModel latency = LatencyModel.S3_STANDARD;
 
   private int shardCount = 1;
+  private LimitEnforcer limiter = new LimitEnforcer(ServiceLimits.NONE, 0);
   private long timeoutNanos = Duration.ofSeconds(2).toNanos();
   private long maxDelayNanos = Duration.ofSeconds(5).toNanos();
 
@@ -97,6 +101,11 @@ public final class SimulatedStore {
     Rule rule = new Rule(filter, fault, delay);
     rules.add(rule);
     return () -> rules.remove(rule);
+  }
+
+  /** Sets the limits, except the idle timeout, since there are no connections. */
+  public void setLimits(ServiceLimits limits) {
+    limiter = new LimitEnforcer(limits, world.getNanos());
   }
 
   public void setListPageSize(int listPageSize) {
@@ -207,12 +216,36 @@ public final class SimulatedStore {
         disconnectedAddresses.contains(request.clientAddress())
             ? StoreFault.TIME_OUT
             : selectedFault;
-    world.traceEvent(() -> request + " sent" + (fault == StoreFault.NONE ? "" : ", " + fault));
+    if (fault == StoreFault.NONE
+        && !limiter.tryAdmit(RequestType.valueOf(request.method().name()), 1, world.getNanos())) {
+      fault = StoreFault.THROTTLE;
+    }
+    traceFault(request, fault);
+
     long totalNanos =
         request.method() == Method.GET || request.method() == Method.LIST
             ? latency.sampleReadNanos(random, 0)
             : latency.sampleWriteNanos(random, request.body().size());
-    scheduleCall(call, fault, totalNanos + delayNanos);
+    long queueNanos =
+        fault == StoreFault.NONE && request.method() == Method.PUT
+            ? limiter.samplePutDelayNanos(request.body().size(), world.getNanos(), random)
+            : 0;
+    if (queueNanos == 0) {
+      scheduleCall(call, fault, totalNanos + delayNanos);
+    } else {
+      delayCall(call, queueNanos, totalNanos + delayNanos);
+    }
+  }
+
+  private void traceFault(StoreRequest request, StoreFault fault) {
+    world.traceEvent(() -> request + " sent" + (fault == StoreFault.NONE ? "" : ", " + fault));
+  }
+
+  private void delayCall(StoreCall<?> call, long delayNanos, long totalNanos) {
+    if (delayNanos > timeoutNanos) {
+      call.scheduleFailure(timeoutNanos, TIMEOUT);
+    }
+    world.schedule(delayNanos, () -> scheduleCall(call, StoreFault.NONE, totalNanos));
   }
 
   private void scheduleCall(StoreCall<?> call, StoreFault fault, long totalNanos) {

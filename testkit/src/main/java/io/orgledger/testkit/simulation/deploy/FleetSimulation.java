@@ -1,5 +1,6 @@
 package io.orgledger.testkit.simulation.deploy;
 
+import io.orgledger.testkit.simulation.SimulatedStore;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.StoreRequest.Method;
 import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
@@ -126,6 +127,10 @@ public final class FleetSimulation {
   /** Leaves each replica one part in {@code factor} of its core; initially 1. */
   public void setContention(double factor) {
     fleet.getLiveReplicas().forEach(replica -> replica.getProcess().setContention(factor));
+  }
+
+  public SimulatedStore getStore() {
+    return world.getStore();
   }
 
   /** Stops the load, waits for the pending writes, and checks the totals of all keys. */
