@@ -1,12 +1,8 @@
 package io.orgledger.json;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
-import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.ledger.value.Identifiers;
-import io.orgledger.ledger.value.InvalidInputException;
 import java.math.BigDecimal;
-import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * The one spelling in which an application's JSON is stored: sorted members, no white space, and
@@ -16,50 +12,57 @@ final class CanonicalJson {
   /** Keeps an exponent such as 1e999999 from being written out. */
   private static final int MAX_PLAIN_SCALE = 40;
 
-  private CanonicalJson() {}
+  private final JsonDocument document;
+  private final int maxPlainScale;
+  private final StringBuilder text = new StringBuilder();
 
-  static String formatValue(String field, JsonNode value) {
-    StringBuilder text = new StringBuilder();
-    try {
-      appendValue(text, value);
-    } catch (ArithmeticException e) {
-      throw new InvalidInputException(field + " has a number whose exponent is out of range");
-    }
-    return Identifiers.checkText(field, text.toString(), Integer.MAX_VALUE);
+  private CanonicalJson(JsonDocument document, int maxPlainScale) {
+    this.document = document;
+    this.maxPlainScale = maxPlainScale;
   }
 
-  private static void appendValue(StringBuilder text, JsonNode value) {
-    String separator = "";
-    if (value.isObject()) {
-      Map<String, JsonNode> members = new TreeMap<>();
-      value.properties().forEach(member -> members.put(member.getKey(), member.getValue()));
-      text.append('{');
-      for (Map.Entry<String, JsonNode> member : members.entrySet()) {
-        appendString(text.append(separator), member.getKey());
-        appendValue(text.append(':'), member.getValue());
-        separator = ",";
-      }
-      text.append('}');
-    } else if (value.isArray()) {
-      text.append('[');
-      for (JsonNode element : value) {
-        appendValue(text.append(separator), element);
-        separator = ",";
-      }
-      text.append(']');
-    } else if (value.isTextual()) {
-      appendString(text, value.textValue());
-    } else if (value.isNumber()) {
-      BigDecimal number = value.decimalValue().stripTrailingZeros();
-      boolean isPlain = Math.abs((long) number.scale()) <= MAX_PLAIN_SCALE;
-      text.append(isPlain ? number.toPlainString() : number.toString());
-    } else {
-      text.append(value.asText());
-    }
+  static String formatValue(String field, JsonDocument document, int node) {
+    String text = new CanonicalJson(document, MAX_PLAIN_SCALE).appendNode(node).toString();
+    return Identifiers.checkText(field, text, Integer.MAX_VALUE);
   }
 
-  private static void appendString(StringBuilder text, String value) {
+  /** Like {@link #formatValue}, with the spelling of numbers that {@link ContentHash} hashes. */
+  static String formatForHash(JsonDocument document, int node) {
+    return new CanonicalJson(document, /* maxPlainScale= */ 0).appendNode(node).toString();
+  }
+
+  private StringBuilder appendNode(int node) {
+    return switch (document.getToken(node)) {
+      case START_OBJECT -> appendChildren('{', node, '}');
+      case START_ARRAY -> appendChildren('[', node, ']');
+      case FIELD_NAME -> {
+        appendString(document.getText(node)).append(':');
+        yield appendNode(node + 1);
+      }
+      case VALUE_STRING -> appendString(document.getText(node));
+      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> appendNumber(document.getText(node));
+      default -> text.append(document.getText(node));
+    };
+  }
+
+  private StringBuilder appendChildren(char opening, int container, char closing) {
+    text.append(opening);
+    for (int index = 0; index < document.getChildCount(container); index++) {
+      text.append(index == 0 ? "" : ",");
+      appendNode(document.getChild(container, index));
+    }
+    return text.append(closing);
+  }
+
+  private StringBuilder appendNumber(String value) {
+    BigDecimal number = new BigDecimal(value).stripTrailingZeros();
+    boolean isPlain = Math.abs((long) number.scale()) <= maxPlainScale;
+    return text.append(isPlain ? number.toPlainString() : number.toString());
+  }
+
+  private StringBuilder appendString(String value) {
+    text.ensureCapacity(text.length() + value.length() + 2);
     JsonStringEncoder.getInstance().quoteAsString(value, text.append('"'));
-    text.append('"');
+    return text.append('"');
   }
 }

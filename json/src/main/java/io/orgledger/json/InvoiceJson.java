@@ -9,7 +9,9 @@ import io.orgledger.ledger.proto.InvoiceLine;
 import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.Payment;
 import io.orgledger.ledger.proto.UnitPrice;
+import io.orgledger.ledger.usage.Usage;
 import io.orgledger.ledger.value.Identifiers;
+import io.orgledger.ledger.value.Rejections;
 import java.util.List;
 import java.util.Locale;
 
@@ -43,6 +45,9 @@ public final class InvoiceJson {
     if (fields.has("usage")) {
       JsonFields prices = fields.getObject("usage").getObject("unit_prices");
       request.setUsageBeforeMillis(0);
+      // Before the conversion, since a price takes ten times the memory of its JSON.
+      Rejections.checkLimit(
+          "usage.unit_prices", prices.getNames().size(), Usage.MAX_METER_COUNT, "meters");
       for (String meter : prices.getNames()) {
         request.addUnitPrices(
             UnitPrice.newBuilder()

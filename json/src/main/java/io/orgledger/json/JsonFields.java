@@ -1,10 +1,7 @@
 package io.orgledger.json;
 
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.core.JsonToken;
 import io.orgledger.ledger.value.Decimals;
 import io.orgledger.ledger.value.Identifiers;
 import io.orgledger.ledger.value.InvalidInputException;
@@ -12,40 +9,44 @@ import io.orgledger.ledger.value.Timestamps;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
-import java.util.ArrayList;
+import java.util.AbstractList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the members of a JSON object in canonical form. A null member counts as absent, and each
- * error names the member's path. Loading this class loads Jackson's tree model, so nothing on the
- * start-up path or the usage path refers to it.
+ * error names the member's path.
  */
 public final class JsonFields {
-  private static final ObjectMapper MAPPER =
-      new ObjectMapper(JsonSyntax.newFactory(Decimals.MAX_TEXT_LENGTH))
-          .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
-          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+  private static final JsonParsers PARSERS = new JsonParsers(Decimals.MAX_TEXT_LENGTH);
+  private static final JsonParsers HASH_PARSERS = new JsonParsers(Integer.MAX_VALUE);
 
-  private final JsonNode object;
+  private final JsonDocument document;
+  private final int object;
+  private final String path;
   private final String prefix;
+  private final @Nullable String omittedName;
 
-  private JsonFields(JsonNode object, String path) {
-    if (!object.isObject()) {
+  private JsonFields(JsonDocument document, int object, String path, @Nullable String omittedName) {
+    if (document.getToken(object) != JsonToken.START_OBJECT) {
       throw new InvalidInputException((path.isEmpty() ? "the body" : path) + " must be an object");
     }
+    this.document = document;
     this.object = object;
+    this.path = path;
+    this.omittedName = omittedName;
     prefix = path.isEmpty() ? "" : path + ".";
   }
 
   public static JsonFields parseObject(byte[] json) {
-    try (JsonParser parser = MAPPER.createParser(json)) {
-      JsonNode root = MAPPER.readTree(parser);
-      if (root == null || parser.nextToken() != null) {
+    try (JsonParser parser = PARSERS.createParser(json)) {
+      var document = parser.nextToken() == null ? null : new JsonDocument(parser, json.length);
+      if (document == null || parser.nextToken() != null) {
         throw new InvalidInputException("the body must be exactly one JSON object");
       }
-      return new JsonFields(root, "");
+      return new JsonFields(document, JsonDocument.ROOT, "", null);
     } catch (IOException e) {
       throw JsonSyntax.toInputError(e);
     } catch (NumberFormatException | ArithmeticException e) {
@@ -68,16 +69,15 @@ public final class JsonFields {
     return this;
   }
 
-  /** Returns a shallow copy without the member {@code name}. */
+  /** Returns a view in which {@link #has} and {@link #allowOnly} ignore the member {@code name}. */
   public JsonFields omitMember(String name) {
-    ObjectNode copy = MAPPER.createObjectNode().setAll((ObjectNode) object);
-    return new JsonFields(
-        copy.without(name), prefix.substring(0, Math.max(0, prefix.length() - 1)));
+    return new JsonFields(document, object, path, name);
   }
 
   /** Returns a hash of the members that does not depend on their order or spelling. */
   public long computeContentHash() {
-    try (JsonParser parser = object.traverse()) {
+    try (JsonParser parser =
+        HASH_PARSERS.createParser(CanonicalJson.formatForHash(document, object))) {
       parser.nextToken();
       return ContentHash.hashValue(parser);
     } catch (IOException e) {
@@ -85,28 +85,29 @@ public final class JsonFields {
     }
   }
 
-  public Set<String> getNames() {
-    Set<String> names = new TreeSet<>();
-    object.fieldNames().forEachRemaining(names::add);
-    return names;
+  /** Returns the names in order, as a view that holds none of them. */
+  public List<String> getNames() {
+    return viewChildren(object, index -> document.getText(document.getChild(object, index)));
   }
 
   public boolean has(String name) {
-    return object.hasNonNull(name);
+    int node = findMember(name);
+    return node != JsonDocument.ABSENT && document.getToken(node) != JsonToken.VALUE_NULL;
   }
 
   /** Like {@link #has}, for a member that may have any JSON value, including null. */
   public boolean hasValue(String name) {
-    return object.has(name);
+    return findMember(name) != JsonDocument.ABSENT;
   }
 
   /** Returns a string, or the digits of an integer. */
   public String getText(String name) {
-    JsonNode node = getRequired(name);
-    if (!node.isTextual() && !node.isIntegralNumber()) {
+    int node = getRequired(name);
+    JsonToken token = document.getToken(node);
+    if (token != JsonToken.VALUE_STRING && token != JsonToken.VALUE_NUMBER_INT) {
       throw new InvalidInputException(prefix + name + " must be a string");
     }
-    return Identifiers.checkText(prefix + name, node.asText(), Integer.MAX_VALUE);
+    return Identifiers.checkText(prefix + name, document.getText(node), Integer.MAX_VALUE);
   }
 
   public String getIdentifier(String name) {
@@ -129,7 +130,7 @@ public final class JsonFields {
   }
 
   public boolean getBoolean(String name) {
-    String text = getRequired(name).asText();
+    String text = document.getText(getRequired(name));
     if (!text.equals("true") && !text.equals("false")) {
       throw new InvalidInputException(prefix + name, "be true or false", text);
     }
@@ -143,24 +144,30 @@ public final class JsonFields {
   /** Returns any JSON value as canonical text. */
   public String getJson(String name) {
     return CanonicalJson.formatValue(
-        prefix + name, hasValue(name) ? object.get(name) : getRequired(name));
+        prefix + name, document, hasValue(name) ? findMember(name) : getRequired(name));
   }
 
   public JsonFields getObject(String name) {
-    return new JsonFields(getRequired(name), prefix + name);
+    return new JsonFields(document, getRequired(name), prefix + name, null);
   }
 
-  /** Returns the elements of an optional array of objects. */
+  /** Returns the elements of an optional array of objects. Each is checked when it is read. */
   public List<JsonFields> getObjects(String name) {
-    JsonNode array = object.path(name);
-    if (has(name) && !array.isArray()) {
+    if (!has(name)) {
+      return List.of();
+    }
+    int array = findMember(name);
+    if (document.getToken(array) != JsonToken.START_ARRAY) {
       throw new InvalidInputException(prefix + name + " must be an array");
     }
-    List<JsonFields> elements = new ArrayList<>();
-    for (JsonNode element : array) {
-      elements.add(new JsonFields(element, prefix + name + "[" + elements.size() + "]"));
-    }
-    return elements;
+    return viewChildren(
+        array,
+        index ->
+            new JsonFields(
+                document,
+                document.getChild(array, index),
+                prefix + name + "[" + index + "]",
+                null));
   }
 
   /** Returns the error for a member whose text is not one of {@code choices}. */
@@ -169,13 +176,31 @@ public final class JsonFields {
   }
 
   public BigDecimal parseDecimal(String name) {
-    return Decimals.parseDecimal(prefix + name, getRequired(name).asText());
+    return Decimals.parseDecimal(prefix + name, document.getText(getRequired(name)));
   }
 
-  private JsonNode getRequired(String name) {
+  private int getRequired(String name) {
     if (!has(name)) {
       throw new InvalidInputException(prefix + name + " is required");
     }
-    return object.get(name);
+    return findMember(name);
+  }
+
+  private int findMember(String name) {
+    return name.equals(omittedName) ? JsonDocument.ABSENT : document.findMember(object, name);
+  }
+
+  private <T> List<T> viewChildren(int container, IntFunction<T> converter) {
+    return new AbstractList<>() {
+      @Override
+      public T get(int index) {
+        return converter.apply(Objects.checkIndex(index, size()));
+      }
+
+      @Override
+      public int size() {
+        return document.getChildCount(container);
+      }
+    };
   }
 }

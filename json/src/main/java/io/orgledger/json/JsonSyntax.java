@@ -16,9 +16,10 @@ public final class JsonSyntax {
 
   private JsonSyntax() {}
 
-  /** Returns a new factory; an {@code ObjectMapper} modifies the one that it is given. */
+  /** Returns a new factory. A long-running process uses {@link JsonParsers}. */
   public static JsonFactory newFactory(int maxNumberLength) {
     return JsonFactory.builder()
+        .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
         .streamReadConstraints(
             StreamReadConstraints.builder()
                 .maxNestingDepth(MAX_NESTING_DEPTH)

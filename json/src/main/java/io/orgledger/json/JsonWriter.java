@@ -126,6 +126,17 @@ public final class JsonWriter {
     return this;
   }
 
+  /** Adds {@code elements}, which are zero or more JSON values, to the current array. */
+  public JsonWriter addElements(byte[] elements) {
+    if (elements.length > 0) {
+      beginValue();
+    }
+    for (int start = 0; start < elements.length; start += MAX_SLICE_LENGTH) {
+      writeBytes(elements, start, Math.min(MAX_SLICE_LENGTH, elements.length - start));
+    }
+    return this;
+  }
+
   public int getLength() {
     return length;
   }

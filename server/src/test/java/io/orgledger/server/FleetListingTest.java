@@ -61,6 +61,8 @@ class FleetListingTest {
     String path = "/v1/jobs?status=paused&scan_limit=20000";
 
     assertThat(api.getJson(path).get("jobs").size()).isLessThan(ORGS.size());
+    assertThat(api.getJson(path).get("jobs").toString().length())
+        .isBetween(4_000_000, (4 << 20) + 1000);
     assertThat(api.listItems(path, "jobs"))
         .extracting(job -> job.get("org").asText())
         .containsExactlyInAnyOrderElementsOf(ORGS);

@@ -10,6 +10,8 @@ public final class JsonTexts {
   // Numbers are not converted here, so their length costs only linear time.
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
+          // The factory would otherwise retain thousands of names of any length.
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
           .streamReadConstraints(
               StreamReadConstraints.builder().maxNumberLength(Integer.MAX_VALUE).build())
           .build();

@@ -17,7 +17,7 @@ public final class Endpoints {
     new JobEndpoints(owner).addRoutes(router);
     new EntryEndpoints(owner).addRoutes(router);
     new OrganizationEndpoints(owner).addRoutes(router);
-    new FleetEndpoints(replica).addRoutes(router);
+    new FleetEndpoints(replica, memory.getBudget()).addRoutes(router);
     new StatusEndpoints(replica).addRoutes(router);
     OperationsEndpoints.addRoutes(router, replica);
     router.addRoute("GET", "/metrics", new MetricsPage(replica, router, memory)::sendMetrics);

@@ -1,26 +1,32 @@
 package io.orgledger.server.endpoint;
 
 import io.orgledger.api.Empty;
-import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.MemberInfo;
-import io.orgledger.api.Query;
 import io.orgledger.api.QueryResult;
 import io.orgledger.api.Replica;
+import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.base.MemoryBudget.Account;
+import io.orgledger.internal.base.MemoryBudget.Priority;
+import io.orgledger.internal.base.MemoryBudget.Reservation;
 import io.orgledger.json.JsonWriter;
 import io.orgledger.ledger.Organizations;
 import io.orgledger.ledger.proto.Page;
 import io.orgledger.ledger.proto.PageRequest;
-import io.orgledger.server.endpoint.FleetScan.OrgRead;
+import io.orgledger.server.endpoint.FleetScan.OrgItems;
 import io.orgledger.server.endpoint.Paging.Listing;
 import io.orgledger.server.http.Exchange;
+import io.orgledger.server.http.HttpMemory;
 import io.orgledger.server.http.HttpRouter;
-import io.orgledger.server.http.Problem;
 import io.orgledger.server.json.UsageJson;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Listings over all organizations. They move no key, and read the store where an owner does not
@@ -28,16 +34,18 @@ import java.util.function.BiConsumer;
  */
 final class FleetEndpoints {
   private static final int MAX_ITEMS_PER_ORG = 100;
-  private static final int MAX_CONCURRENT_SCANS = 8;
   private static final int MAX_SCAN_LIMIT = 20_000;
   private static final int PENDING_READS_PER_MEMBER = 128;
   private static final int MAX_PENDING_READS = 2_048;
+  private static final int BYTES_PER_LISTED_ORG = 256;
 
   private final Replica replica;
-  private final Semaphore scanPermits = new Semaphore(MAX_CONCURRENT_SCANS);
+  private final Account scanMemory;
+  private final AtomicInteger scanCount = new AtomicInteger();
 
-  FleetEndpoints(Replica replica) {
+  FleetEndpoints(Replica replica, MemoryBudget budget) {
     this.replica = replica;
+    scanMemory = budget.getAccount("fleet_listings", Priority.BACKGROUND);
   }
 
   void addRoutes(HttpRouter router) {
@@ -54,105 +62,118 @@ final class FleetEndpoints {
   }
 
   private void listOrgs(Exchange exchange) {
-
-    scanOrgs(exchange, Organizations.IS_PAUSED, Empty.INSTANCE, FleetEndpoints::putOrgs);
+    scanOrgs(
+        exchange,
+        org ->
+            replica
+                .queryWithoutTakeover(org, Organizations.IS_PAUSED, Empty.INSTANCE)
+                .handle((result, failure) -> renderOrg(org, result)),
+        (json, orgs) -> putItems(json, "orgs", orgs));
   }
 
-  private static void putOrgs(JsonWriter json, List<OrgRead<Boolean>> reads) {
-    json.beginArray("orgs");
-    for (OrgRead<Boolean> read : reads) {
-      QueryResult<Boolean> result = read.result();
-      if (result == null) {
-        // Leaving it out would make a month-end run skip it silently.
-        json.beginObject().putText("org", read.org()).endObject();
-      } else if (result.version() > 0) {
-        UsageJson.putPosition(json.beginObject(), read.org(), result.round(), result.version());
-        OrganizationEndpoints.putPaused(json, result.requireValue());
-        json.endObject();
-      }
+  private static OrgItems renderOrg(String org, @Nullable QueryResult<Boolean> result) {
+    JsonWriter json = new JsonWriter();
+    if (result == null || result.value() == null) {
+      // Leaving it out would make a month-end run skip it silently.
+      json.beginObject().putText("org", org).endObject();
+    } else if (result.version() > 0) {
+      UsageJson.putPosition(json.beginObject(), org, result.round(), result.version());
+      OrganizationEndpoints.putPaused(json, result.requireValue());
+      json.endObject();
     }
-    json.endArray();
+    return new OrgItems(org, json.toByteArray(), /* isComplete= */ true);
   }
 
   private <T> void listItems(Exchange exchange, Listing<T> listing) {
-
     PageRequest request =
         PageRequest.newBuilder()
             .setLimit(MAX_ITEMS_PER_ORG)
             .addAllStatuses(Paging.getStatuses(exchange))
             .build();
-    scanOrgs(exchange, listing.query(), request, (json, reads) -> putItems(json, listing, reads));
+    scanOrgs(
+        exchange,
+        org ->
+            replica
+                .queryWithoutTakeover(org, listing.query(), request)
+                .handle((result, failure) -> renderItems(org, listing, result)),
+        (json, orgs) -> {
+          putItems(json, listing.name(), orgs);
+          json.beginArray("incomplete_orgs");
+          orgs.stream().filter(org -> !org.isComplete()).forEach(org -> json.addText(org.name()));
+          json.endArray();
+        });
   }
 
-  private static <T> void putItems(JsonWriter json, Listing<T> listing, List<OrgRead<Page>> reads) {
-    json.beginArray(listing.name());
-    for (OrgRead<Page> read : reads) {
-      QueryResult<Page> result = read.result();
-      if (result != null) {
-        for (T item : listing.getItems().apply(result.requireValue())) {
-          UsageJson.putPosition(json.beginObject(), read.org(), result.round(), result.version());
-          listing.putItem().accept(json, item);
-          json.endObject();
-        }
+  private static <T> OrgItems renderItems(
+      String org, Listing<T> listing, @Nullable QueryResult<Page> result) {
+    JsonWriter json = new JsonWriter();
+    if (result == null || result.value() == null) {
+      return new OrgItems(org, json.toByteArray(), /* isComplete= */ false);
+    }
+    for (T item : listing.getItems().apply(result.requireValue())) {
+      int previousLength = json.getLength();
+      UsageJson.putPosition(json.beginObject(), org, result.round(), result.version());
+      listing.putItem().accept(json, item);
+      if (json.endObject().getLength() > FleetScan.MAX_PAGE_BYTES) {
+        return new OrgItems(
+            org, Arrays.copyOf(json.toByteArray(), previousLength), /* isComplete= */ false);
       }
     }
-    json.endArray().beginArray("incomplete_orgs");
-    for (OrgRead<Page> read : reads) {
-      if (read.result() == null || !read.result().requireValue().getNextCursor().isEmpty()) {
-        json.addText(read.org());
-      }
-    }
+    return new OrgItems(org, json.toByteArray(), result.requireValue().getNextCursor().isEmpty());
+  }
+
+  private static void putItems(JsonWriter json, String name, List<OrgItems> orgs) {
+    json.beginArray(name);
+    orgs.forEach(org -> json.addElements(org.json()));
     json.endArray();
   }
 
-  /** Runs {@code query} on one page of organizations, and answers with {@code putMembers}. */
-  private <I, R> void scanOrgs(
+  /** Runs {@code reader} on one page of organizations, and answers with {@code putMembers}. */
+  private void scanOrgs(
       Exchange exchange,
-      Query<I, R> query,
-      I input,
-      BiConsumer<JsonWriter, List<OrgRead<R>>> putMembers) {
+      Function<String, CompletableFuture<OrgItems>> reader,
+      BiConsumer<JsonWriter, List<OrgItems>> putMembers) {
     OperationsEndpoints.requireReady(replica);
     String cursor = Paging.getCursor(exchange);
     int limit =
         exchange.getPositiveParameter("scan_limit", Paging.getLimit(exchange), MAX_SCAN_LIMIT);
-    if (!scanPermits.tryAcquire()) {
-      throw new Problem(
-          429,
-          ErrorCodes.UNAVAILABLE,
-          "a replica runs at most " + MAX_CONCURRENT_SCANS + " fleet listings at once");
+    Reservation reservation =
+        scanMemory.tryReserve(FleetScan.MAX_PAGE_BYTES + (long) limit * BYTES_PER_LISTED_ORG);
+    if (reservation == null) {
+      throw HttpMemory.newRefusal();
     }
+    scanCount.incrementAndGet();
     Executor eventLoop = exchange.getEventLoop();
-    CompletableFuture<JsonWriter> answer =
+    CompletableFuture<FleetScan.Result> scan =
         replica
             .getMembers()
             .thenComposeAsync(
-                members -> {
-                  int memberCount =
-                      (int)
-                          members.stream()
-                              .filter(member -> member.state() == MemberInfo.State.JOINED)
-                              .count();
-                  return new FleetScan<>(
-                          replica, query, input, eventLoop, () -> computePendingLimit(memberCount))
-                      .start(cursor, limit);
-                },
-                eventLoop)
-            .thenApply(
-                page -> {
-                  JsonWriter json = new JsonWriter().beginObject();
-                  putMembers.accept(json, page.reads());
-                  Paging.putNextCursor(json, page.nextCursor());
-                  return json.endObject();
-                });
+                members ->
+                    new FleetScan(
+                            replica.getStoreReader(), reader, eventLoop, sharePendingLimit(members))
+                        .start(cursor, limit),
+                eventLoop);
     exchange.awaitResult(
-        answer.whenComplete((json, failure) -> scanPermits.release()),
-        json -> exchange.sendJson(200, json));
+        scan.whenComplete(
+            (page, failure) -> {
+              scanCount.decrementAndGet();
+              reservation.release();
+            }),
+        page ->
+            exchange.renderJson(
+                200,
+                json -> {
+                  putMembers.accept(json, page.orgs());
+                  Paging.putNextCursor(json, page.nextCursor());
+                }));
   }
 
   /** Returns one scan's share of the reads that this replica may have pending. */
-  private int computePendingLimit(int memberCount) {
-    int scanCount = Math.max(1, MAX_CONCURRENT_SCANS - scanPermits.availablePermits());
-    return Math.min(MAX_PENDING_READS, PENDING_READS_PER_MEMBER * Math.max(1, memberCount))
-        / scanCount;
+  private IntSupplier sharePendingLimit(List<MemberInfo> members) {
+    long memberCount =
+        members.stream().filter(member -> member.state() == MemberInfo.State.JOINED).count();
+    int limit =
+        (int) Math.min(MAX_PENDING_READS, PENDING_READS_PER_MEMBER * Math.max(1, memberCount));
+    return () -> Math.max(1, limit / Math.max(1, scanCount.get()));
   }
 }

@@ -1,123 +1,172 @@
 package io.orgledger.server.endpoint;
 
 import io.orgledger.api.KeyPage;
-import io.orgledger.api.Query;
-import io.orgledger.api.QueryResult;
-import io.orgledger.api.Replica;
+import io.orgledger.api.StoreReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one query on a page of organizations. The bucket's listing says which exist, and each is
- * read by its preferred owner, so the rate grows with the fleet. Confined to one event loop.
+ * Reads one page of organizations. The bucket's listing says which exist, and each is read by its
+ * preferred owner, so the rate grows with the fleet. Confined to one event loop.
  */
-final class FleetScan<I, R> {
+final class FleetScan {
+  /** A page ends before the organization whose items would exceed this. */
+  static final int MAX_PAGE_BYTES = 4 << 20;
+
   /** The size of a page of the store's listing. */
   private static final int LIST_SIZE = 1_000;
 
-  /** No further organizations are listed once the results are this large. */
-  private static final long MAX_RESULT_BYTES = 4 << 20;
+  /** Counts as the first result in the mean size, so a scan starts with 8 reads. */
+  private static final int ASSUMED_RESULT_BYTES = MAX_PAGE_BYTES / 8;
 
-  private final Replica replica;
-  private final Query<I, R> query;
-  private final I input;
+  private final StoreReader store;
+  private final Function<String, CompletableFuture<OrgItems>> reader;
   private final Executor eventLoop;
   private final IntSupplier maxPendingCount;
-  private final List<OrgRead<R>> reads = new ArrayList<>();
-  private final CompletableFuture<Result<R>> result = new CompletableFuture<>();
+  private final List<ListedOrg> orgs = new ArrayList<>();
+  private final CompletableFuture<Result> result = new CompletableFuture<>();
   private @Nullable String cursor;
   private int remainingCount;
   private int startedCount;
   private int pendingCount;
-  private long resultBytes;
+  private long receivedBytes;
+  private long pageBytes;
   private boolean listing;
 
-  /** The answer of one organization; null if it could not be read. */
-  record OrgRead<R>(String org, @Nullable QueryResult<R> result) {}
+  /** The first organization that did not fit the page. */
+  private @Nullable ListedOrg firstExcluded;
 
-  /** The answers in the order of the listing, and the cursor of the next page. */
-  record Result<R>(List<OrgRead<R>> reads, @Nullable String nextCursor) {}
+  /** The items of one organization, as at most {@link #MAX_PAGE_BYTES} of array elements. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record OrgItems(String name, byte[] json, boolean isComplete) {}
+
+  /** The items in the order of the listing, and the cursor of the next page. */
+  record Result(List<OrgItems> orgs, @Nullable String nextCursor) {}
+
+  /** The organization at {@code listIndex} of the store's listing from {@code listCursor}. */
+  private record ListedOrg(
+      String name, @Nullable String listCursor, int listIndex, @Nullable OrgItems items) {}
 
   FleetScan(
-      Replica replica,
-      Query<I, R> query,
-      I input,
+      StoreReader store,
+      Function<String, CompletableFuture<OrgItems>> reader,
       Executor eventLoop,
       IntSupplier maxPendingCount) {
-    this.replica = replica;
-    this.query = query;
-    this.input = input;
+    this.store = store;
+    this.reader = reader;
     this.eventLoop = eventLoop;
     this.maxPendingCount = maxPendingCount;
   }
 
   /** Reads up to {@code limit} organizations, from {@code firstCursor} or from the start. */
-  CompletableFuture<Result<R>> start(@Nullable String firstCursor, int limit) {
+  CompletableFuture<Result> start(@Nullable String firstCursor, int limit) {
     cursor = firstCursor;
     remainingCount = limit;
-    listOrgs();
-    return result;
-  }
-
-  private void listOrgs() {
-    CompletableFuture<KeyPage> page;
-    try {
-      page = replica.getStoreReader().listKeys(cursor, Math.min(remainingCount, LIST_SIZE));
-    } catch (IllegalArgumentException malformedCursor) {
-      page = CompletableFuture.failedFuture(Paging.newCursorError());
-    }
-    listing = true;
-    page.thenAcceptAsync(this::addOrgs, eventLoop).exceptionally(this::fail);
-  }
-
-  private void addOrgs(KeyPage page) {
-    listing = false;
-    page.keys().forEach(org -> reads.add(new OrgRead<>(org, null)));
-    cursor = page.nextCursor();
-    remainingCount = cursor == null ? 0 : remainingCount - page.keys().size();
     advanceScan();
+    return result;
   }
 
   private void advanceScan() {
     if (result.isDone()) {
       return;
     }
-    while (startedCount < reads.size() && pendingCount < maxPendingCount.getAsInt()) {
+    while (startedCount < orgs.size() && mayStartRead()) {
       startRead(startedCount++);
     }
     if (listing) {
       return;
     }
-    if (remainingCount > 0 && resultBytes < MAX_RESULT_BYTES) {
+    if (remainingCount > 0 && firstExcluded == null) {
       // The next names arrive while these are read.
-      if (reads.size() - startedCount < LIST_SIZE / 2) {
-        listOrgs();
+      if (orgs.size() - startedCount < LIST_SIZE / 2) {
+        listOrgs(cursor, Math.min(remainingCount, LIST_SIZE), this::addOrgs);
       }
     } else if (pendingCount == 0) {
-      result.complete(new Result<>(reads, cursor));
+      endPage();
     }
+  }
+
+  /** Names are in hash order, so the mean size so far predicts the pending results. */
+  private boolean mayStartRead() {
+    long meanBytes = (ASSUMED_RESULT_BYTES + receivedBytes) / (startedCount - pendingCount + 1);
+    return pendingCount < maxPendingCount.getAsInt() && pendingCount * meanBytes < MAX_PAGE_BYTES;
+  }
+
+  private void listOrgs(@Nullable String listCursor, int limit, Consumer<KeyPage> receiver) {
+    CompletableFuture<KeyPage> page;
+    try {
+      page = store.listKeys(listCursor, limit);
+    } catch (IllegalArgumentException malformedCursor) {
+      page = CompletableFuture.failedFuture(Paging.newCursorError());
+    }
+    listing = true;
+    page.thenAcceptAsync(receiver, eventLoop).exceptionally(this::fail);
+  }
+
+  private void addOrgs(KeyPage page) {
+    listing = false;
+    for (int index = 0; firstExcluded == null && index < page.keys().size(); index++) {
+      orgs.add(new ListedOrg(page.keys().get(index), cursor, index, null));
+    }
+    cursor = page.nextCursor();
+    remainingCount = cursor == null ? 0 : remainingCount - page.keys().size();
+    advanceScan();
   }
 
   private void startRead(int index) {
     pendingCount++;
-    replica
-        .queryWithoutTakeover(reads.get(index).org(), query, input)
-        .handleAsync((answer, failure) -> finishRead(index, answer), eventLoop)
+    reader
+        .apply(orgs.get(index).name())
+        .thenAcceptAsync(items -> finishRead(index, items), eventLoop)
         .exceptionally(this::fail);
   }
 
-  private @Nullable Void finishRead(int index, @Nullable QueryResult<R> answer) {
+  private void finishRead(int index, OrgItems items) {
     pendingCount--;
-    if (answer != null && answer.value() != null) {
-      reads.set(index, new OrgRead<>(reads.get(index).org(), answer));
-      resultBytes += query.getResultCodec().encode(answer.requireValue()).length;
+    receivedBytes += items.json().length;
+    if (index < orgs.size()) {
+      ListedOrg org = orgs.get(index);
+      orgs.set(index, new ListedOrg(org.name(), org.listCursor(), org.listIndex(), items));
+      pageBytes += items.json().length;
+    }
+    while (pageBytes > MAX_PAGE_BYTES) {
+      firstExcluded = orgs.remove(orgs.size() - 1);
+      pageBytes -= firstExcluded.items() == null ? 0 : firstExcluded.items().json().length;
     }
     advanceScan();
-    return null;
+  }
+
+  private void endPage() {
+    ListedOrg excluded = firstExcluded;
+    if (excluded == null || excluded.listIndex() == 0) {
+      completePage(excluded == null ? cursor : excluded.listCursor());
+      return;
+    }
+    // Only a listing yields a cursor. If organizations were created since the first one, this one
+    // ends earlier, and the displaced organizations belong to the next page.
+    listOrgs(
+        excluded.listCursor(),
+        excluded.listIndex(),
+        page -> {
+          Set<String> names = Set.copyOf(page.keys());
+          orgs.subList(orgs.size() - excluded.listIndex(), orgs.size())
+              .removeIf(org -> !names.contains(org.name()));
+          completePage(page.nextCursor());
+        });
+  }
+
+  private void completePage(@Nullable String nextCursor) {
+    result.complete(
+        new Result(
+            orgs.stream().map(org -> Objects.requireNonNull(org.items())).toList(), nextCursor));
   }
 
   private @Nullable Void fail(Throwable failure) {

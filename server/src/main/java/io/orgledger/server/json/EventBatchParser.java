@@ -1,9 +1,9 @@
 package io.orgledger.server.json;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.orgledger.json.ContentHash;
+import io.orgledger.json.JsonParsers;
 import io.orgledger.json.JsonSyntax;
 import io.orgledger.ledger.usage.UsageEvent;
 import io.orgledger.ledger.value.Decimals;
@@ -26,7 +26,7 @@ public final class EventBatchParser {
   public static final int MAX_EVENT_COUNT = 1000;
 
   // Numbers are read as text, so that a long one rejects only its own event.
-  private static final JsonFactory FACTORY = JsonSyntax.newFactory(Integer.MAX_VALUE);
+  private static final JsonParsers PARSERS = new JsonParsers(Integer.MAX_VALUE);
   private static final String BODY_SHAPE = "the body must be one object {\"events\": [...]}";
 
   /** One element of the batch. {@code id} and {@code org} are echoed in its result. */
@@ -49,7 +49,7 @@ public final class EventBatchParser {
   }
 
   public static List<ParsedEvent> parseBatch(byte[] body) {
-    try (JsonParser parser = FACTORY.createParser(body)) {
+    try (JsonParser parser = PARSERS.createParser(body)) {
       return new EventBatchParser(parser).parseBody();
     } catch (IOException e) {
       throw JsonSyntax.toInputError(e);

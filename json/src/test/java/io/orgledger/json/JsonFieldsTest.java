@@ -1,0 +1,48 @@
+package io.orgledger.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.core.JsonParser;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class JsonFieldsTest {
+  @Test
+  void formatsAValueWithSortedMembersAndNormalizedNumbers() {
+    JsonFields fields =
+        parseObject(
+            "{'v': {'é': [-0, -0.0, 1.50, 1e2, 1e41, [], {}], 'ab': null, 'a': {'z': true, '':"
+                + " '\\u0041\\n'}}}");
+
+    assertThat(fields.getJson("v").replace('"', '\''))
+        .isEqualTo("{'a':{'':'A\\n','z':true},'ab':null,'é':[0,0,1.5,100,1E+41,[],{}]}");
+  }
+
+  @Test
+  void refusesARepeatedMemberAtAnyDepth() {
+    assertThatThrownBy(() -> parseObject("{'v': [{'b': 1, 'a': 2, '\\u0062': null}]}"))
+        .hasMessageContainingAll("Duplicate field", "line 1");
+  }
+
+  @Test
+  void retainsNoMemberNameAfterAMebibyteOfInput() throws IOException {
+    var parsers = new JsonParsers(/* maxNumberLength= */ 10);
+    String name = readFirstName(parsers, "{\"a\": 1}");
+
+    assertThat(readFirstName(parsers, "{\"a\": 1}" + " ".repeat(1 << 20))).isSameAs(name);
+    assertThat(readFirstName(parsers, "{\"a\": 1}")).isNotSameAs(name);
+  }
+
+  private static String readFirstName(JsonParsers parsers, String json) throws IOException {
+    try (JsonParser parser = parsers.createParser(json.getBytes(UTF_8))) {
+      parser.nextToken();
+      return parser.nextFieldName();
+    }
+  }
+
+  private static JsonFields parseObject(String singleQuoted) {
+    return JsonFields.parseObject(singleQuoted.replace('\'', '"').getBytes(UTF_8));
+  }
+}
