@@ -114,7 +114,7 @@ final class HealthCheck {
     if (clock.getTicksSince(lastLossTick) > RECOVERY_TICKS) {
       fault = null;
     }
-    boolean isUrgent = fault != null || symptoms.hasSilentShard(0);
+    boolean isUrgent = fault != null || symptoms.hasSilentShard(0) || symptoms.describePauses() != null;
     if (trial != null) {
       continueTrial(trial);
     } else if (clock.getTicksSince(lastTrialTick) >= (isUrgent ? TRIAL_TICKS : CHECK_INTERVAL_TICKS)
@@ -155,7 +155,7 @@ final class HealthCheck {
     if (symptom == null) {
       endTrials();
     } else if (current.answerTick == NEVER || reference == null) {
-      if (elapsedTicks >= TRIAL_TICKS || (pauses != null && !current.asksPeers)) {
+      if (elapsedTicks >= TRIAL_TICKS) {
         lastImpairmentTick = clock.getTick();
         endTrials();
         if (!current.asksPeers) {

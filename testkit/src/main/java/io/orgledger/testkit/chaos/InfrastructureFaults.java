@@ -26,6 +26,7 @@ final class InfrastructureFaults implements FaultInjector {
   private static final double ERROR_PROBABILITY = 0.1;
   private static final int MAX_PUT_DELAY_MILLIS = 8_000;
   private static final int THROTTLED_REQUESTS_PER_SECOND = 50;
+  private static final Duration SLOW_SHARD_DELAY = Duration.ofMillis(600);
 
   private final Deployment deployment;
   private final ProxyNetwork network;
@@ -56,6 +57,15 @@ final class InfrastructureFaults implements FaultInjector {
       case STORE_OUTAGE ->
           applyRules(
               duration, FaultRule.of(random.nextBoolean() ? Action.TIMEOUT : Action.DISCONNECT));
+      case SHARD_CUT -> applyToReplica(FaultRule.of(Action.TIMEOUT), duration, random);
+      case SLOW_SHARD -> applyToReplica(FaultRule.ofDelay(SLOW_SHARD_DELAY), duration, random);
+      case THROTTLED_ROOT ->
+          applyRules(
+              duration,
+              FaultRule.of(Action.THROTTLE)
+                  .withMethod(RequestType.PUT)
+                  .withNamePattern("/root$")
+                  .withClient(selectReplicaName(random)));
       case KILL_STORE -> killStore(duration);
       case PARTITION -> partitionNetwork(Partition.FULL, duration, random);
       case PARTITION_ONE_WAY -> partitionNetwork(Partition.ONE_WAY, duration, random);
@@ -81,6 +91,24 @@ final class InfrastructureFaults implements FaultInjector {
     Thread.sleep(duration.toMillis());
     network.restoreLinks();
     return String.join(" ", side) + (kind == Partition.BRIDGE ? " via " + bridge : "");
+  }
+
+  /** Applies {@code rule} to the requests of one replica to one shard. */
+  private String applyToReplica(FaultRule rule, Duration duration, Random random)
+      throws IOException, InterruptedException {
+    String name = selectReplicaName(random);
+    int shardIndex = random.nextInt(deployment.getEmulators().size());
+    AdminClient emulator = deployment.getEmulators().get(shardIndex);
+    emulator.addFault(rule.withClient(name));
+    Thread.sleep(duration.toMillis());
+    emulator.clearFaults();
+    return name + " shard " + shardIndex;
+  }
+
+  /** A replica's name is also its access key id. */
+  private String selectReplicaName(Random random) {
+    var replicas = requireNonNull(deployment.getLocalCluster()).getReplicas();
+    return replicas.isEmpty() ? "none" : replicas.get(random.nextInt(replicas.size())).getName();
   }
 
   private String killStore(Duration downtime) throws IOException, InterruptedException {

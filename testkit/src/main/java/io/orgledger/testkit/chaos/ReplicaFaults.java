@@ -19,6 +19,8 @@ import java.util.stream.Collectors;
 final class ReplicaFaults implements FaultInjector {
   private static final List<String> VIEW_DELAY_FLAGS = List.of("--max-view-delay-ms", "5000");
   private static final int MAX_CRASH_DELAY_MILLIS = 500;
+  private static final int PAUSE_MILLIS = 450;
+  private static final int RUN_MILLIS = 50;
 
   private final Deployment deployment;
   private final LocalCluster cluster;
@@ -48,6 +50,7 @@ final class ReplicaFaults implements FaultInjector {
         yield killReplicas(replicas.subList(0, count), duration, /* keepsNames= */ true);
       }
       case PAUSE -> pauseReplica(replicas.get(0));
+      case REPEATED_PAUSES -> pauseRepeatedly(replicas.get(0), duration);
       case DEPLOY, DEPLOY_CRASH, DELAYED_VIEWS -> deployReplicas(kind, replicas, random);
       default -> throw new IllegalArgumentException(kind + " is not a replica fault");
     };
@@ -75,6 +78,17 @@ final class ReplicaFaults implements FaultInjector {
     victim.pause();
     Thread.sleep(pauseDuration.toMillis());
     victim.resume();
+    return victim.getName();
+  }
+
+  private String pauseRepeatedly(ServerProcess victim, Duration duration)
+      throws IOException, InterruptedException {
+    for (long millis = 0; millis < duration.toMillis(); millis += PAUSE_MILLIS + RUN_MILLIS) {
+      victim.pause();
+      Thread.sleep(PAUSE_MILLIS);
+      victim.resume();
+      Thread.sleep(RUN_MILLIS);
+    }
     return victim.getName();
   }
 
