@@ -114,7 +114,8 @@ final class HealthCheck {
     if (clock.getTicksSince(lastLossTick) > RECOVERY_TICKS) {
       fault = null;
     }
-    boolean isUrgent = fault != null || symptoms.hasSilentShard(0) || symptoms.describePauses() != null;
+    boolean isUrgent =
+        fault != null || symptoms.hasSilentShard(0) || symptoms.describePauses() != null;
     if (trial != null) {
       continueTrial(trial);
     } else if (clock.getTicksSince(lastTrialTick) >= (isUrgent ? TRIAL_TICKS : CHECK_INTERVAL_TICKS)

@@ -84,9 +84,11 @@ final class BlockingShard {
 
   /** Proves that the store accepts a put whose condition holds, and rejects one whose is false. */
   void probeConditions() {
-    String name = "probes/" + HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+    String name =
+        ObjectNames.PROBE_PREFIX + HexFormat.of().toHexDigits(new SecureRandom().nextLong());
     try {
       String staleEtag = expectAccepted(name, "1", PutCondition.IF_ABSENT);
+      expectReadBack(name, staleEtag);
       expectAccepted(name, "2", PutCondition.replacing(staleEtag));
       expectRejected(name, "3", PutCondition.IF_ABSENT);
       expectRejected(name, "4", PutCondition.replacing(staleEtag));
@@ -110,6 +112,17 @@ final class BlockingShard {
       return found.etag();
     }
     throw newProbeFailure(condition, "rejected a put whose condition was true");
+  }
+
+  /** A takeover or seal is conditional on an ETag that it has read, and a commit on one it got. */
+  private void expectReadBack(String name, String etag) {
+    String readEtag = getObject(name) instanceof Found found ? found.etag() : "no object";
+    if (!readEtag.equals(etag)) {
+      throw Futures.newFailure(
+          "%s returned the ETag %s for a put, and %s for the next get: a proxy or cache in front of"
+                  .formatted(description, etag, readEtag)
+              + " the store must pass ETags on unchanged, and serve no stale object");
+    }
   }
 
   private void expectRejected(String name, String text, PutCondition condition) {

@@ -22,6 +22,9 @@ import java.util.function.Consumer;
  * message names the cause.
  */
 public final class Bucket {
+  /** The size of a merged log with a heap of 512 MB. */
+  private static final long REQUIRED_OBJECT_BYTES = 64 << 20;
+
   private final List<BlockingShard> shards = new ArrayList<>();
   private final StoreLocation location;
   private final S3Signer signer;
@@ -39,13 +42,13 @@ public final class Bucket {
   private Bucket(EventLoop loop, StoreLocation location, Metrics metrics, Access access) {
     this.location = location;
     signer = new S3Signer(loop.getStoreContext(), location);
-    List<ObjectStore> stores = new ArrayList<>();
+    List<S3ObjectStore> stores = new ArrayList<>();
     for (StoreLocation.Shard shard : location.getShards()) {
-      ObjectStore shardStore = new S3ObjectStore(loop, location, shard, signer, metrics);
+      S3ObjectStore shardStore = new S3ObjectStore(loop, location, shard, signer, metrics);
       stores.add(shardStore);
       shards.add(new BlockingShard(shardStore, shard.toString()));
     }
-    store = stores.size() == 1 ? stores.get(0) : new ShardedObjectStore(stores);
+    store = stores.size() == 1 ? stores.get(0) : new ShardedObjectStore(List.copyOf(stores));
 
     // A mistyped location is refused before anything is written to it.
     ClusterLayout layout = new ClusterLayout(shards);
@@ -65,7 +68,8 @@ public final class Bucket {
     }
     if (access != Access.READ) {
       // The probe precedes any other put, since the cluster object relies on both conditions.
-      Futures.runConcurrently(0, shards.size(), index -> shards.get(index).probeConditions());
+      Futures.runConcurrently(
+          0, shards.size(), index -> probeShard(shards.get(index), stores.get(index)));
     }
     isNew = existing == null;
     stored = existing == null ? layout.createLayout() : existing;
@@ -145,6 +149,17 @@ public final class Bucket {
         return;
       }
       stored = shards.get(0).swapRecord(changed.build(), stored.etag());
+    }
+  }
+
+  private static void probeShard(BlockingShard shard, S3ObjectStore store) {
+    var refusal = store.announcePut(ObjectNames.PROBE_PREFIX + "size", REQUIRED_OBJECT_BYTES);
+    // A server that ignores the announcement is not waited for beyond these five round trips.
+    shard.probeConditions();
+    if (refusal.isDone()) {
+      throw Futures.newFailure(
+          "%s refuses an object of %d bytes (%s): raise the size limit of the store or its proxy"
+              .formatted(shard, REQUIRED_OBJECT_BYTES, refusal.join().reason()));
     }
   }
 

@@ -52,7 +52,8 @@ final class S3Exchange {
   }
 
   /**
-   * Sends the request. Once the result is complete, the caller must call {@link #finishAttempt}.
+   * Sends the request; one with an {@code Expect} header ends after its headers. Once the result is
+   * complete, the caller must call {@link #finishAttempt}.
    */
   Future<Reply> sendRequest(
       SdkHttpRequest signed, Object requestKey, ByteString body, long baseTimeoutMillis) {
@@ -110,6 +111,11 @@ final class S3Exchange {
         .onFailure(promise::tryFail);
     if (opened.getMethod().equals(HttpMethod.GET)) {
       opened.end();
+    } else if (opened.headers().contains(HttpHeaders.EXPECT)) {
+      opened.continueHandler(
+          unused -> promise.tryComplete(new Reply(100, null, null, ByteString.EMPTY)));
+      promise.future().onComplete(unused -> abortConnection());
+      opened.writeHead();
     } else {
       // A run has several buffers, which asReadOnlyByteBuffer would copy into one.
       ByteBuffer[] buffers = body.asReadOnlyByteBufferList().toArray(ByteBuffer[]::new);
@@ -138,9 +144,15 @@ final class S3Exchange {
                 promise.tryComplete(
                     new Reply(
                         response.statusCode(),
-                        response.getHeader(HttpHeaders.ETAG),
+                        getStrongEtag(response),
                         response.getHeader(HttpHeaders.DATE),
                         UnsafeByteOperations.unsafeWrap(body.array(), 0, body.writerIndex()))));
+  }
+
+  /** A compressing proxy marks ETags as weak, and a weak one never satisfies {@code If-Match}. */
+  private static @Nullable String getStrongEtag(HttpClientResponse response) {
+    String etag = response.getHeader(HttpHeaders.ETAG);
+    return etag != null && etag.startsWith("W/") ? etag.substring(2) : etag;
   }
 
   private void setDeadline(long baseTimeoutMillis, long bodyBytes) {
@@ -160,8 +172,12 @@ final class S3Exchange {
 
   private void expireRequest(long timeoutMillis) {
     promise.tryFail(new TimeoutException("no response within " + timeoutMillis + " ms"));
+    // Every retry would otherwise add a connection that holds its unsent body.
+    abortConnection();
+  }
+
+  private void abortConnection() {
     if (request != null) {
-      // Every retry would otherwise add a connection that holds its unsent body.
       Channels.abortChannel(((HttpClientConnection) request.connection()).channelHandlerContext());
     }
   }

@@ -19,6 +19,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -214,6 +215,37 @@ final class S3ObjectStore implements ObjectStore {
         S3Replies::parseDeleteReply,
         failure -> failure,
         callback);
+  }
+
+  /**
+   * Announces a put of {@code sizeBytes} without sending its body. The future completes only if the
+   * store, or a proxy in front of it, refuses that size.
+   */
+  CompletableFuture<Failed> announcePut(String name, long sizeBytes) {
+    CompletableFuture<Failed> refusal = new CompletableFuture<>();
+    ContextInternal context = loop.getStoreContext();
+    S3Exchange exchange = new S3Exchange(context, client, addresses);
+    context.runOnContext(
+        unused ->
+            Future.succeededFuture(newObjectRequest(name).method(SdkHttpMethod.PUT).build())
+                .map(
+                    request ->
+                        signer.signRequest(request, null).toBuilder()
+                            .putHeader("Content-Length", Long.toString(sizeBytes))
+                            .putHeader("Expect", "100-continue")
+                            .build())
+                .compose(
+                    signed ->
+                        exchange.sendRequest(signed, name, ByteString.EMPTY, OBJECT_TIMEOUT_MILLIS))
+                .andThen(result -> exchange.finishAttempt(/* failed= */ false))
+                .map(S3Replies::describeReply)
+                .onSuccess(
+                    failure -> {
+                      if (failure.kind() == FailureKind.TOO_LARGE) {
+                        refusal.complete(failure);
+                      }
+                    }));
+    return refusal;
   }
 
   private Future<List<InetAddress>> resolveHost() {

@@ -99,9 +99,15 @@ final class S3Replies {
       case 429, 503 -> FailureKind.THROTTLED;
       case 409 ->
           code.equals("ConditionalRequestConflict") ? FailureKind.CONFLICT : FailureKind.TRANSIENT;
-      // S3 reports an upload that was too slow with status 400, and expects a retry.
-      case 400 -> code.equals("RequestTimeout") ? FailureKind.TRANSIENT : FailureKind.PERMANENT;
-      case 301, 308, 401, 403, 404, 405, 501 -> FailureKind.PERMANENT;
+      case 400 ->
+          switch (code) {
+            // S3 reports an upload that was too slow with status 400, and expects a retry.
+            case "RequestTimeout" -> FailureKind.TRANSIENT;
+            case "EntityTooLarge" -> FailureKind.TOO_LARGE;
+            default -> FailureKind.PERMANENT;
+          };
+      case 413 -> FailureKind.TOO_LARGE;
+      case 301, 308, 401, 403, 404, 405, 411, 414, 415, 431, 501 -> FailureKind.PERMANENT;
       default -> FailureKind.TRANSIENT;
     };
   }

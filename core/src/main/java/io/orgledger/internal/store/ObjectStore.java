@@ -102,7 +102,14 @@ public interface ObjectStore {
     /** A conditional put overlapped another, as the attempts of a hedged put often do. */
     CONFLICT,
     /** The configuration is wrong, such as the bucket, the region or the credentials. */
-    PERMANENT
+    PERMANENT,
+    /** The store, or a proxy in front of it, accepts no body of this size. */
+    TOO_LARGE;
+
+    /** Returns whether a retry fails too, until an operator acts. */
+    public boolean needsOperator() {
+      return this == PERMANENT || this == TOO_LARGE;
+    }
   }
 
   /**

@@ -139,6 +139,8 @@ class S3ResponseTest {
     "503, SlowDown, THROTTLED",
     "301, PermanentRedirect, PERMANENT",
     "400, ExpiredToken, PERMANENT",
+    "400, EntityTooLarge, TOO_LARGE",
+    "413, '', TOO_LARGE",
     "403, '', PERMANENT",
     "404, NoSuchBucket, PERMANENT"
   })

@@ -33,6 +33,7 @@ import io.orgledger.internal.store.ObjectStore.PutCondition;
 import io.orgledger.internal.store.ObjectStore.PutResult;
 import io.orgledger.internal.store.ObjectStore.Rejected;
 import io.orgledger.internal.store.StoreClient;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -156,6 +157,30 @@ class BucketTest {
   }
 
   @Test
+  void refusesAProxyThatLimitsBodiesOrChangesEtags() {
+    try (var proxy = new StoreProxy(emulator.getEndpoint(), 1 << 20, etag -> etag)) {
+      assertThatThrownBy(() -> openThroughProxy(proxy))
+          .hasMessageContainingAll("refuses an object of 67108864 bytes", "413");
+    }
+    try (var proxy = new StoreProxy(emulator.getEndpoint(), 1 << 30, etag -> etag + "-gzip")) {
+      assertThatThrownBy(() -> openThroughProxy(proxy))
+          .hasMessageContaining("-gzip for the next get");
+    }
+  }
+
+  @Test
+  void replacesAnObjectWhoseEtagAProxyHasMarkedAsWeak() {
+    try (var proxy = new StoreProxy(emulator.getEndpoint(), 1 << 30, etag -> "W/" + etag)) {
+      ObjectStore store = openThroughProxy(proxy).getStore();
+      putObject(store, "object", PutCondition.IF_ABSENT);
+      String etag = ((Found) getObject(store, GetRequest.of("object"))).etag();
+
+      assertThat(putObject(store, "object", PutCondition.replacing(etag)))
+          .isInstanceOf(Accepted.class);
+    }
+  }
+
+  @Test
   void opensDespiteLostResponses() throws Exception {
     admin.addFault(FaultRule.of(Action.DROP_RESPONSE).withNamePattern("probes/").withMaxCount(2));
     admin.addFault(
@@ -252,10 +277,18 @@ class BucketTest {
     assertThat(listNames(store, "")).containsExactly("cluster");
   }
 
+  private Bucket openThroughProxy(StoreProxy proxy) {
+    return Bucket.open(loop, newLocationAt(proxy.getEndpoint(), "a").build(), new Metrics());
+  }
+
   private StoreLocation.Builder newLocation(String... prefixes) {
+    return newLocationAt(emulator.getEndpoint(), prefixes);
+  }
+
+  private static StoreLocation.Builder newLocationAt(URI endpoint, String... prefixes) {
     StoreLocation.Builder builder =
         StoreLocation.newBuilder()
-            .addEndpoint(emulator.getEndpoint().toString())
+            .addEndpoint(endpoint.toString())
             .setRegion("us-east-1")
             .setCredentialsProvider(() -> AwsBasicCredentials.create("id", SECRET_KEY));
     List.of(prefixes).forEach(prefix -> builder.addUrl("s3://ledger/" + prefix));
