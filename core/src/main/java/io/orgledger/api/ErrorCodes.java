@@ -73,6 +73,9 @@ public final class ErrorCodes {
   /** A duplicate or a repeated rejection whose stored answer an {@link Erasure} has removed. */
   public static final String ERASED = "erased";
 
+  /** The write is saved, but has no value because of {@link Write#withoutStoredResult}. */
+  public static final String RESULT_NOT_STORED = "result_not_stored";
+
   /** The key's stored state is damaged. The message names the cause. */
   public static final String CORRUPT_STATE = "corrupt_state";
 

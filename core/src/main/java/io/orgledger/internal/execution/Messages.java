@@ -39,7 +39,9 @@ public final class Messages {
         newRequest(write.key(), write.command(), write.input())
             .setIdHigh(requestId.fingerprintHigh())
             .setIdLow(requestId.fingerprintLow())
-            .setRequestHash(write.requestHash())
+            // Otherwise a retry that expects a stored result would decode an empty one.
+            .setRequestHash(write.storesResult() ? write.requestHash() : ~write.requestHash())
+.setDiscardsResult(!write.storesResult())
             .setSubmissionId(submissionId);
     if (requestId.timestampMillis() != null) {
       request.setIdTimestampMillis(requestId.timestampMillis());
@@ -100,13 +102,13 @@ public final class Messages {
           case STATUS_UNKNOWN, STATUS_READ, UNRECOGNIZED -> WriteResult.Status.UNKNOWN;
         };
     // An empty result has nothing to lose.
-    boolean isErased =
-        response.getErrorCode().equals(ErrorCodes.ERASED) && !codec.equals(Codec.EMPTY);
+    boolean hasNoValue =
+        (response.getErrorCode().equals(ErrorCodes.ERASED) || response.getErrorCode().equals(ErrorCodes.RESULT_NOT_STORED)) && !codec.equals(Codec.EMPTY);
     boolean saved = status == WriteResult.Status.SAVED || status == WriteResult.Status.DUPLICATE;
     return decodeResult(
         response,
         status,
-        saved && !isErased ? codec::decode : null,
+        saved && !hasNoValue ? codec::decode : null,
         (sameStatus, round, version, value, code, message) ->
             new WriteResult<R>(sameStatus, round, version, value, code, message, replayed));
   }

@@ -64,6 +64,11 @@ final class RequestRunner {
       Response.Builder response =
           Outcomes.newResponse(Status.STATUS_DUPLICATE, round, version)
               .setSameSubmission(submissions.contains(request.getSubmissionId(), round, version));
+      if (request.getDiscardsResult() && !duplicate.rejected()) {
+        response
+            .setErrorCode(ErrorCodes.RESULT_NOT_STORED)
+            .setErrorMessage("the write of version " + version + " did not store its result");
+      }
       return version < state.getErasure().getVersion()
           ? Outcomes.createErasedAnswer(response, duplicate, state.getErasure().getVersion())
           : Outcomes.createWriteAnswer(response, duplicate.result(), duplicate.rejected());

@@ -1,5 +1,6 @@
 package io.orgledger.server.endpoint;
 
+import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.json.InvoiceJson;
 import io.orgledger.json.JsonFields;
 import io.orgledger.ledger.invoice.Invoices;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
 record InvoiceEndpoints(OwnerCalls owner) {
   private static final String INVOICES = "/v1/orgs/{org}/invoices";
   private static final String INVOICE = INVOICES + "/{id}";
+  private static final OwnerCalls.Resource<Invoice> RESOURCE = new OwnerCalls.Resource<>(Invoices.GET, InvoiceJson::putInvoice);
 
   void addRoutes(HttpRouter router) {
     router.addRoute("POST", INVOICES, this::createInvoice).allowBody();
@@ -26,7 +28,7 @@ record InvoiceEndpoints(OwnerCalls owner) {
     router.addRoute(
         "POST",
         INVOICE + "/pay",
-        exchange -> owner.writeById(exchange, Invoices.PAY, InvoiceJson::putInvoice));
+        exchange -> owner.changeById(exchange, Invoices.PAY, RESOURCE));
     router.addRoute("POST", INVOICE + "/void", this::voidInvoice).allowBody();
     router.addRoute("POST", INVOICE + "/collect", this::collectInvoice);
     router.addRoute("POST", INVOICE + "/settle", this::settleInvoice).allowBody();
@@ -42,7 +44,7 @@ record InvoiceEndpoints(OwnerCalls owner) {
             Invoices.GET,
             Stream.of(request.getId()),
             () ->
-                owner.runCommand(exchange, Invoices.CREATE, request, 201, InvoiceJson::putInvoice));
+                owner.changeResource(exchange, Invoices.CREATE, request, 201, RESOURCE, request.getId()));
   }
 
   private void listInvoices(Exchange exchange) {
@@ -56,8 +58,8 @@ record InvoiceEndpoints(OwnerCalls owner) {
       JsonFields body = JsonFields.parseObject(exchange.takeBody()).allowOnly("write_off");
       writesOff = body.has("write_off") && body.getBoolean("write_off");
     }
-    owner.writeById(
-        exchange, writesOff ? Invoices.WRITE_OFF : Invoices.VOID, InvoiceJson::putInvoice);
+    owner.changeById(
+        exchange, writesOff ? Invoices.WRITE_OFF : Invoices.VOID, RESOURCE);
   }
 
   private void collectInvoice(Exchange exchange) {

@@ -1,5 +1,6 @@
 package io.orgledger.server.endpoint;
 
+import io.orgledger.api.WriteResult;
 import io.orgledger.api.Command;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Query;
@@ -25,6 +26,9 @@ final class OwnerCalls {
   private static final String KEY_NAMESPACE = "k".repeat(Identifiers.MAX_BYTES);
 
   private final Replica replica;
+
+  /** A kind of item that {@code query} reads by its id. */
+  record Resource<R>(Query<String, R> query, BiConsumer<JsonWriter, R> putMembers) {}
 
   OwnerCalls(Replica replica) {
     this.replica = replica;
@@ -86,13 +90,35 @@ final class OwnerCalls {
     Write<R> write =
         Write.of(exchange.getPathParameter("org"), getRequestId(exchange), command, input);
     getDotSegments()
-        .checkOrg(exchange, () -> submitWrite(exchange, write, successStatus, putMembers));
+        .checkOrg(exchange, () -> sendWriteResult(exchange, replica.submit(write, exchange.getTimeout()), successStatus, putMembers));
   }
 
-  private <R> void submitWrite(
-      Exchange exchange, Write<R> write, int successStatus, BiConsumer<JsonWriter, R> putMembers) {
+  /** Like {@link #changeResource}, for a command whose input is the {@code id} in the path. */
+  <R> void changeById(Exchange exchange, Command<String, R> command, Resource<R> resource) {
+    String id = exchange.getPathParameter("id");
+    changeResource(exchange, command, id, 200, resource, id);
+  }
+
+  /**
+   * Runs a command that returns the resource {@code id}. Without an idempotency key no client can
+   * ask for that result again, so it is not stored.
+   */
+  <I, R> void changeResource(
+      Exchange exchange, Command<I, R> command, I input, int successStatus, Resource<R> resource, String id) {
+    if (exchange.getHeader(KEY_HEADER) != null) {
+      runCommand(exchange, command, input, successStatus, resource.putMembers);
+      return;
+    }
+    Write<R> write = Write.of(exchange.getPathParameter("org"), RequestId.random(), command, input);
+    var unstored = new UnstoredWrite<>(replica, write, resource.query, id, exchange.getTimeout());
+    getDotSegments()
+        .checkOrg(exchange, () -> sendWriteResult(exchange, unstored.submit(), successStatus, resource.putMembers));
+  }
+
+  private static <R> void sendWriteResult(
+      Exchange exchange, CompletionStage<WriteResult<R>> pendingResult, int successStatus, BiConsumer<JsonWriter, R> putMembers) {
     exchange.awaitResult(
-        replica.submit(write, exchange.getTimeout()),
+        pendingResult,
         result -> {
           Outcome outcome = new Outcome(exchange, result.round(), result.version());
           if (result.replayed()) {
