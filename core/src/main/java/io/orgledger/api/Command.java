@@ -89,6 +89,7 @@ public final class Command<I, R> extends Operation<I, R> {
   /**
    * Returns a copy whose timers each fire at most ten times a second, while the key's later timers
    * wait. Use it for a recurring timer, so that a clock that is briefly ahead fires few runs early.
+   * A timer that is due by the store's clock too is not limited.
    */
   public Command<I, R> withCatchUpLimit() {
     return copyWith(requestHasher, adminOnly, aliases, true);

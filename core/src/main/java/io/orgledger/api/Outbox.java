@@ -95,10 +95,10 @@ public record Outbox<M, A>(
   @FunctionalInterface
   public interface Handler<M, A> {
     /**
-     * Starts one attempt, on the callback executor, and should return without blocking. Throwing,
-     * completing exceptionally or exceeding the attempt timeout leads to another attempt. Attempts
-     * can overlap, so the receiver must deduplicate by key and id, and also by outbox if it serves
-     * several.
+     * Starts one attempt, on this outbox's threads or a given callback executor, and should return
+     * without blocking. Throwing, completing exceptionally or exceeding the attempt timeout leads
+     * to another attempt. Attempts can overlap, so the receiver must deduplicate by key and id, and
+     * also by outbox if it serves several.
      */
     CompletionStage<A> deliver(Delivery<M> delivery);
   }

@@ -146,7 +146,7 @@ public final class ReplicaBuilder {
   /**
    * Sets the executor that completes futures and calls listeners and outbox handlers. Its {@code
    * execute} must not block. The caller shuts it down. Default: a pool of daemon threads, one for
-   * each processor and at least 4.
+   * each processor and at least 4, and another such pool for the handler of each outbox.
    */
   public ReplicaBuilder setCallbackExecutor(Executor callbackExecutor) {
     this.callbackExecutor = callbackExecutor;
@@ -198,7 +198,7 @@ public final class ReplicaBuilder {
     return this;
   }
 
-  /** Sets how many outbox attempts this replica has in flight at most. Default: 256. */
+  /** Sets how many attempts of each outbox this replica has in flight at most. Default: 256. */
   public ReplicaBuilder setMaxConcurrentDeliveries(int maxConcurrentDeliveries) {
     Arguments.checkPositive("maxConcurrentDeliveries", maxConcurrentDeliveries);
     this.maxConcurrentDeliveries = maxConcurrentDeliveries;

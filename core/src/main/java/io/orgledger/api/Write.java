@@ -14,21 +14,27 @@ import io.orgledger.internal.base.Text;
  * @param <R> the result type
  */
 public record Write<R>(
-    String key, RequestId requestId, Command<?, R> command, byte[] input, long requestHash, boolean storesResult) {
+    String key,
+    RequestId requestId,
+    Command<?, R> command,
+    byte[] input,
+    long requestHash,
+    boolean storesResult) {
   /** Validates {@code key}. */
   public Write {
     Text.checkIdentifier("key", key, Limits.MAX_KEY_BYTES);
   }
 
   /** Creates a write whose result is stored. */
-  public Write(String key, RequestId requestId, Command<?, R> command, byte[] input, long requestHash) {
+  public Write(
+      String key, RequestId requestId, Command<?, R> command, byte[] input, long requestHash) {
     this(key, requestId, command, input, requestHash, /* storesResult= */ true);
   }
 
   /**
-   * Returns a copy whose result is not stored with its id. It is still applied once, but a duplicate
-   * has {@link ErrorCodes#RESULT_NOT_STORED} in place of a value. So can a {@code SAVED} result, if
-   * the library had to resend the write. A retry must be such a copy too.
+   * Returns a copy whose result is not stored with its id. It is still applied once, but a
+   * duplicate has {@link ErrorCodes#RESULT_NOT_STORED} in place of a value. So can a {@code SAVED}
+   * result, if the library had to resend the write. A retry must be such a copy too.
    */
   public Write<R> withoutStoredResult() {
     return new Write<>(key, requestId, command, input, requestHash, /* storesResult= */ false);

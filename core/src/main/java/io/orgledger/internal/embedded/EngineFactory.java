@@ -16,6 +16,7 @@ import io.orgledger.internal.network.Network;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.StoreMonitor;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /** Assembles a replica's protocol on its adapters, in production and in simulations alike. */
 public final class EngineFactory {
@@ -43,18 +44,26 @@ public final class EngineFactory {
   }
 
   /**
-   * Returns an engine that runs {@code application}, whose handlers use {@code callbackExecutor}.
+   * Returns an engine that runs {@code application}. Each outbox gets one of {@code
+   * handlerExecutors}.
    */
   public LogEngine createEngine(
       Membership membership,
       Application application,
-      Executor callbackExecutor,
+      Supplier<Executor> handlerExecutors,
       ExecutionSettings execution,
       EngineSettings settings,
       MemoryBudget memory) {
     var runner =
         new ApplicationRunner(
-            application, scheduler, containment, metrics, callbackExecutor, execution);
+            application,
+            scheduler,
+            containment,
+            metrics,
+            handlerExecutors,
+            store::getClockMillis,
+            memory,
+            execution);
     var engine = new LogEngine(scheduler, store, membership, runner, metrics, settings, memory);
     runner.setSubmitter(engine::submit);
     return engine;

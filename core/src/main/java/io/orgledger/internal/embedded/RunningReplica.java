@@ -102,7 +102,7 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
           factory.createEngine(
               factory.createMembership(membership),
               settings.application(),
-              callbackExecutor,
+              () -> settings.callbackExecutor() == null ? Callbacks.createPool() : callbackExecutor,
               settings.execution().withRestored(() -> firstRound.getAsLong() != 0),
               settings.engine(),
               memory);

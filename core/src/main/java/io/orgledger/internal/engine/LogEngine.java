@@ -137,6 +137,7 @@ public final class LogEngine implements Engine {
             history,
             settings.ownership(),
             () -> memoryScale,
+            memory,
             metrics);
     movers =
         new KeyMover.Factory(

@@ -5,6 +5,7 @@ import io.orgledger.api.Command;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Query;
 import io.orgledger.api.RejectedException;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.proto.Request;
@@ -13,7 +14,11 @@ import io.orgledger.internal.quarantine.QuarantineTable;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.PageMissException;
 import io.orgledger.internal.state.PagePins;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** Assembles the runners of an {@link Application}, and turns what they throw into outcomes. */
 public final class ApplicationRunner implements OperationRunner {
@@ -27,14 +32,17 @@ public final class ApplicationRunner implements OperationRunner {
    * Creates a runner. {@link Scheduler#execute} must be callable from the threads on which outbox
    * handlers complete.
    *
-   * @param handlerExecutor calls the outbox handlers
+   * @param handlerExecutors returns the executor for the handlers of one outbox
+   * @param storeClock returns the store's time in epoch milliseconds, or 0 if it is unknown
    */
   public ApplicationRunner(
       Application application,
       Scheduler scheduler,
       Containment containment,
       Metrics metrics,
-      Executor handlerExecutor,
+      Supplier<Executor> handlerExecutors,
+      LongSupplier storeClock,
+      MemoryBudget memory,
       ExecutionSettings settings) {
     this.containment = containment;
     var commands =
@@ -45,15 +53,22 @@ public final class ApplicationRunner implements OperationRunner {
             scheduler, containment, metrics, settings.slowCommandNanos());
     var timers =
         new TimerRunner(
-            commands, new CatchUpLimiter(scheduler, application.getCommands()), metrics);
+            commands,
+            new CatchUpLimiter(scheduler, storeClock, application.getCommands()),
+            metrics);
     var outboxes = new OutboxTransitions(application.getOutboxes(), containment, metrics);
-    dispatcher =
-        new OutboxDispatcher(
-            outboxes.reportCommand,
-            scheduler,
-            metrics,
-            handlerExecutor,
-            settings.maxConcurrentDeliveries());
+    Map<String, OutboxDispatcher.Lane> lanes = new LinkedHashMap<>();
+    for (var binding : application.getOutboxes()) {
+      lanes.computeIfAbsent(
+          binding.outbox().name(),
+          name -> {
+            var account = memory.getAccount("outbox_" + name, MemoryBudget.Priority.BACKGROUND);
+            return new OutboxDispatcher.Lane(
+                new DeliverySlots(scheduler, account, settings.maxConcurrentDeliveries()),
+                handlerExecutors.get());
+          });
+    }
+    dispatcher = new OutboxDispatcher(outboxes.reportCommand, scheduler, metrics, lanes);
     application.getCommands().forEach(command -> addCommand(commands, command));
     application.getCommands().forEach(commands::addAliases);
     application.getQueries().forEach(query -> addQuery(queries, query));

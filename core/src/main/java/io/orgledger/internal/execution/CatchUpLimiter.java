@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /**
  * Implements {@link Command#withCatchUpLimit}. It uses monotonic time and stores nothing, so it
@@ -19,6 +20,7 @@ final class CatchUpLimiter {
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
   private final Scheduler scheduler;
+  private final LongSupplier storeClock;
   private final Set<String> commandNames = new HashSet<>();
 
   /** The times of the firings of the last interval, oldest first. */
@@ -26,8 +28,9 @@ final class CatchUpLimiter {
 
   private record TimerId(String key, String id) {}
 
-  CatchUpLimiter(Scheduler scheduler, List<Command<?, ?>> commands) {
+  CatchUpLimiter(Scheduler scheduler, LongSupplier storeClock, List<Command<?, ?>> commands) {
     this.scheduler = scheduler;
+    this.storeClock = storeClock;
     for (Command<?, ?> command : commands) {
       if (command.hasCatchUpLimit()) {
         commandNames.add(command.getName());
@@ -36,13 +39,14 @@ final class CatchUpLimiter {
     }
   }
 
-  boolean allowsFiring(String key, String id) {
+  /** A timer that is due by the store's clock too is not early, and needs no limit. */
+  boolean allowsFiring(String key, String id, long dueMillis) {
     long nowNanos = scheduler.getNanos();
     Iterator<Long> times = firingNanos.values().iterator();
     while (times.hasNext() && nowNanos - times.next() >= INTERVAL_NANOS) {
       times.remove();
     }
-    return !firingNanos.containsKey(new TimerId(key, id));
+    return dueMillis <= storeClock.getAsLong() || !firingNanos.containsKey(new TimerId(key, id));
   }
 
   void recordFiring(String key, String id, String commandName) {

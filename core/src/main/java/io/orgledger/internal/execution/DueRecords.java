@@ -1,5 +1,6 @@
 package io.orgledger.internal.execution;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.api.OutboxEntry;
 import io.orgledger.api.Timer;
 import io.orgledger.internal.base.Backoff;
@@ -22,13 +23,13 @@ final class DueRecords {
     return new Backoff(initialMillis, maxMillis).getDelay(failureCount - 1);
   }
 
-  static Timer decodeTimer(String id, StoredTimer timer) {
+  static Timer decodeTimer(String id, StoredTimer timer, ByteString input) {
     return new Timer(
         id,
         Instant.ofEpochMilli(timer.getDueMillis()),
         timer.getCommand(),
         timer.getCommandVersion(),
-        timer.getInput().toByteArray(),
+        input.toByteArray(),
         timer.getFailureCount(),
         timer.getLastError(),
         Instant.ofEpochMilli(timer.getNextAttemptMillis()));
@@ -46,12 +47,12 @@ final class DueRecords {
         .build();
   }
 
-  static OutboxEntry decodeOutboxEntry(String id, StoredOutboxEntry entry) {
+  static OutboxEntry decodeOutboxEntry(String id, StoredOutboxEntry entry, ByteString message) {
     return new OutboxEntry(
         id,
         entry.getOutbox(),
         getMessageVersion(entry),
-        entry.getMessage().toByteArray(),
+        message.toByteArray(),
         Instant.ofEpochMilli(entry.getEnqueueMillis()),
         entry.getAttemptCount(),
         decodeOptionalTime(entry.getFirstAttemptMillis()),

@@ -13,21 +13,27 @@ import io.orgledger.internal.proto.StoredTimer;
 import io.orgledger.internal.state.Direction;
 import io.orgledger.internal.state.StateEntry;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Timers or outbox entries in a key's state: one entry for each id, and two indexes. The due queue
- * has those that are not parked, and the other index has those that wait for a delay to end.
+ * Timers or outbox entries in a key's state: one entry for each id, and their indexes. The due
+ * queues have those that are not parked, and the other index has those that wait for a delay to
+ * end.
  */
 final class DueTable<T extends MessageLite> {
+  static final TimeIndex<StoredTimer> TIMER_QUEUE =
+      new TimeIndex<>(StoredNames.TIMER_QUEUE_PREFIX, StoredTimer::getNextAttemptMillis);
+
   static final DueTable<StoredTimer> TIMERS =
       new DueTable<>(
           "timer id",
           StoredNames.TIMER_PREFIX,
           StoredTimer.parser(),
-          new TimeIndex<>(StoredNames.TIMER_QUEUE_PREFIX, StoredTimer::getNextAttemptMillis),
+          timer -> List.of(TIMER_QUEUE),
           new TimeIndex<>(StoredNames.TIMER_DELAY_PREFIX, StoredTimer::getDelayStartMillis));
 
   static final DueTable<StoredOutboxEntry> OUTBOX =
@@ -35,25 +41,25 @@ final class DueTable<T extends MessageLite> {
           "outbox entry id",
           StoredNames.OUTBOX_PREFIX,
           StoredOutboxEntry.parser(),
-          new TimeIndex<>(StoredNames.OUTBOX_QUEUE_PREFIX, OutboxRecords::getNextAttemptMillis),
+          OutboxQueues::listQueues,
           new TimeIndex<>(StoredNames.OUTBOX_DELAY_PREFIX, OutboxRecords::getDelayStartMillis));
 
   private final String idDescription;
   private final String recordPrefix;
   private final Parser<T> parser;
-  private final TimeIndex<T> dueQueue;
+  private final Function<T, List<TimeIndex<T>>> queueLister;
   private final TimeIndex<T> delayIndex;
 
   private DueTable(
       String idDescription,
       String recordPrefix,
       Parser<T> parser,
-      TimeIndex<T> dueQueue,
+      Function<T, List<TimeIndex<T>>> queueLister,
       TimeIndex<T> delayIndex) {
     this.idDescription = idDescription;
     this.recordPrefix = recordPrefix;
     this.parser = parser;
-    this.dueQueue = dueQueue;
+    this.queueLister = queueLister;
     this.delayIndex = delayIndex;
   }
 
@@ -65,7 +71,11 @@ final class DueTable<T extends MessageLite> {
   /** Replaces the record {@code id}, or removes it if {@code record} is null. */
   void set(EntryOverlay overlay, String id, @Nullable T record) {
     T previous = find(overlay, id);
-    dueQueue.update(overlay, id, previous, record);
+    for (T version : Arrays.asList(previous, record)) {
+      if (version != null) {
+        queueLister.apply(version).forEach(queue -> queue.update(overlay, id, previous, record));
+      }
+    }
     delayIndex.update(overlay, id, previous, record);
     overlay.set(recordPrefix + id, record == null ? null : record.toByteString());
   }
@@ -85,17 +95,8 @@ final class DueTable<T extends MessageLite> {
     return values;
   }
 
-  @Nullable Position findEarliest(EntryOverlay overlay) {
-    return dueQueue.findFirst(overlay, Direction.ASCENDING);
-  }
-
   @Nullable Position findLatestDelayStart(EntryOverlay overlay) {
     return delayIndex.findFirst(overlay, Direction.DESCENDING);
-  }
-
-  /** Returns the record at a result of {@link #findEarliest}. */
-  T getQueued(EntryOverlay overlay, Position position) {
-    return getIndexed(overlay, dueQueue, position);
   }
 
   /** Returns the record at a result of {@link #findLatestDelayStart}. */
@@ -103,7 +104,8 @@ final class DueTable<T extends MessageLite> {
     return getIndexed(overlay, delayIndex, position);
   }
 
-  private T getIndexed(EntryOverlay overlay, TimeIndex<T> index, Position position) {
+  /** Returns the record at {@code position} of {@code index}. */
+  T getIndexed(EntryOverlay overlay, TimeIndex<T> index, Position position) {
     T record = find(overlay, position.id());
     if (record == null || index.getMillis(record) != position.millis()) {
       throw createCorruption("is indexed at " + position.millis() + " ms, but has no such record");

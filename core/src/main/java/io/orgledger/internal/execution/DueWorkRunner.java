@@ -4,11 +4,15 @@ import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.execution.OperationRunner.Completed;
 import io.orgledger.internal.execution.OperationRunner.Outcome;
+import io.orgledger.internal.execution.OutboxQueues.Front;
 import io.orgledger.internal.execution.TimeIndex.Position;
 import io.orgledger.internal.proto.Response.Status;
+import io.orgledger.internal.proto.StoredOutboxEntry;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.PagePins;
+import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Selects what a key's due time stands for: a timer, an outbox attempt, or a delay to restart. */
 final class DueWorkRunner {
@@ -36,26 +40,55 @@ final class DueWorkRunner {
     var transaction = new StateTransaction(key, state, pins, nowMillis, isRestored);
 
     boolean paused = transaction.isPaused();
-    Position timer = paused ? null : DueTable.TIMERS.findEarliest(transaction.overlay);
-    // Timers have their own queue, so that they fire while deliveries wait for capacity.
-    Position entry =
-        paused || !dispatcher.hasCapacity()
-            ? null
-            : DueTable.OUTBOX.findEarliest(transaction.overlay);
-    Runnable afterSave = null;
-    if (entry != null
-        && entry.millis() <= nowMillis
-        && (timer == null || entry.millis() < timer.millis())) {
-      OutboxTransitions.Attempt attempt = outboxes.startAttempt(transaction, entry, round);
-      afterSave = attempt == null ? null : dispatcher.reserve(attempt);
-    } else if (timer != null && timers.canFire(transaction, timer)) {
-      if (!timers.fire(transaction, timer, pins)) {
-        return Outcomes.PAGE_MISS;
+    EntryOverlay overlay = transaction.overlay;
+    Position timer = paused ? null : transaction.findEarliestTimer();
+    long otherDueMillis = timer == null ? Long.MAX_VALUE : timer.millis();
+    boolean awaitsSlot = false;
+    for (Front front : paused ? List.<Front>of() : OutboxQueues.listFronts(overlay)) {
+      Position due = front.position();
+      if (due.millis() > nowMillis || due.millis() >= otherDueMillis) {
+        otherDueMillis = Math.min(otherDueMillis, due.millis());
+        break;
       }
-    } else if (!restartLatestDelay(transaction, state)) {
-      return Outcomes.createError(
-          Status.STATUS_UNAVAILABLE, round, state, ErrorCodes.UNAVAILABLE, "no timer can fire now");
+      StoredOutboxEntry entry =
+          front.selectEntry(DueTable.OUTBOX.getIndexed(overlay, front.getQueue(), due));
+      if (dispatcher.requestGrant(key, entry)) {
+        Runnable afterSave = startAttempt(transaction, due.id(), entry, round);
+        return createSavedOutcome(round, state, afterSave);
+      }
+      awaitsSlot = true;
     }
+    if (timer != null && timers.canFire(transaction, timer)) {
+      return timers.fire(transaction, timer, pins)
+          ? createSavedOutcome(round, state, null)
+          : Outcomes.PAGE_MISS;
+    }
+    if (restartLatestDelay(transaction, state)) {
+      return createSavedOutcome(round, state, null);
+    }
+    return awaitsSlot && otherDueMillis > nowMillis
+        ? new OperationRunner.AwaitsSlot(otherDueMillis == Long.MAX_VALUE ? 0 : otherDueMillis)
+        : Outcomes.createError(
+            Status.STATUS_UNAVAILABLE,
+            round,
+            state,
+            ErrorCodes.UNAVAILABLE,
+            "no timer can fire now");
+  }
+
+  /** Returns the action that calls the handler, or null if the write starts no attempt. */
+  private @Nullable Runnable startAttempt(
+      StateTransaction transaction, String id, StoredOutboxEntry entry, long round) {
+    OutboxTransitions.Attempt attempt = outboxes.startAttempt(transaction, id, entry, round);
+    if (attempt == null) {
+      dispatcher.cancelGrant(transaction.getKey(), entry);
+      return null;
+    }
+    return dispatcher.reserve(attempt);
+  }
+
+  private static Completed createSavedOutcome(
+      long round, KeyState state, @Nullable Runnable afterSave) {
     return new Completed(
         Outcomes.newResponse(Status.STATUS_SAVED, round, state.getVersion()).build(), afterSave);
   }

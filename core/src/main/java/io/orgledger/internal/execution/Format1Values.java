@@ -4,12 +4,12 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnknownFieldSet;
-import io.orgledger.internal.proto.StoredOutboxEntry;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /**
@@ -65,11 +65,11 @@ final class Format1Values {
   }
 
   /** Returns whether {@code entry}, whose id is not qualified, is a collection or a job's. */
-  static boolean isWebhook(String id, StoredOutboxEntry entry) {
-    if (!WEBHOOK_OUTBOXES.contains(entry.getOutbox()) || !WEBHOOK_ID.matcher(id).matches()) {
+  static boolean isWebhook(String id, String outbox, Supplier<ByteString> message) {
+    if (!WEBHOOK_OUTBOXES.contains(outbox) || !WEBHOOK_ID.matcher(id).matches()) {
       return false;
     }
-    UnknownFieldSet fields = parseFields(entry.getMessage());
+    UnknownFieldSet fields = parseFields(message.get());
     return getBytes(fields, WEBHOOK_INVOICE_FIELD).isEmpty()
         != getBytes(fields, WEBHOOK_JOB_ID_FIELD).isEmpty();
   }

@@ -41,7 +41,7 @@ public final class Messages {
             .setIdLow(requestId.fingerprintLow())
             // Otherwise a retry that expects a stored result would decode an empty one.
             .setRequestHash(write.storesResult() ? write.requestHash() : ~write.requestHash())
-.setDiscardsResult(!write.storesResult())
+            .setDiscardsResult(!write.storesResult())
             .setSubmissionId(submissionId);
     if (requestId.timestampMillis() != null) {
       request.setIdTimestampMillis(requestId.timestampMillis());
@@ -103,7 +103,9 @@ public final class Messages {
         };
     // An empty result has nothing to lose.
     boolean hasNoValue =
-        (response.getErrorCode().equals(ErrorCodes.ERASED) || response.getErrorCode().equals(ErrorCodes.RESULT_NOT_STORED)) && !codec.equals(Codec.EMPTY);
+        (response.getErrorCode().equals(ErrorCodes.ERASED)
+                || response.getErrorCode().equals(ErrorCodes.RESULT_NOT_STORED))
+            && !codec.equals(Codec.EMPTY);
     boolean saved = status == WriteResult.Status.SAVED || status == WriteResult.Status.DUPLICATE;
     return decodeResult(
         response,

@@ -5,6 +5,7 @@ import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.quarantine.QuarantineTable;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.PagePins;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Runs application code synchronously on the protocol thread. It knows nothing of saving. */
@@ -27,6 +28,12 @@ public interface OperationRunner {
 
   /** The outbox attempts of this replica, which outlast the handoff of their keys. */
   interface Deliveries {
+    /**
+     * Grants a free slot to the key that has had {@link AwaitsSlot} for longest, and returns that
+     * key, which should fire now. Forgets the keys that {@code isWaiting} rejects.
+     */
+    @Nullable String grantSlot(Predicate<String> isWaiting);
+
     /** Starts no further attempt. */
     void stopAttempts();
 
@@ -42,6 +49,13 @@ public interface OperationRunner {
 
   /** Nothing has changed; run again after {@link KeyState#loadPages}. */
   record PageMiss() implements Outcome {}
+
+  /**
+   * Nothing has changed, and all due work waits for {@link Deliveries#grantSlot}.
+   *
+   * @param otherDueMillis when the key's other work is due, or 0 if it has none
+   */
+  record AwaitsSlot(long otherDueMillis) implements Outcome {}
 
   /**
    * A response, with round and version set, that must not leave the replica before the writes it

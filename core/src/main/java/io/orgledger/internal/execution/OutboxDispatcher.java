@@ -17,19 +17,25 @@ import io.orgledger.internal.execution.OutboxTransitions.Attempt;
 import io.orgledger.internal.proto.AttemptReport;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.proto.StoredOutboxEntry;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Calls outbox handlers, a bounded number at a time, and submits their outcomes as writes. Nothing
- * here needs to survive: an entry whose report is lost becomes due again.
+ * Calls outbox handlers, each outbox within its own {@link DeliverySlots} and on its own executor,
+ * and submits their outcomes as writes. Nothing here needs to survive: an entry whose report is
+ * lost becomes due again.
  */
 final class OutboxDispatcher implements OperationRunner.Deliveries {
   private static final long REPORT_TIMEOUT_NANOS = SECONDS.toNanos(30);
@@ -38,8 +44,8 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
 
   private final Command<AttemptReport, Empty> reportCommand;
   private final Scheduler scheduler;
-  private final Executor handlerExecutor;
-  private final int maxInFlightCount;
+  private final Map<String, Lane> lanesByOutbox;
+  private final Queue<Lane> laneRotation;
   private final Metrics.Counter attemptCount;
   private final Metrics.Counter failureCount;
   private final Metrics.Counter completionCount;
@@ -48,16 +54,18 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
   private int pendingReportCount;
   private boolean stopped;
 
+  /** What the attempts of one outbox share. */
+  record Lane(DeliverySlots slots, Executor executor) {}
+
   OutboxDispatcher(
       Command<AttemptReport, Empty> reportCommand,
       Scheduler scheduler,
       Metrics metrics,
-      Executor handlerExecutor,
-      int maxInFlightCount) {
+      Map<String, Lane> lanesByOutbox) {
     this.reportCommand = reportCommand;
     this.scheduler = scheduler;
-    this.handlerExecutor = handlerExecutor;
-    this.maxInFlightCount = maxInFlightCount;
+    this.lanesByOutbox = lanesByOutbox;
+    laneRotation = new ArrayDeque<>(lanesByOutbox.values());
     attemptCount = metrics.getCounter("outbox_attempts_total");
     failureCount = metrics.getCounter("outbox_failures_total");
     completionCount = metrics.getCounter("outbox_completions_total");
@@ -68,8 +76,32 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
     this.submitter = submitter;
   }
 
-  boolean hasCapacity() {
-    return !stopped && attempts.size() < maxInFlightCount;
+  /**
+   * Returns whether {@code key} may advance {@code entry} now, and must then call {@link #reserve}
+   * or {@link #cancelGrant}. An outbox that is not registered needs no slot.
+   */
+  boolean requestGrant(String key, StoredOutboxEntry entry) {
+    Lane lane = lanesByOutbox.get(entry.getOutbox());
+    return !stopped
+        && (lane == null || lane.slots.requestGrant(key, Payloads.getMessageBytes(entry)));
+  }
+
+  void cancelGrant(String key, StoredOutboxEntry entry) {
+    Lane lane = lanesByOutbox.get(entry.getOutbox());
+    if (lane != null) {
+      lane.slots.cancelGrant(key);
+    }
+  }
+
+  @Override
+  public @Nullable String grantSlot(Predicate<String> isWaiting) {
+    String key = null;
+    for (int count = 0; key == null && count < laneRotation.size(); count++) {
+      Lane lane = laneRotation.remove();
+      laneRotation.add(lane);
+      key = lane.slots.grantNext(isWaiting);
+    }
+    return key;
   }
 
   @Override
@@ -88,17 +120,21 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
   }
 
   /**
-   * Takes one unit of capacity, and returns the action that starts {@code attempt}. The timeout
-   * runs from now, so the capacity returns even if the write is never saved.
+   * Uses the key's grant, and returns the action that starts {@code attempt}. The timeout runs from
+   * now, so the slot is freed even if the write is never saved.
    */
   Runnable reserve(Attempt attempt) {
-    var inFlight = new AttemptInFlight(attempt);
+    var inFlight =
+        new AttemptInFlight(
+            attempt, requireNonNull(lanesByOutbox.get(attempt.entry().getOutbox())));
     attempts.add(inFlight);
     return inFlight::start;
   }
 
   private final class AttemptInFlight {
     private final Attempt attempt;
+    private final Executor handlerExecutor;
+    private final Runnable slotRelease;
     private final Duration timeout;
     private final Scheduler.Cancellable timeoutTimer;
     private boolean started;
@@ -107,8 +143,10 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
     /** Volatile, so that a handler task that waited past the timeout is skipped. */
     private volatile boolean released;
 
-    AttemptInFlight(Attempt attempt) {
+    AttemptInFlight(Attempt attempt, Lane lane) {
       this.attempt = attempt;
+      handlerExecutor = lane.executor;
+      slotRelease = lane.slots.takeSlot(attempt.key());
       timeout = attempt.binding().outbox().retryPolicy().attemptTimeout();
       timeoutTimer = scheduler.schedule(timeout.toNanos(), this::expire);
     }
@@ -147,8 +185,7 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
     }
 
     private <M, A> CompletionStage<ByteString> deliver(OutboxBinding<M, A> binding) {
-      M message =
-          binding.outbox().messageCodec().decode(attempt.entry().getMessage().toByteArray());
+      M message = binding.outbox().messageCodec().decode(attempt.message().toByteArray());
       var delivery =
           new Delivery<>(
               attempt.key(),
@@ -170,7 +207,7 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
         AttemptReport.Builder report = newReport().setAnswer(answer);
         Outbox<?, ?> outbox = attempt.binding().outbox();
         if (outbox.lateCompletion() != null) {
-          report.setMessage(attempt.entry().getMessage()).setMessageVersion(outbox.version());
+          report.setMessage(attempt.message()).setMessageVersion(outbox.version());
         }
         submitReport(report.build());
       } else if (!expired) {
@@ -183,6 +220,7 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
       if (!released) {
         released = true;
         attempts.remove(this);
+        slotRelease.run();
         timeoutTimer.cancel();
       }
     }

@@ -46,7 +46,10 @@ final class OutboxRecords {
     }
     return entries.isEmpty()
         ? null
-        : entries.get(0).toBuilder().addAllSiblings(entries.subList(1, entries.size())).build();
+        : entries.get(0).toBuilder()
+            .addAllSiblings(entries.subList(1, entries.size()))
+            .setInOutboxQueues(true)
+            .build();
   }
 
   /** Returns the entry that is attempted first, or a parked one if all are parked. */

@@ -56,7 +56,12 @@ final class OutboxTransitions {
 
   /** A delivery that may start once the write that counted it is saved. */
   record Attempt(
-      OutboxBinding<?, ?> binding, String key, long round, String id, StoredOutboxEntry entry) {}
+      OutboxBinding<?, ?> binding,
+      String key,
+      long round,
+      String id,
+      StoredOutboxEntry entry,
+      ByteString message) {}
 
   private record OutboxVersion(String name, int version) {
     OutboxVersion(StoredOutboxEntry entry) {
@@ -88,12 +93,10 @@ final class OutboxTransitions {
     return adjusted.build();
   }
 
-  /** Applies one write for the entry {@code due}. Returns null if that starts no attempt. */
-  @Nullable Attempt startAttempt(StateTransaction transaction, TimeIndex.Position due, long round) {
-    String id = due.id();
+  /** Applies one write for the due entry {@code stored}. Returns null if that starts no attempt. */
+  @Nullable Attempt startAttempt(
+      StateTransaction transaction, String id, StoredOutboxEntry stored, long round) {
     long nowMillis = transaction.nowMillis;
-    StoredOutboxEntry stored =
-        OutboxRecords.getEarliestEntry(DueTable.OUTBOX.getQueued(transaction.overlay, due));
     StoredOutboxEntry.Builder entry = Delays.adjustToClock(stored, nowMillis);
     OutboxBinding<?, ?> binding = bindings.get(new OutboxVersion(stored));
     // An attempt whose completion cannot run would only repeat the external effect.
@@ -116,7 +119,7 @@ final class OutboxTransitions {
     } else if (Delays.getAgeMillis(entry, nowMillis) >= maxAgeMillis) {
       // If only lateness makes the entry too old, the clock may be ahead, and its return unparks
       // the entry. One that is parked on schedule must stay so, even if a clock falls behind.
-      boolean reversible = Delays.getAgeMillis(entry, due.millis()) < maxAgeMillis;
+      boolean reversible = Delays.getAgeMillis(entry, stored.getNextAttemptMillis()) < maxAgeMillis;
       entry.clearNextAttemptMillis().setDelayStartMillis(reversible ? nowMillis : 0);
       applyEntry(transaction, id, entry);
       parkedCount.increment();
@@ -127,8 +130,9 @@ final class OutboxTransitions {
         .setEarlierDeadlineMillis(entry.getAttemptDeadlineMillis())
         .setAttemptDeadlineMillis(nowMillis + policy.attemptTimeout().toMillis());
     queueAfterBackoff(entry, policy, nowMillis, policy.attemptTimeout().toMillis());
+    ByteString message = Payloads.readMessage(transaction.overlay, id, stored);
     applyEntry(transaction, id, entry);
-    return new Attempt(binding, transaction.getKey(), round, id, entry.build());
+    return new Attempt(binding, transaction.getKey(), round, id, entry.build(), message);
   }
 
   private Empty applyReport(Transaction publicTransaction, AttemptReport report) {
@@ -169,8 +173,9 @@ final class OutboxTransitions {
       }
       transaction.putStoredOutboxEntry(report.getId(), failed.build());
     } else {
+      ByteString message = Payloads.readMessage(transaction.overlay, report.getId(), entry);
       transaction.removeStoredOutboxEntry(entry.getOutbox(), report.getId());
-      runCompletion(binding.outbox(), /* isLate= */ false, transaction, entry.getMessage(), report);
+      runCompletion(binding.outbox(), /* isLate= */ false, transaction, message, report);
     }
     return Empty.INSTANCE;
   }

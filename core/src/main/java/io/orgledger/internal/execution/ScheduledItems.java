@@ -32,7 +32,11 @@ final class ScheduledItems<T extends MessageLite> {
           DueTable.OUTBOX,
           "outbox entry id",
           OutboxRecords::getEntries,
-          (entries, item) -> Format1Values.isWebhook(item.id, item.value));
+          (entries, item) ->
+              Format1Values.isWebhook(
+                  item.id,
+                  item.value.getOutbox(),
+                  () -> Payloads.readMessage(entries.overlay, item.storedId, item.value)));
 
   private static final NameRange QUALIFIED_IDS = NameRange.ofPrefix(Namespace.QUALIFIER_PREFIX);
 

@@ -98,19 +98,21 @@ public class StateReader implements StateView {
   @Override
   public @Nullable Timer findTimer(String id) {
     Item<StoredTimer> timer = findTimerItem(namespace, id);
-    return timer == null ? null : DueRecords.decodeTimer(id, timer.value());
+    return timer == null ? null : decodeTimer(id, timer);
   }
 
   @Override
   public List<Timer> listTimers(NameRange range, int limit) {
     return TIMERS.listItems(entries, namespace, checkRange(range), checkLimit(limit)).stream()
-        .map(item -> DueRecords.decodeTimer(item.id(), item.value()))
+        .map(item -> decodeTimer(item.id(), item))
         .toList();
   }
 
   /** Lists the timers of all namespaces, with their stored ids. */
   public List<Timer> listAllTimers(NameRange range, int limit) {
-    return DueTable.TIMERS.list(overlay, range, limit, DueRecords::decodeTimer);
+    return TIMERS.listStored(entries, range, limit, item -> true).stream()
+        .map(item -> decodeTimer(item.storedId(), item))
+        .toList();
   }
 
   @Override
@@ -136,14 +138,14 @@ public class StateReader implements StateView {
   @Override
   public List<OutboxEntry> listOutboxEntries(NameRange range, int limit) {
     return OUTBOX.listItems(entries, namespace, checkRange(range), checkLimit(limit)).stream()
-        .map(item -> DueRecords.decodeOutboxEntry(item.id(), item.value()))
+        .map(item -> decodeOutboxEntry(item.id(), item))
         .toList();
   }
 
   /** Lists the outbox entries of all namespaces, with their stored ids. */
   public List<OutboxEntry> listAllOutboxEntries(NameRange range, int limit) {
     return OUTBOX.listStored(entries, range, limit, item -> true).stream()
-        .map(item -> DueRecords.decodeOutboxEntry(item.storedId(), item.value()))
+        .map(item -> decodeOutboxEntry(item.storedId(), item))
         .toList();
   }
 
@@ -159,10 +161,18 @@ public class StateReader implements StateView {
     return items;
   }
 
-  private static @Nullable OutboxEntry decodeFirst(List<Item<StoredOutboxEntry>> items) {
-    return items.isEmpty()
-        ? null
-        : DueRecords.decodeOutboxEntry(items.get(0).id(), items.get(0).value());
+  private Timer decodeTimer(String id, Item<StoredTimer> item) {
+    return DueRecords.decodeTimer(
+        id, item.value(), Payloads.readInput(overlay, item.storedId(), item.value()));
+  }
+
+  private OutboxEntry decodeOutboxEntry(String id, Item<StoredOutboxEntry> item) {
+    return DueRecords.decodeOutboxEntry(
+        id, item.value(), Payloads.readMessage(overlay, item.storedId(), item.value()));
+  }
+
+  private @Nullable OutboxEntry decodeFirst(List<Item<StoredOutboxEntry>> items) {
+    return items.isEmpty() ? null : decodeOutboxEntry(items.get(0).id(), items.get(0));
   }
 
   @Override

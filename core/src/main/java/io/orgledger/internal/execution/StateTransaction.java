@@ -32,6 +32,7 @@ class StateTransaction extends StateReader implements Transaction {
   private final BooleanSupplier isRestored;
   private @Nullable Timer firedTimer;
   private boolean dueTimeChanged;
+  private long earliestSetTimerMillis = Long.MAX_VALUE;
 
   StateTransaction(
       String key, KeyState state, PagePins pins, long nowMillis, BooleanSupplier isRestored) {
@@ -204,8 +205,8 @@ class StateTransaction extends StateReader implements Transaction {
   }
 
   /** Removes {@code timer}, whose command is about to run in this transaction. */
-  final void startFiring(String storedId, StoredTimer timer) {
-    firedTimer = DueRecords.decodeTimer(ScheduledItems.toLocalId(storedId), timer);
+  final void startFiring(String storedId, StoredTimer timer, ByteString input) {
+    firedTimer = DueRecords.decodeTimer(ScheduledItems.toLocalId(storedId), timer, input);
     setStoredTimer(storedId, null);
   }
 
@@ -219,8 +220,16 @@ class StateTransaction extends StateReader implements Transaction {
     checkWriteSize();
   }
 
+  /** Stores a lone entry as format 1 did, so that a repeated import has the same content hash. */
   final void putOutboxEntry(OutboxEntry entry) {
-    putOutboxEntry(entry, /* delayStartMillis= */ 0);
+    if (DueTable.OUTBOX.find(overlay, entry.id()) != null) {
+      putOutboxEntry(entry, /* delayStartMillis= */ 0);
+      return;
+    }
+    checkValueSize("outbox message", entry.message());
+    DueTable.OUTBOX.set(overlay, entry.id(), DueRecords.encodeOutboxEntry(entry, getVersion()));
+    dueTimeChanged = true;
+    checkWriteSize();
   }
 
   private void putOutboxEntry(OutboxEntry entry, long delayStartMillis) {
@@ -234,7 +243,11 @@ class StateTransaction extends StateReader implements Transaction {
   }
 
   final void setStoredTimer(String id, @Nullable StoredTimer timer) {
-    DueTable.TIMERS.set(overlay, id, timer);
+    StoredTimer previous = DueTable.TIMERS.find(overlay, id);
+    DueTable.TIMERS.set(overlay, id, Payloads.storeInput(overlay, id, previous, timer));
+    if (timer != null) {
+      earliestSetTimerMillis = Math.min(earliestSetTimerMillis, timer.getNextAttemptMillis());
+    }
     dueTimeChanged = true;
   }
 
@@ -248,7 +261,9 @@ class StateTransaction extends StateReader implements Transaction {
 
   private void setStoredOutboxEntry(String outbox, String id, @Nullable StoredOutboxEntry entry) {
     StoredOutboxEntry record = DueTable.OUTBOX.find(overlay, id);
-    DueTable.OUTBOX.set(overlay, id, OutboxRecords.replaceEntry(record, outbox, entry));
+    StoredOutboxEntry stored =
+        Payloads.storeMessage(overlay, id, OutboxRecords.findEntry(record, outbox), entry);
+    DueTable.OUTBOX.set(overlay, id, OutboxRecords.replaceEntry(record, outbox, stored));
     dueTimeChanged = true;
   }
 
@@ -282,6 +297,14 @@ class StateTransaction extends StateReader implements Transaction {
     state.setDelayStartMillis(delayStartMillis);
   }
 
+  /** Starts at the key's due time, so that it passes no tombstone of the timers that have fired. */
+  final @Nullable Position findEarliestTimer() {
+    long dueMillis = state.getNextDueMillis();
+    long floorMillis = dueMillis == OperationRunner.PAUSED_DUE_MILLIS ? 0 : dueMillis;
+    return DueTable.TIMER_QUEUE.findFirstFrom(
+        overlay, Math.min(floorMillis, earliestSetTimerMillis));
+  }
+
   /** Returns the key's earliest due time after this transaction, or 0. May miss a page. */
   final long computeNextDueMillis() {
     if (!dueTimeChanged) {
@@ -290,8 +313,9 @@ class StateTransaction extends StateReader implements Transaction {
     if (isPaused()) {
       return OperationRunner.PAUSED_DUE_MILLIS;
     }
-    Position timer = DueTable.TIMERS.findEarliest(overlay);
-    Position entry = DueTable.OUTBOX.findEarliest(overlay);
+    Position timer = findEarliestTimer();
+    List<OutboxQueues.Front> fronts = OutboxQueues.listFronts(overlay);
+    Position entry = fronts.isEmpty() ? null : fronts.get(0).position();
     if (timer == null) {
       return entry == null ? 0 : entry.millis();
     }

@@ -20,10 +20,13 @@ final class StoredNames {
   static final String PAUSED = "\0b";
 
   static final String TIMER_QUEUE_PREFIX = "\0c";
-  static final String OUTBOX_QUEUE_PREFIX = "\0d";
+  static final String SHARED_OUTBOX_QUEUE_PREFIX = "\0d";
   static final String TIMER_DELAY_PREFIX = "\0e";
   static final String OUTBOX_DELAY_PREFIX = "\0f";
+  static final String OUTBOX_QUEUE_PREFIX = "\0g";
   static final String OUTBOX_PREFIX = "\0o";
+  static final String OUTBOX_MESSAGE_PREFIX = "\0p";
+  static final String TIMER_INPUT_PREFIX = "\0s";
   static final String TIMER_PREFIX = "\0t";
 
   static final Namespace LEDGER = new Namespace("ledger");

@@ -38,11 +38,21 @@ record TimeIndex<T>(String prefix, ToLongFunction<T> millisGetter) {
   }
 
   @Nullable Position findFirst(EntryOverlay overlay, Direction direction) {
-    List<StateEntry> entries = overlay.scan(prefix, StoredNames.getPrefixEnd(prefix), direction, 1);
-    if (entries.isEmpty()) {
-      return null;
-    }
-    String name = entries.get(0).name();
+    return findFirst(overlay, prefix, direction);
+  }
+
+  private @Nullable Position findFirst(EntryOverlay overlay, String from, Direction direction) {
+    List<StateEntry> entries = overlay.scan(from, StoredNames.getPrefixEnd(prefix), direction, 1);
+    return entries.isEmpty() ? null : parsePosition(entries.get(0).name());
+  }
+
+  /** Returns the first position at or after {@code floorMillis}. */
+  @Nullable Position findFirstFrom(EntryOverlay overlay, long floorMillis) {
+    String from = floorMillis == 0 ? prefix : prefix + HEX.toHexDigits(floorMillis);
+    return findFirst(overlay, from, Direction.ASCENDING);
+  }
+
+  Position parsePosition(String name) {
     int idIndex = prefix.length() + TIME_DIGITS;
     try {
       return new Position(

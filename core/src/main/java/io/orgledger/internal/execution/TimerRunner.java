@@ -1,5 +1,6 @@
 package io.orgledger.internal.execution;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.RejectedException;
 import io.orgledger.internal.base.Metrics;
@@ -41,13 +42,13 @@ final class TimerRunner {
 
   boolean canFire(StateTransaction transaction, TimeIndex.Position due) {
     return due.millis() <= transaction.nowMillis
-        && limiter.allowsFiring(transaction.getKey(), due.id());
+        && limiter.allowsFiring(transaction.getKey(), due.id(), due.millis());
   }
 
   /** Applies one write for the timer {@code due}, or returns false after a page miss. */
   boolean fire(StateTransaction transaction, TimeIndex.Position due, PagePins pins) {
     String id = due.id();
-    StoredTimer timer = DueTable.TIMERS.getQueued(transaction.overlay, due);
+    StoredTimer timer = DueTable.TIMERS.getIndexed(transaction.overlay, DueTable.TIMER_QUEUE, due);
     var command = commands.find(timer.getCommand(), timer.getCommandVersion());
     String error;
     long maxBackoffMillis = MAX_UNSUPPORTED_BACKOFF_MILLIS;
@@ -57,9 +58,10 @@ final class TimerRunner {
               + ": "
               + OperationTable.describeUnsupported(timer.getCommand(), timer.getCommandVersion());
     } else {
-      transaction.startFiring(id, timer);
+      ByteString input = Payloads.readInput(transaction.overlay, id, timer);
+      transaction.startFiring(id, timer, input);
       try {
-        if (Writes.applyCommand(command, transaction, timer.getInput(), null, pins) == null) {
+        if (Writes.applyCommand(command, transaction, input, null, pins) == null) {
           return false;
         }
         limiter.recordFiring(transaction.getKey(), id, timer.getCommand());

@@ -33,7 +33,11 @@ final class Writes {
         return null;
       }
       List<StoredRequest> requests =
-          request == null ? List.of() : List.of(StoredRequest.of(request, request.getDiscardsResult() ? ByteString.EMPTY : result));
+          request == null
+              ? List.of()
+              : List.of(
+                  StoredRequest.of(
+                      request, request.getDiscardsResult() ? ByteString.EMPTY : result));
       try {
         transaction.applyWithinLimits(result, requests, pins);
       } catch (RejectedException | PageMissException e) {

@@ -5,14 +5,16 @@
  * <ol>
  *   <li>Runners. {@code ApplicationRunner} implements {@code OperationRunner} with a {@code
  *       RequestRunner} and a {@code DueWorkRunner}. The latter selects between {@code TimerRunner}
- *       and {@code OutboxTransitions}, whose attempts {@code OutboxDispatcher} delivers.
+ *       and {@code OutboxTransitions}, whose attempts {@code OutboxDispatcher} delivers within
+ *       {@code DeliverySlots}.
  *   <li>Operations. {@code OperationTable} finds a {@code MonitoredOperation}, which contains the
  *       application's code, and {@code Writes} applies its changes to the state.
  *   <li>What that code sees: {@code StateReader}, {@code StateTransaction}, and {@code
  *       ImportedState} for an import.
  *   <li>Timers and outbox entries. {@code ScheduledItems} adds namespaces to a {@code DueTable},
- *       which stores records with their {@code TimeIndex}. {@code DueRecords}, {@code
- *       OutboxRecords} and {@code Delays} are pure functions of those records.
+ *       which stores records with their {@code TimeIndex} and {@code OutboxQueues}, and {@code
+ *       Payloads} their large values. {@code DueRecords}, {@code OutboxRecords} and {@code Delays}
+ *       are pure functions of those records.
  *   <li>Entries. {@code EntryTable} adds namespaces to the {@code EntryOverlay} of one run, by the
  *       prefixes of {@code StoredNames}. {@code ContestedNames}, {@code Format1Entries} and {@code
  *       Format1Values} read what format 1 stored without a prefix.

@@ -3,6 +3,7 @@ package io.orgledger.internal.key;
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 
 import io.orgledger.internal.base.Lifetime;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.execution.OperationRunner;
@@ -66,6 +67,7 @@ public final class KeyTable {
     private final RoundHistory history;
     private final OwnershipSettings settings;
     private final DoubleSupplier memoryScale;
+    private final MemoryBudget memory;
     private final Metrics metrics;
 
     public Factory(
@@ -77,6 +79,7 @@ public final class KeyTable {
         RoundHistory history,
         OwnershipSettings settings,
         DoubleSupplier memoryScale,
+        MemoryBudget memory,
         Metrics metrics) {
       this.scheduler = scheduler;
       this.stores = stores;
@@ -86,6 +89,7 @@ public final class KeyTable {
       this.history = history;
       this.settings = settings;
       this.memoryScale = memoryScale;
+      this.memory = memory;
       this.metrics = metrics;
     }
 
@@ -120,7 +124,15 @@ public final class KeyTable {
         new StateLoader(scheduler, log, headReads, stateStore, router, evictor, corruption);
     timers =
         new TimerQueue(
-            scheduler, lifetime, runner, committer, loader, checkpointer, corruption, metrics);
+            scheduler,
+            lifetime,
+            runner,
+            committer,
+            loader,
+            checkpointer,
+            corruption,
+            factory.memory,
+            metrics);
     pausedKeys = new PausedKeys(scheduler, lifetime, backgroundStore, metrics);
     executor =
         new RequestExecutor(

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Lifetime;
+import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.base.MemoryBudget.Reservation;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.execution.Delays;
@@ -16,13 +18,17 @@ import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.PagePins;
 import io.orgledger.internal.store.ObjectNames;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fires the timers of the held keys, at a pace that leaves live writes alone. Keys with overdue
@@ -34,7 +40,12 @@ import java.util.TreeSet;
 final class TimerQueue {
   private static final long TURN_MILLIS = 10;
   private static final int MAX_FIRINGS_PER_TURN = 20;
-  private static final int MAX_LOADING_KEYS = 48;
+
+  /** A turn starts no firing after this long, so that slow commands leave time for requests. */
+  private static final long MAX_TURN_NANOS = MILLISECONDS.toNanos(5);
+
+  /** Reserved before a firing loads anything: for its state, a few pages, and its write. */
+  private static final long LOAD_RESERVATION_BYTES = 1 << 20;
 
   /** Due keys beyond this many go to the backlog. */
   private static final int MAX_DUE_KEYS = 128;
@@ -58,6 +69,10 @@ final class TimerQueue {
   private final StateLoader loader;
   private final Checkpointer checkpointer;
   private final CorruptionReporter corruption;
+  private final MemoryBudget.Account queueMemory;
+
+  /** Separate, so that a backlog never takes the memory of the keys that become due later. */
+  private final MemoryBudget.Account backlogMemory;
 
   private final TreeSet<HeldKey> queue =
       new TreeSet<>(
@@ -76,7 +91,8 @@ final class TimerQueue {
   /** Due keys that are out of the queue, oldest first, with the monotonic time of their entry. */
   private final Map<HeldKey, Long> backlog = new LinkedHashMap<>();
 
-  private int loadingCount;
+  /** Keys whose due outbox entries wait for a slot. They are queued only for their other work. */
+  private final Map<String, HeldKey> keysAwaitingSlot = new HashMap<>();
 
   /** The latest wall time that an overdue key got as its position in the queue. */
   private long latestOverdueMillis;
@@ -92,6 +108,7 @@ final class TimerQueue {
       StateLoader loader,
       Checkpointer checkpointer,
       CorruptionReporter corruption,
+      MemoryBudget memory,
       Metrics metrics) {
     this.scheduler = scheduler;
     this.lifetime = lifetime;
@@ -100,15 +117,30 @@ final class TimerQueue {
     this.loader = loader;
     this.checkpointer = checkpointer;
     this.corruption = corruption;
-    metrics.setGauge(
-        "keys_with_timers", () -> queue.size() + suspendedKeys.size() + backlog.size());
+    queueMemory = memory.getAccount("due_work", MemoryBudget.Priority.BACKGROUND);
+    backlogMemory = memory.getAccount("due_work_backlog", MemoryBudget.Priority.BACKGROUND);
+    // The loads of the previous log never complete.
+    queueMemory.releaseAll();
+    backlogMemory.releaseAll();
+    metrics.setGauge("keys_with_timers", this::countKeys);
+    metrics.setGauge("outbox_waiting_keys", keysAwaitingSlot::size);
     metrics.setGauge("timer_backlog_keys", backlog::size);
+  }
+
+  private long countKeys() {
+    return queue.size()
+        + suspendedKeys.size()
+        + backlog.size()
+        + keysAwaitingSlot.values().stream().filter(held -> held.queuedDueMillis == 0).count();
   }
 
   /** Brings the key's position in line with its earliest timer. */
   void updateKey(HeldKey held) {
     watchDelay(held);
     long dueMillis = getDueMillis(held);
+    if (dueMillis == 0 && !keysAwaitingSlot.isEmpty()) {
+      keysAwaitingSlot.remove(held.getKey(), held);
+    }
     if (!backlog.isEmpty() && backlog.containsKey(held)) {
       if (dueMillis != 0 && dueMillis <= getWallMillis()) {
         return;
@@ -173,13 +205,14 @@ final class TimerQueue {
   }
 
   private void scheduleWake() {
-    if (queue.isEmpty() && backlog.isEmpty() && delayedKeys.isEmpty()) {
+    boolean hasWaitingKeys = !backlog.isEmpty() || !keysAwaitingSlot.isEmpty();
+    if (queue.isEmpty() && !hasWaitingKeys && delayedKeys.isEmpty()) {
       return;
     }
     long nowMillis = getWallMillis();
     long queuedMillis =
         queue.isEmpty() ? nowMillis + MAX_SLEEP_MILLIS : queue.first().queuedDueMillis;
-    long dueMillis = backlog.isEmpty() ? queuedMillis : nowMillis;
+    long dueMillis = hasWaitingKeys ? nowMillis : queuedMillis;
     long sleepMillis = Math.max(TURN_MILLIS, Math.min(MAX_SLEEP_MILLIS, dueMillis - nowMillis));
     if (nowMillis + sleepMillis < wakeMillis) {
       wakeMillis = nowMillis + sleepMillis;
@@ -202,42 +235,72 @@ final class TimerQueue {
       latestOverdueMillis = nowMillis;
       List.copyOf(queue).forEach(this::updateKey);
     }
-    for (int count = fireBacklog();
-        count < MAX_FIRINGS_PER_TURN
-            && loadingCount < MAX_LOADING_KEYS
-            && !queue.isEmpty()
-            && queue.first().queuedDueMillis <= nowMillis;
-        count++) {
-      HeldKey held = queue.first();
-      moveKey(held, 0);
-      fireTimer(held, new PagePins());
-    }
+    long deadlineNanos = scheduler.getNanos() + MAX_TURN_NANOS;
+    int backlogCount = fireKeys(this::pollBacklog, backlogMemory, getBacklogShare(), deadlineNanos);
+    fireKeys(this::pollGrantedKey, queueMemory, MAX_FIRINGS_PER_TURN, deadlineNanos);
+    fireKeys(this::pollQueue, queueMemory, MAX_FIRINGS_PER_TURN - backlogCount, deadlineNanos);
     moveExcessToBacklog(nowMillis);
     wakeMillis = Long.MAX_VALUE;
     scheduleWake();
   }
 
-  /** Returns the number of firings. A late turn gets no more, so a busy thread slows the pace. */
-  private int fireBacklog() {
+  /** Returns the number of firings. The first ignores the deadline, so that no source starves. */
+  private int fireKeys(
+      Supplier<@Nullable HeldKey> source,
+      MemoryBudget.Account account,
+      long limit,
+      long deadlineNanos) {
+    int count = 0;
+    while (count < limit && (count == 0 || scheduler.getNanos() - deadlineNanos < 0)) {
+      Reservation memory = account.tryReserve(LOAD_RESERVATION_BYTES);
+      if (memory == null) {
+        break;
+      }
+      HeldKey held = source.get();
+      if (held == null) {
+        memory.release();
+        break;
+      }
+      fireTimer(held, new PagePins(), memory);
+      count++;
+    }
+    return count;
+  }
+
+  /** Reads the clock again, since a key that has just fired is queued at the current time. */
+  private @Nullable HeldKey pollQueue() {
+    return queue.isEmpty() || queue.first().queuedDueMillis > getWallMillis()
+        ? null
+        : removeKey(queue.first());
+  }
+
+  private @Nullable HeldKey pollBacklog() {
+    return backlog.isEmpty() ? null : removeKey(backlog.keySet().iterator().next());
+  }
+
+  private @Nullable HeldKey pollGrantedKey() {
+    String key = runner.getDeliveries().grantSlot(keysAwaitingSlot::containsKey);
+    return key == null ? null : removeKey(Objects.requireNonNull(keysAwaitingSlot.get(key)));
+  }
+
+  private HeldKey removeKey(HeldKey held) {
+    moveKey(held, 0);
+    backlog.remove(held);
+    keysAwaitingSlot.remove(held.getKey());
+    return held;
+  }
+
+  /** Returns the firings of one turn. A late turn gets no more, so a busy thread slows the pace. */
+  private long getBacklogShare() {
     if (backlog.isEmpty()) {
       return 0;
     }
     long remainingNanos = backlog.values().iterator().next() + BACKLOG_NANOS - scheduler.getNanos();
     long remainingTurns = Math.max(1, NANOSECONDS.toMillis(remainingNanos) / TURN_MILLIS);
-    long limit =
-        Math.min(
-            MAX_BACKLOG_FIRINGS_PER_TURN,
-            Math.max(
-                MIN_BACKLOG_FIRINGS_PER_TURN,
-                (backlog.size() + remainingTurns - 1) / remainingTurns));
-    int count = 0;
-    // Half of the loads stay free for the keys in the queue.
-    for (; count < limit && loadingCount < MAX_LOADING_KEYS / 2 && !backlog.isEmpty(); count++) {
-      HeldKey held = backlog.keySet().iterator().next();
-      backlog.remove(held);
-      fireTimer(held, new PagePins());
-    }
-    return count;
+    return Math.min(
+        MAX_BACKLOG_FIRINGS_PER_TURN,
+        Math.max(
+            MIN_BACKLOG_FIRINGS_PER_TURN, (backlog.size() + remainingTurns - 1) / remainingTurns));
   }
 
   private void moveExcessToBacklog(long nowMillis) {
@@ -256,26 +319,39 @@ final class TimerQueue {
     }
   }
 
-  private void fireTimer(HeldKey held, PagePins pins) {
+  /** Releases {@code memory}, unless the firing continues after a load. */
+  private void fireTimer(HeldKey held, PagePins pins, Reservation memory) {
     KeyState state = held.getListing().getState();
     long dueMillis = getDueMillis(held);
     if (dueMillis == 0 || dueMillis > getWallMillis()) {
       updateKey(held);
+    } else if (state == null) {
+      suspendedKeys.add(held);
+      loader.loadState(
+          held, () -> finishLoad(held, pins, memory, held.getListing().getState() != null));
       return;
-    }
-    if (state == null) {
-      startLoad(held);
-      loader.loadState(held, () -> finishLoad(held, pins, held.getListing().getState() != null));
-      return;
-    }
-    if (checkpointer.isLogFull(state)) {
+    } else if (checkpointer.isLogFull(state)) {
       suspendKey(held, RETRY_MILLIS);
-      return;
+    } else {
+      Outcome outcome = runner.fireTimer(held.getKey(), held.getRound(), state, pins);
+      if (outcome instanceof Completed completed) {
+        completeFiring(held, completed);
+      } else if (outcome instanceof OperationRunner.AwaitsSlot awaitsSlot) {
+        keysAwaitingSlot.put(held.getKey(), held);
+        moveKey(held, awaitsSlot.otherDueMillis());
+        scheduleWake();
+      } else {
+        suspendedKeys.add(held);
+        loader.loadPages(
+            held, state, pins, failure -> finishLoad(held, pins, memory, failure == null));
+        return;
+      }
     }
-    Outcome outcome = runner.fireTimer(held.getKey(), held.getRound(), state, pins);
-    if (!(outcome instanceof Completed completed)) {
-      loadPages(held, state, pins);
-    } else if (completed.response().getStatus() == Status.STATUS_SAVED) {
+    memory.release();
+  }
+
+  private void completeFiring(HeldKey held, Completed completed) {
+    if (completed.response().getStatus() == Status.STATUS_SAVED) {
       committer.commitOutcome(held, completed, null, scheduler.getNanos());
     } else if (completed.response().getStatus() == Status.STATUS_REJECTED) {
       corruption.reportCorruption(
@@ -289,22 +365,12 @@ final class TimerQueue {
     }
   }
 
-  private void loadPages(HeldKey held, KeyState state, PagePins pins) {
-    startLoad(held);
-    loader.loadPages(held, state, pins, failure -> finishLoad(held, pins, failure == null));
-  }
-
-  private void startLoad(HeldKey held) {
-    suspendedKeys.add(held);
-    loadingCount++;
-  }
-
-  private void finishLoad(HeldKey held, PagePins pins, boolean loaded) {
+  private void finishLoad(HeldKey held, PagePins pins, Reservation memory, boolean loaded) {
     suspendedKeys.remove(held);
-    loadingCount--;
     if (loaded) {
-      fireTimer(held, pins);
+      fireTimer(held, pins, memory);
     } else {
+      memory.release();
       suspendKey(held, RETRY_MILLIS);
     }
   }

@@ -218,6 +218,16 @@ class ClockStepTest {
     assertThat(readRunCount()).isEqualTo(11);
   }
 
+  @Test
+  void catchesUpWithoutALimitToTheTimeOfTheStore() {
+    fixture.write(
+        transaction ->
+            transaction.setTimer("job", transaction.getTime(), EVERY_MINUTE, Empty.INSTANCE));
+    fixture.storeClockMillis = fixture.getTime().plus(Duration.ofMinutes(499)).toEpochMilli();
+    stepAndFire(DAY);
+    assertThat(readRunCount()).isEqualTo(500);
+  }
+
   private void stepAndFire(Duration step) {
     fixture.stepClock(step);
     fixture.fireDueTimers();

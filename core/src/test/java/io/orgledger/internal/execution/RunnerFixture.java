@@ -12,6 +12,7 @@ import io.orgledger.api.StateView;
 import io.orgledger.api.Transaction;
 import io.orgledger.api.Write;
 import io.orgledger.api.WriteResult;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.execution.OperationRunner.Completed;
@@ -62,7 +63,9 @@ final class RunnerFixture implements Scheduler {
   private static final Instant START_TIME = Instant.parse("2027-01-07T10:00:00Z");
 
   final Metrics metrics = new Metrics();
+  final MemoryBudget memory = new MemoryBudget(MemoryBudget.getLimitForHeap(512 << 20));
   KeyState state;
+  long storeClockMillis;
   int pageMissCount;
 
   private final PriorityQueue<Task> tasks =
@@ -103,13 +106,17 @@ final class RunnerFixture implements Scheduler {
             Containment.create(
                 this, new InMemoryObjectStore(new TreeMap<>(), this::execute, 1), metrics),
             metrics,
-            Runnable::run,
+            () -> Runnable::run,
+            () -> storeClockMillis,
+            memory,
             settings);
     runner.setSubmitter((request, timeoutNanos, callback) -> callback.accept(run(request)));
   }
 
   Response run(Request request) {
-    return runToCompletion(pins -> runner.runRequest(KEY, ROUND, state, request, pins)).response();
+    return ((Completed)
+            runToCompletion(pins -> runner.runRequest(KEY, ROUND, state, request, pins)))
+        .response();
   }
 
   <I, R> WriteResult<R> submit(RequestId requestId, Command<I, R> command, I input) {
@@ -138,6 +145,10 @@ final class RunnerFixture implements Scheduler {
   }
 
   Completed fireTimer() {
+    return (Completed) tryFireTimer();
+  }
+
+  Outcome tryFireTimer() {
     return runToCompletion(pins -> runner.fireTimer(KEY, ROUND, state, pins));
   }
 
@@ -146,8 +157,8 @@ final class RunnerFixture implements Scheduler {
     int count = 0;
     while (Delays.isInFuture(state.getDelayStartMillis(), getWallMillis())
         || (state.getNextDueMillis() != 0 && state.getNextDueMillis() <= getWallMillis())) {
-      Completed completed = fireTimer();
-      if (completed.response().getStatus() != Response.Status.STATUS_SAVED) {
+      if (!(tryFireTimer() instanceof Completed completed)
+          || completed.response().getStatus() != Response.Status.STATUS_SAVED) {
         break;
       }
       assertThat(++count).as("firings without the clock advancing").isLessThan(1000);
@@ -191,12 +202,13 @@ final class RunnerFixture implements Scheduler {
     }
   }
 
-  private Completed runToCompletion(Function<PagePins, Outcome> attempt) {
+  private Outcome runToCompletion(Function<PagePins, Outcome> attempt) {
     PagePins pins = new PagePins();
     long version = state.getVersion();
     while (true) {
-      if (attempt.apply(pins) instanceof Completed completed) {
-        return completed;
+      Outcome outcome = attempt.apply(pins);
+      if (!(outcome instanceof OperationRunner.PageMiss)) {
+        return outcome;
       }
       assertThat(state.getVersion()).as("version after a page miss").isEqualTo(version);
       pageMissCount++;

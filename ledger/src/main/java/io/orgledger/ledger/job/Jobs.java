@@ -114,7 +114,7 @@ public final class Jobs {
   private static Job putJob(Transaction transaction, JobDefinition definition) {
     Instant now = transaction.getTime();
     Instant firstRun = getValidatedFirstRun(definition, now);
-    Job previous = transaction.get(EntryNames.ofJob(definition.getId()), Codecs.JOB);
+    Job previous = JobStore.findJob(transaction, definition.getId());
     if (previous == null) {
       return storeJob(transaction, createJob(definition, firstRun, now));
     }
@@ -148,7 +148,9 @@ public final class Jobs {
     }
     Instant scheduledTime = Instant.ofEpochMilli(job.getNextRunAtMillis());
     JobActions.applyAction(transaction, JobRuns.getNextDefinition(job), scheduledTime);
-    storeJob(transaction, JobRuns.completeRun(job.toBuilder()));
+    Job advanced = JobRuns.completeRun(job.toBuilder()).build();
+    JobStore.putProgress(transaction, advanced);
+    updateTimer(transaction, advanced);
     return Empty.INSTANCE;
   }
 
@@ -219,7 +221,7 @@ public final class Jobs {
   }
 
   private static Job getJob(StateView view, String id) {
-    Job job = view.get(EntryNames.ofJob(id), Codecs.JOB);
+    Job job = JobStore.findJob(view, id);
     if (job == null) {
       throw Rejections.newNotFound("job", id);
     }
@@ -229,14 +231,17 @@ public final class Jobs {
   /** Stores the job with its timer, and returns its answer. */
   private static Job storeJob(Transaction transaction, Job.Builder builder) {
     Job job = builder.build();
-    String id = job.getDefinition().getId();
-    transaction.put(EntryNames.ofJob(id), Codecs.JOB, job);
+    JobStore.putJob(transaction, job);
+    updateTimer(transaction, job);
+    return toAnswer(transaction, job);
+  }
+
+  private static void updateTimer(Transaction transaction, Job job) {
     if (job.hasNextRunAtMillis()) {
       setTimer(transaction, job);
     } else {
-      transaction.cancelTimer(id);
+      transaction.cancelTimer(job.getDefinition().getId());
     }
-    return toAnswer(transaction, job);
   }
 
   /** Adds what the job's timer, the pause and the clock say about it. */
@@ -261,7 +266,7 @@ public final class Jobs {
                 NameRange.ofPrefix(EntryNames.JOB_PREFIX),
                 request,
                 entry -> {
-                  Job job = toAnswer(view, Codecs.JOB.decode(entry.value()));
+                  Job job = toAnswer(view, JobStore.decodeJob(view, entry.value()));
                   return WorkStatuses.isRequested(request, job.getStatus()) ? job : null;
                 },
                 (Job job) -> page.addJobs(job));

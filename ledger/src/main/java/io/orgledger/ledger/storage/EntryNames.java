@@ -41,6 +41,7 @@ public final class EntryNames {
   private static final String USAGE_BLOCK_PREFIX = "lo";
 
   private static final String INVOICE_ID_PREFIX = "n";
+  private static final String JOB_PROGRESS_PREFIX = "p";
   private static final HexFormat HEX = HexFormat.of();
 
   private EntryNames() {}
@@ -91,6 +92,11 @@ public final class EntryNames {
 
   public static String ofJob(String id) {
     return JOB_PREFIX + id;
+  }
+
+  /** Names what the runs of a large job have changed; see {@code JobStore}. */
+  public static String ofJobProgress(String id) {
+    return JOB_PROGRESS_PREFIX + id;
   }
 
   public static String ofApplicationEntry(String name) {

@@ -1,9 +1,9 @@
 package io.orgledger.server.endpoint;
 
-import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.json.InvoiceJson;
 import io.orgledger.json.JsonFields;
 import io.orgledger.ledger.invoice.Invoices;
+import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.Page;
 import io.orgledger.ledger.proto.Settlement;
@@ -16,7 +16,8 @@ import java.util.stream.Stream;
 record InvoiceEndpoints(OwnerCalls owner) {
   private static final String INVOICES = "/v1/orgs/{org}/invoices";
   private static final String INVOICE = INVOICES + "/{id}";
-  private static final OwnerCalls.Resource<Invoice> RESOURCE = new OwnerCalls.Resource<>(Invoices.GET, InvoiceJson::putInvoice);
+  private static final OwnerCalls.Resource<Invoice> RESOURCE =
+      new OwnerCalls.Resource<>(Invoices.GET, InvoiceJson::putInvoice);
 
   void addRoutes(HttpRouter router) {
     router.addRoute("POST", INVOICES, this::createInvoice).allowBody();
@@ -26,9 +27,7 @@ record InvoiceEndpoints(OwnerCalls owner) {
         INVOICE,
         exchange -> owner.queryById(exchange, Invoices.GET, InvoiceJson::putInvoice));
     router.addRoute(
-        "POST",
-        INVOICE + "/pay",
-        exchange -> owner.changeById(exchange, Invoices.PAY, RESOURCE));
+        "POST", INVOICE + "/pay", exchange -> owner.changeById(exchange, Invoices.PAY, RESOURCE));
     router.addRoute("POST", INVOICE + "/void", this::voidInvoice).allowBody();
     router.addRoute("POST", INVOICE + "/collect", this::collectInvoice);
     router.addRoute("POST", INVOICE + "/settle", this::settleInvoice).allowBody();
@@ -44,7 +43,8 @@ record InvoiceEndpoints(OwnerCalls owner) {
             Invoices.GET,
             Stream.of(request.getId()),
             () ->
-                owner.changeResource(exchange, Invoices.CREATE, request, 201, RESOURCE, request.getId()));
+                owner.changeResource(
+                    exchange, Invoices.CREATE, request, 201, RESOURCE, request.getId()));
   }
 
   private void listInvoices(Exchange exchange) {
@@ -58,8 +58,7 @@ record InvoiceEndpoints(OwnerCalls owner) {
       JsonFields body = JsonFields.parseObject(exchange.takeBody()).allowOnly("write_off");
       writesOff = body.has("write_off") && body.getBoolean("write_off");
     }
-    owner.changeById(
-        exchange, writesOff ? Invoices.WRITE_OFF : Invoices.VOID, RESOURCE);
+    owner.changeById(exchange, writesOff ? Invoices.WRITE_OFF : Invoices.VOID, RESOURCE);
   }
 
   private void collectInvoice(Exchange exchange) {

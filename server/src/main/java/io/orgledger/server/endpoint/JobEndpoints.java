@@ -20,7 +20,8 @@ record JobEndpoints(OwnerCalls owner) {
   static final Listing<Delivery> DELIVERY_LISTING =
       new Listing<>("deliveries", Deliveries.LIST, Page::getDeliveriesList, JobJson::putDelivery);
 
-  private static final OwnerCalls.Resource<Job> JOB_RESOURCE = new OwnerCalls.Resource<>(Jobs.GET, JobJson::putJob);
+  private static final OwnerCalls.Resource<Job> JOB_RESOURCE =
+      new OwnerCalls.Resource<>(Jobs.GET, JobJson::putJob);
   private static final String JOBS = "/v1/orgs/{org}/jobs";
   private static final String JOB = JOBS + "/{id}";
   private static final String DELIVERIES = "/v1/orgs/{org}/deliveries";
@@ -60,6 +61,8 @@ record JobEndpoints(OwnerCalls owner) {
             "job",
             Jobs.GET,
             Stream.of(definition.getId()),
-            () -> owner.changeResource(exchange, Jobs.PUT, definition, 200, JOB_RESOURCE, definition.getId()));
+            () ->
+                owner.changeResource(
+                    exchange, Jobs.PUT, definition, 200, JOB_RESOURCE, definition.getId()));
   }
 }

@@ -1,6 +1,5 @@
 package io.orgledger.server.endpoint;
 
-import io.orgledger.api.WriteResult;
 import io.orgledger.api.Command;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Query;
@@ -8,6 +7,7 @@ import io.orgledger.api.QueryResult;
 import io.orgledger.api.Replica;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Write;
+import io.orgledger.api.WriteResult;
 import io.orgledger.json.JsonWriter;
 import io.orgledger.ledger.value.Identifiers;
 import io.orgledger.ledger.value.InvalidInputException;
@@ -90,7 +90,14 @@ final class OwnerCalls {
     Write<R> write =
         Write.of(exchange.getPathParameter("org"), getRequestId(exchange), command, input);
     getDotSegments()
-        .checkOrg(exchange, () -> sendWriteResult(exchange, replica.submit(write, exchange.getTimeout()), successStatus, putMembers));
+        .checkOrg(
+            exchange,
+            () ->
+                sendWriteResult(
+                    exchange,
+                    replica.submit(write, exchange.getTimeout()),
+                    successStatus,
+                    putMembers));
   }
 
   /** Like {@link #changeResource}, for a command whose input is the {@code id} in the path. */
@@ -104,7 +111,12 @@ final class OwnerCalls {
    * ask for that result again, so it is not stored.
    */
   <I, R> void changeResource(
-      Exchange exchange, Command<I, R> command, I input, int successStatus, Resource<R> resource, String id) {
+      Exchange exchange,
+      Command<I, R> command,
+      I input,
+      int successStatus,
+      Resource<R> resource,
+      String id) {
     if (exchange.getHeader(KEY_HEADER) != null) {
       runCommand(exchange, command, input, successStatus, resource.putMembers);
       return;
@@ -112,11 +124,16 @@ final class OwnerCalls {
     Write<R> write = Write.of(exchange.getPathParameter("org"), RequestId.random(), command, input);
     var unstored = new UnstoredWrite<>(replica, write, resource.query, id, exchange.getTimeout());
     getDotSegments()
-        .checkOrg(exchange, () -> sendWriteResult(exchange, unstored.submit(), successStatus, resource.putMembers));
+        .checkOrg(
+            exchange,
+            () -> sendWriteResult(exchange, unstored.submit(), successStatus, resource.putMembers));
   }
 
   private static <R> void sendWriteResult(
-      Exchange exchange, CompletionStage<WriteResult<R>> pendingResult, int successStatus, BiConsumer<JsonWriter, R> putMembers) {
+      Exchange exchange,
+      CompletionStage<WriteResult<R>> pendingResult,
+      int successStatus,
+      BiConsumer<JsonWriter, R> putMembers) {
     exchange.awaitResult(
         pendingResult,
         result -> {

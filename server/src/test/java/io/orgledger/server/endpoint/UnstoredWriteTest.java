@@ -45,7 +45,8 @@ class UnstoredWriteTest {
                 });
     var request = InvoiceRequest.newBuilder().setId("created").setCurrency("USD").build();
     var write = Write.of("acme", RequestId.random(), Invoices.CREATE, request);
-    return new UnstoredWrite<>(resendingReplica, write, Invoices.GET, readId, Duration.ofSeconds(30))
+    return new UnstoredWrite<>(
+            resendingReplica, write, Invoices.GET, readId, Duration.ofSeconds(30))
         .submit()
         .join();
   }

@@ -57,7 +57,7 @@ final class ModelFleet {
         factory.createEngine(
             factory.createMembership(MembershipSettings.of(name, name)),
             Application.newBuilder().addAll(Ledger.newApplication()).addCommand(PRELOAD).build(),
-            process::execute,
+            () -> process::execute,
             ExecutionSettings.DEFAULT,
             settings,
             new MemoryBudget(settings.memoryBytes()));

@@ -1,6 +1,7 @@
 package io.orgledger.testkit.simulation.cluster;
 
 import io.orgledger.api.Application;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.execution.ApplicationRunner;
 import io.orgledger.internal.execution.Containment;
@@ -44,7 +45,9 @@ final class SimulatedReader {
             process,
             Containment.create(process, process.getStore(), metrics),
             metrics,
-            process::execute,
+            () -> process::execute,
+            () -> 0,
+            new MemoryBudget(Integer.MAX_VALUE),
             ExecutionSettings.DEFAULT);
   }
 

@@ -67,7 +67,7 @@ public final class SimulatedReplica {
         factory.createEngine(
             membership,
             applicationFactory.apply(factory.getContainment()),
-            process::execute,
+            () -> process::execute,
             ExecutionSettings.DEFAULT,
             settings.engine(),
             new MemoryBudget(settings.engine().memoryBytes()));

@@ -1,0 +1,99 @@
+package io.orgledger.internal.execution;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.base.Scheduler;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the attempts of one outbox, in number and in memory. A key is granted a slot before it
+ * loads the message. Keys that get none wait in order.
+ */
+final class DeliverySlots {
+  /** The stored message, its decoded form, and a handler's request body and socket buffer. */
+  private static final int HEAP_BYTES_PER_MESSAGE_BYTE = 5;
+
+  /** Frees the grant of a key that has moved, or whose entry is gone. */
+  private static final long GRANT_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+  private final Scheduler scheduler;
+  private final MemoryBudget.Account account;
+  private final int maxCount;
+  private final Map<String, Grant> grantsByKey = new HashMap<>();
+  private final Map<String, Integer> messageBytesByWaitingKey = new LinkedHashMap<>();
+  private int usedCount;
+
+  private record Grant(MemoryBudget.Reservation memory, Scheduler.Cancellable timeout) {}
+
+  DeliverySlots(Scheduler scheduler, MemoryBudget.Account account, int maxCount) {
+    this.scheduler = scheduler;
+    this.account = account;
+    this.maxCount = maxCount;
+  }
+
+  /** Returns whether {@code key} has a grant now. If not, it waits for {@link #grantNext}. */
+  boolean requestGrant(String key, int messageBytes) {
+    Grant grant = grantsByKey.get(key);
+    if (grant != null && grant.memory.tryResize(toHeapBytes(messageBytes))) {
+      return true;
+    }
+    cancelGrant(key);
+    messageBytesByWaitingKey.put(key, messageBytes);
+    return getFirstWaitingKey().equals(key) && tryGrant(key);
+  }
+
+  /** Returns the waiting key that gets a grant, or null. Drops those that no longer wait. */
+  @Nullable String grantNext(Predicate<String> isWaiting) {
+    while (!messageBytesByWaitingKey.isEmpty()) {
+      String key = getFirstWaitingKey();
+      if (isWaiting.test(key)) {
+        return tryGrant(key) ? key : null;
+      }
+      messageBytesByWaitingKey.remove(key);
+    }
+    return null;
+  }
+
+  /** Uses the grant of {@code key}. Returns the action that frees the slot, to be run once. */
+  Runnable takeSlot(String key) {
+    Grant grant = requireNonNull(grantsByKey.remove(key), "no grant");
+    grant.timeout.cancel();
+    return () -> {
+      usedCount--;
+      grant.memory.release();
+    };
+  }
+
+  void cancelGrant(String key) {
+    if (grantsByKey.containsKey(key)) {
+      takeSlot(key).run();
+    }
+  }
+
+  private boolean tryGrant(String key) {
+    long heapBytes = toHeapBytes(requireNonNull(messageBytesByWaitingKey.get(key)));
+    MemoryBudget.Reservation memory = usedCount < maxCount ? account.tryReserve(heapBytes) : null;
+    if (memory == null) {
+      return false;
+    }
+    usedCount++;
+    messageBytesByWaitingKey.remove(key);
+    grantsByKey.put(
+        key, new Grant(memory, scheduler.schedule(GRANT_TIMEOUT_NANOS, () -> cancelGrant(key))));
+    return true;
+  }
+
+  private String getFirstWaitingKey() {
+    return messageBytesByWaitingKey.keySet().iterator().next();
+  }
+
+  private static long toHeapBytes(int messageBytes) {
+    return (long) HEAP_BYTES_PER_MESSAGE_BYTE * messageBytes;
+  }
+}
