@@ -46,8 +46,13 @@ final class LogRecovery {
   /** Each batch costs a packet for every successor, so it is as large as its records allow. */
   private static final long MAX_BATCH_BYTES = 8 << 20;
 
-  /** Listing a log in one event would block this replica for long, in code that is not compiled. */
-  private static final int SLICE_KEY_COUNT = 256;
+  /**
+   * These bound the length of one event. On a saturated replica each event waits for the whole
+   * backlog, and all successors wait with it, so a usual log must need few events.
+   */
+  private static final int SLICE_KEY_COUNT = 8192;
+
+  private static final int SLICE_SUCCESSOR_COUNT = 64;
 
   /** The deadline of one successor's offers, after those of the previous successor. */
   private static final long SUCCESSOR_DELAY_NANOS = MILLISECONDS.toNanos(25);
@@ -255,28 +260,29 @@ final class LogRecovery {
                       entry -> placement.findTargetLogId(entry.keyHash),
                       LinkedHashMap::new,
                       Collectors.toList()));
-      sendNextGroup(groups.values().iterator(), records);
+      sendNextSlice(groups.values().iterator(), records);
     }
   }
 
-  /** Sends to one successor at a time: connecting to hundreds at once saturates a core. */
-  private void sendNextGroup(Iterator<List<Entry>> groups, LogReader.Records records) {
+  /** Paces the offers that nothing waits for, since hundreds of handshakes saturate a core. */
+  private void sendNextSlice(Iterator<List<Entry>> groups, LogReader.Records records) {
     if (!groups.hasNext()) {
       phase = Phase.OFFERING;
       onStepDone.run();
       return;
     }
-    List<Entry> group = groups.next();
-    boolean isAwaited =
-        sealedLogs.exceedsDirectReadLimit() || group.stream().anyMatch(this::isUrgent);
+    boolean isAwaited = sealedLogs.exceedsDirectReadLimit();
+    List<Entry> slice = new ArrayList<>();
+    for (int count = isAwaited ? SLICE_SUCCESSOR_COUNT : 1; count > 0 && groups.hasNext(); count--) {
+      slice.addAll(groups.next());
+    }
     TransferScheduler.Task task =
         () -> {
-          group.forEach(entry -> sendOffer(entry, records.getDeltas(entry.listing.key())));
-          sendNextGroup(groups, records);
+          slice.forEach(entry -> sendOffer(entry, records.getDeltas(entry.listing.key())));
+          sendNextSlice(groups, records);
           return 1;
         };
-    if (isAwaited) {
-      // Takeovers that wait for these offers may have every slot.
+    if (isAwaited || slice.stream().anyMatch(this::isUrgent)) {
       scheduler.execute(task::start);
     } else {
       transfers.submitWithDeadline(SUCCESSOR_DELAY_NANOS, task);
