@@ -148,7 +148,7 @@ public final class LogEngine implements Engine {
             stateStore,
             settings.ownership(),
             () -> firstRound.getAsLong(),
-            metrics);
+            metrics, memory);
   }
 
   /** Sets the source of the lowest round of a new key, before the start. */

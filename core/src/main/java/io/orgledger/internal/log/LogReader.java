@@ -89,18 +89,6 @@ public final class LogReader {
     refreshImage();
   }
 
-  /**
-   * Like {@link #readRecords}, but uses the image of an earlier read if there is one. The result
-   * has only saved writes, and may lack the latest ones.
-   */
-  public void readEarlierRecords(List<RecordQuery> queries, Consumer<Result> callback) {
-    if (image == null) {
-      readRecords(queries, callback);
-    } else {
-      readRanges(image, queries, callback);
-    }
-  }
-
   private void refreshImage() {
     if (refreshing || nextReaders.isEmpty()) {
       return;

@@ -35,6 +35,10 @@ public final class LogReaderCache {
     return reader != null && reader.hasImage();
   }
 
+  public int countOtherLogs(long logId) {
+    return readers.size() - (readers.containsKey(logId) ? 1 : 0);
+  }
+
   public long countLoadingLogs() {
     return readers.values().stream().filter(LogReader::isRefreshing).count();
   }

@@ -1,5 +1,8 @@
 package io.orgledger.internal.placement;
 
+import java.util.Collections;
+import java.util.TreeSet;
+import java.util.Set;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,7 +27,7 @@ public final class View {
   private final Placement routes;
   private final Placement joined;
   private final FleetThresholds thresholds;
-  private final long sealedCount;
+  private final Set<Long> sealedLogIds = new TreeSet<>();
   private final long fingerprint;
 
   public View(Collection<Member> members) {
@@ -46,7 +49,7 @@ public final class View {
             ? placement
             : holders;
     joined = routes == placement ? placement : placeOn(Member.State.JOINED, Member.State.JOINED);
-    sealedCount = members.stream().filter(m -> m.state() == Member.State.SEALED).count();
+    members.stream().filter(member -> member.state() == Member.State.SEALED).forEach(member -> sealedLogIds.add(member.logId()));
     fingerprint = sumLogIds(placement) + 31 * sumLogIds(routes) + (isInMassRecovery() ? 1 : 0);
   }
 
@@ -138,7 +141,12 @@ public final class View {
 
   /** Returns whether a large fleet has so many sealed logs that their keys may saturate it. */
   public boolean isInMassRecovery() {
-    return isLarge() && sealedCount * thresholds.membersPerSealedLog() > getCandidates().size();
+    return isLarge() && sealedLogIds.size() * thresholds.membersPerSealedLog() > getCandidates().size();
+  }
+
+  /** Returns the logs that are sealed and not retired, in ascending order. */
+  public Set<Long> getSealedLogIds() {
+    return Collections.unmodifiableSet(sealedLogIds);
   }
 
   public @Nullable Member findMember(long logId) {

@@ -1,5 +1,6 @@
 package io.orgledger.internal.transfer;
 
+import io.orgledger.internal.base.MemoryBudget;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.base.Lifetime;
@@ -53,8 +54,7 @@ public final class KeyMover implements LocalKeys {
   private final HandoffSender sender;
   private final HandoffReceiver receiver;
   private final VacantKeys vacantKeys;
-  private final SealedLogs sealedLogs;
-  private final TakeoverPrefetches prefetches;
+  private final LogReaderCache logReaders;
   private final TakeoverTable takeovers;
   private final Recoverer recoverer;
   private int quietJoinTickCount;
@@ -69,6 +69,7 @@ public final class KeyMover implements LocalKeys {
     private final OwnershipSettings settings;
     private final LongSupplier firstRound;
     private final Metrics metrics;
+    private final MemoryBudget.Account takeoverMemory;
 
     public Factory(
         Scheduler scheduler,
@@ -78,7 +79,8 @@ public final class KeyMover implements LocalKeys {
         StateStore stateStore,
         OwnershipSettings settings,
         LongSupplier firstRound,
-        Metrics metrics) {
+        Metrics metrics,
+MemoryBudget memory) {
       this.scheduler = scheduler;
       this.stores = stores;
       this.membership = membership;
@@ -87,9 +89,11 @@ public final class KeyMover implements LocalKeys {
       this.settings = settings;
       this.firstRound = firstRound;
       this.metrics = metrics;
+ takeoverMemory = memory.getAccount("takeovers", MemoryBudget.Priority.LOAD);
     }
 
     public KeyMover createMover(Member self, LogWriter log, KeyTable keys) {
+      takeoverMemory.releaseAll();
       return new KeyMover(this, self, log, keys);
     }
   }
@@ -107,7 +111,7 @@ public final class KeyMover implements LocalKeys {
     var store = factory.stores.createClient(Priority.TAKEOVER, lifetime);
     var backgroundStore = factory.stores.createClient(Priority.BACKGROUND, lifetime);
     var heads = new HeadStore(store, scheduler.getRandom());
-    var logReaders = new LogReaderCache(store, settings.maxLogBytes());
+    logReaders = new LogReaderCache(store, settings.maxLogBytes());
     var corruption = new CorruptionReporter(metrics);
     var transfers = new TransferScheduler(scheduler, metrics);
     var acknowledger = new OfferAcknowledger(scheduler, outbox);
@@ -119,18 +123,7 @@ public final class KeyMover implements LocalKeys {
     sender = new HandoffSender(scheduler, transfers, placement, keys, custody, outbox, metrics);
     receiver = new HandoffReceiver(scheduler, transfers, placement, keys, stateStore, outbox);
     vacantKeys = new VacantKeys(scheduler, keys, custody, sender, heads);
-    sealedLogs = new SealedLogs(scheduler, logReaders, settings.maxDirectlyReadLogs());
-    prefetches =
-        new TakeoverPrefetches(
-            scheduler,
-            transfers,
-            placement,
-            backgroundStore,
-            logReaders,
-            stateStore,
-            settings,
-            metrics);
-    var reader = new RoundReader(store, logReaders, sealedLogs, prefetches, metrics);
+    var reader = new RoundReader(store, logReaders, membership, settings.maxDirectlyReadLogs(), metrics);
     var starter =
         new RoundStarter(
             scheduler,
@@ -144,37 +137,38 @@ public final class KeyMover implements LocalKeys {
             metrics);
     takeovers =
         new TakeoverTable(
+scheduler,
             transfers,
             placement,
             keys,
             custody,
-            new OfferQueue(settings.maxLogBytes()),
+            factory.takeoverMemory,
             acknowledger,
             corruption,
-            (key, host) ->
+            (key, host, memory) ->
                 new Takeover(
                     key,
-                    host,
+host,
+memory,
                     scheduler,
                     transfers,
                     placement,
-                    membership,
                     router,
                     reader,
                     starter,
                     acknowledger),
-            this::onKeyAdded);
+            this::onKeyAdded, metrics);
     recoverer =
         new Recoverer(
-            placement,
-            sealedLogs,
+scheduler,
+placement,
             logId ->
                 new LogRecovery(
                     logId,
                     scheduler,
                     transfers,
                     placement,
-                    sealedLogs,
+reader::areOffersAwaited,
                     logReaders.getReader(logId),
                     retirer,
                     outbox,
@@ -203,8 +197,6 @@ public final class KeyMover implements LocalKeys {
   }
 
   public void onViewChanged() {
-
-    sealedLogs.onViewChanged(placement.getView());
     sender.onViewChanged();
     recoverer.updateRecoveries();
   }
@@ -212,7 +204,9 @@ public final class KeyMover implements LocalKeys {
   private void runTick() {
     takeovers.expireIdleTakeovers();
     keys.runTick();
-    prefetches.expireEntries();
+    if (takeovers.isEmpty() && placement.getView().getSealedLogIds().isEmpty()) {
+      logReaders.clear();
+    }
     custody.runTick();
     vacantKeys.runTick();
     recoverer.updateRecoveries();
@@ -262,7 +256,6 @@ public final class KeyMover implements LocalKeys {
     message.getProposalsList().forEach(proposal -> receiver.receiveProposal(senderLogId, proposal));
     message.getGrantsList().forEach(key -> sender.receiveGrant(senderLogId, key));
     message.getPrefetchHintsList().forEach(this::receivePrefetchHint);
-    prefetches.receiveAnswers(senderLogId, message.getAnswersList());
     for (Acquired acquired : message.getAcquiredList()) {
       custody.onAcquired(acquired.getKey(), acquired.getRound());
       recoverer.onAcquired(acquired);
@@ -271,9 +264,7 @@ public final class KeyMover implements LocalKeys {
 
   @Override
   public void receivePrefetchHint(PrefetchHint hint) {
-    if (keys.findKey(hint.getKey()) == null) {
-      prefetches.receiveHint(hint);
-    }
+    takeovers.receiveHint(hint);
   }
 
   @Override

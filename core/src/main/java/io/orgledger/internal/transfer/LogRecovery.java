@@ -1,5 +1,6 @@
 package io.orgledger.internal.transfer;
 
+import java.util.function.BooleanSupplier;
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -61,7 +62,7 @@ final class LogRecovery {
   private final Scheduler scheduler;
   private final TransferScheduler transfers;
   private final LocalPlacement placement;
-  private final SealedLogs sealedLogs;
+  private final BooleanSupplier areOffersAwaited;
   private final LogReader reader;
   private final LogRetirer retirer;
   private final PeerOutbox outbox;
@@ -115,7 +116,7 @@ final class LogRecovery {
       Scheduler scheduler,
       TransferScheduler transfers,
       LocalPlacement placement,
-      SealedLogs sealedLogs,
+      BooleanSupplier areOffersAwaited,
       LogReader reader,
       LogRetirer retirer,
       PeerOutbox outbox,
@@ -126,7 +127,7 @@ final class LogRecovery {
     this.scheduler = scheduler;
     this.transfers = transfers;
     this.placement = placement;
-    this.sealedLogs = sealedLogs;
+    this.areOffersAwaited = areOffersAwaited;
     this.reader = reader;
     this.retirer = retirer;
     this.outbox = outbox;
@@ -271,7 +272,7 @@ final class LogRecovery {
       onStepDone.run();
       return;
     }
-    boolean isAwaited = sealedLogs.exceedsDirectReadLimit();
+    boolean isAwaited = areOffersAwaited.getAsBoolean();
     List<Entry> slice = new ArrayList<>();
     for (int count = isAwaited ? SLICE_SUCCESSOR_COUNT : 1; count > 0 && groups.hasNext(); count--) {
       slice.addAll(groups.next());

@@ -1,5 +1,8 @@
 package io.orgledger.internal.transfer;
 
+import java.util.HashMap;
+import java.util.Set;
+import io.orgledger.internal.base.Scheduler;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.proto.Acquired;
@@ -21,43 +24,45 @@ final class Recoverer {
   /** The delay grows by one step per this many sealed logs, which all recover more slowly. */
   private static final int LOGS_PER_DELAY_STEP = 16;
 
+  /** Bounds the offered keys that are not acknowledged, and so the records in flight. */
+  private static final int MAX_OUTSTANDING_KEY_COUNT = 32_768;
+
+  private final Scheduler scheduler;
   private final LocalPlacement placement;
-  private final SealedLogs sealedLogs;
   private final LongFunction<LogRecovery> recoveryFactory;
+  private final Map<Long, Long> sealNanosByLogId = new HashMap<>();
   private final Map<Long, LogRecovery> recoveries = new LinkedHashMap<>();
 
   Recoverer(
-      LocalPlacement placement, SealedLogs sealedLogs, LongFunction<LogRecovery> recoveryFactory) {
+      Scheduler scheduler, LocalPlacement placement, LongFunction<LogRecovery> recoveryFactory) {
+    this.scheduler = scheduler;
     this.placement = placement;
-    this.sealedLogs = sealedLogs;
     this.recoveryFactory = recoveryFactory;
   }
 
   /** Starts and ends recoveries by the current view, and lets each of them proceed. */
   void updateRecoveries() {
-    recoveries.keySet().removeIf(logId -> !isRecoverer(logId));
-    long delayNanos = RANK_DELAY_NANOS * (1 + sealedLogs.getLogIds().size() / LOGS_PER_DELAY_STEP);
-    for (long logId : sealedLogs.getLogIds()) {
-      if (!recoveries.containsKey(logId)
-          && isRecoverer(logId)
-          && sealedLogs.getSealAgeNanos(logId) >= placement.getRecovererRank(logId) * delayNanos) {
-        recoveries.put(logId, recoveryFactory.apply(logId));
+    Set<Long> sealedLogIds = placement.getView().getSealedLogIds();
+    sealNanosByLogId.keySet().retainAll(sealedLogIds);
+    recoveries.keySet().retainAll(sealedLogIds);
+    long nowNanos = scheduler.getNanos();
+    long delayNanos = RANK_DELAY_NANOS * (1 + sealedLogIds.size() / LOGS_PER_DELAY_STEP);
+    for (long logId : sealedLogIds) {
+      long sealNanos = sealNanosByLogId.computeIfAbsent(logId, unused -> nowNanos);
+      int rank = placement.getRecovererRank(logId);
+      if (placement.isDraining() || rank > MAX_RANK) {
+        // The first replica of a fleet that starts cold wins every log, but only until others join.
+        recoveries.remove(logId);
+      } else if (nowNanos - sealNanos >= rank * delayNanos) {
+        recoveries.computeIfAbsent(logId, recoveryFactory::apply);
       }
     }
-    // The window bounds the records in flight, and is as large as a successor's queue.
     int freeCount =
-        OfferQueue.MAX_OFFER_COUNT
+        MAX_OUTSTANDING_KEY_COUNT
             - recoveries.values().stream().mapToInt(LogRecovery::getOutstandingCount).sum();
     for (LogRecovery recovery : recoveries.values()) {
       freeCount -= recovery.proceed(freeCount);
     }
-  }
-
-  /** The first replica of a fleet that starts cold wins every log, but only until others join. */
-  private boolean isRecoverer(long logId) {
-    return !placement.isDraining()
-        && sealedLogs.getLogIds().contains(logId)
-        && placement.getRecovererRank(logId) <= MAX_RANK;
   }
 
   void onAcquired(Acquired acquired) {

@@ -4,72 +4,81 @@ import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.log.LogReaderCache;
-import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.store.ObjectNames;
-import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.StoreClient;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** The store reads of a takeover: the key's head, and the log that the head names. */
+/**
+ * The store reads of a takeover: the key's head, and the log that the head names. Reading a log
+ * depends on no peer, but the heap has room for the indexes of only a few. With more sealed logs
+ * than that, takeovers wait for the recoverers to send the records.
+ */
 final class RoundReader {
-  /** The outcome of {@link #readHead}. */
-  sealed interface HeadResult {}
-
-  record Present(StoredHead stored) implements HeadResult {}
-
-  record Absent() implements HeadResult {}
-
-  record Damaged(String reason) implements HeadResult {}
+  /** A slow replica sees all offers come late, and must not load the indexes of all logs. */
+  private static final int MAX_LOADING_LOG_COUNT = 2;
 
   private final StoreClient store;
   private final LogReaderCache logReaders;
-  private final SealedLogs sealedLogs;
-  private final TakeoverPrefetches prefetches;
+  private final Membership membership;
+  private final int maxDirectlyReadLogs;
   private final Metrics.Counter lateOfferCount;
 
   RoundReader(
       StoreClient store,
       LogReaderCache logReaders,
-      SealedLogs sealedLogs,
-      TakeoverPrefetches prefetches,
+      Membership membership,
+      int maxDirectlyReadLogs,
       Metrics metrics) {
     this.store = store;
     this.logReaders = logReaders;
-    this.sealedLogs = sealedLogs;
-    this.prefetches = prefetches;
+    this.membership = membership;
+    this.maxDirectlyReadLogs = maxDirectlyReadLogs;
     lateOfferCount = metrics.getCounter("late_offers_total");
   }
 
-  /** A prefetched head is passed to {@code callback} inside this call. */
-  void readHead(String key, Consumer<HeadResult> callback) {
-    StoredHead prefetched = prefetches.takeHead(key);
-    if (prefetched != null) {
-      callback.accept(new Present(prefetched));
-      return;
-    }
-    store.get(
-        GetRequest.of(ObjectNames.getHeadName(key)),
-        result ->
-            callback.accept(result instanceof Found found ? decodeHead(key, found) : new Absent()));
+  void readHead(String key, Consumer<GetResult> callback) {
+    store.get(GetRequest.of(ObjectNames.getHeadName(key)), callback);
   }
 
-  private static HeadResult decodeHead(String key, Found found) {
-    try {
-      return new Present(StoredHead.decode(key, found));
-    } catch (CorruptObjectException e) {
-      return new Damaged(String.valueOf(e.getMessage()));
-    }
+  /** Returns whether more logs are sealed than a successor reads itself. */
+  boolean areOffersAwaited() {
+    return membership.getView().getSealedLogIds().size() > maxDirectlyReadLogs;
   }
 
+  private boolean expectsOffers(long logId) {
+    return areOffersAwaited()
+        && membership.getView().getSealedLogIds().contains(logId)
+        && !logReaders.hasImage(logId);
+  }
+
+  /** Returns whether a takeover may read the log; {@code isOfferLate} if its wait has ended. */
   boolean mayReadLog(long logId, boolean isOfferLate) {
-    return sealedLogs.mayReadLog(logId, isOfferLate);
+    return !expectsOffers(logId)
+        || (isOfferLate && logReaders.countLoadingLogs() < MAX_LOADING_LOG_COUNT);
   }
 
+  boolean mayPrefetchLog(long logId) {
+    return !expectsOffers(logId) && logReaders.countOtherLogs(logId) < maxDirectlyReadLogs;
+  }
+
+  /** Reads the records after {@code stored}, and reports what the view lacks to the membership. */
   void readLog(StoredHead stored, Consumer<LogReader.Result> callback) {
     long logId = stored.head().getLogId();
-    lateOfferCount.add(sealedLogs.expectsOffers(logId) ? 1 : 0);
-    logReaders.getReader(logId).readRecords(List.of(stored.getRecordQuery()), callback);
+    lateOfferCount.add(expectsOffers(logId) ? 1 : 0);
+    LogReader logReader = logReaders.getReader(logId);
+    logReader.readRecords(
+        List.of(stored.getRecordQuery()),
+        result -> {
+          if (result instanceof LogReader.Records records && !records.image().isOpen()) {
+            membership.reportSealed(logId);
+          } else if (membership.getView().findMember(logId) == null) {
+            membership.reportUnresponsive(logId);
+          }
+          callback.accept(result);
+        });
   }
 }

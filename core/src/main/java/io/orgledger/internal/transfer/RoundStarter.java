@@ -1,5 +1,6 @@
 package io.orgledger.internal.transfer;
 
+import io.orgledger.internal.proto.Snapshot;
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 
 import io.orgledger.internal.base.Metrics;
@@ -93,6 +94,17 @@ final class RoundStarter {
 
   KeyState replayRecords(EndedRound ended) throws CorruptObjectException {
     return ended.replayRecords(stateStore);
+  }
+
+  /** Returns {@code stored} with {@code deltas} in its snapshot, or null if they leave a gap. */
+  @Nullable StoredHead foldRecords(StoredHead stored, List<Delta> deltas) {
+    try {
+      Snapshot snapshot = stored.replayDeltas(stateStore, deltas).encodeSnapshot();
+      return new StoredHead(stored.head().toBuilder().setSnapshot(snapshot).build(), stored.etag());
+    } catch (CorruptObjectException e) {
+      // A holder that still runs may have checkpointed since the head was read.
+      return null;
+    }
   }
 
   /** Returns why a request may not start the round after {@code ended}, or null if it may. */

@@ -1,5 +1,8 @@
 package io.orgledger.internal.transfer;
 
+import java.util.function.BooleanSupplier;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.base.MemoryBudget.Reservation;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -27,8 +30,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the holder of one key, and starts the next round if the current one has ended (safety rule
  * 3). It never seals: a round that has not ended has a holder, and calls go there.
+ *
+ * <p>A prefetch is a takeover that starts while the holder is only suspected. It retains the head
+ * with the records saved so far, and continues from there after the seal. Saved records never
+ * change, and the head put fails if the head has, so a stale head costs only store requests.
  */
 final class Takeover {
+  /** The heap of a takeover without its offers and its head. */
+  static final int BASE_BYTES = 1024;
+
   private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(10);
   private static final Backoff RETRY_NANOS =
       new Backoff(MILLISECONDS.toNanos(10), MILLISECONDS.toNanos(200));
@@ -42,8 +52,10 @@ final class Takeover {
   private static final long OFFER_POLL_NANOS = MILLISECONDS.toNanos(250);
 
   private enum State {
-    /** Nothing waits. A call leads to QUEUED, and an offer to READING. */
+    /** Nothing waits. */
     IDLE,
+    /** An offer or a hint waits for the pace. A call leads to QUEUED. */
+    DEFERRED,
     /** Waits for a slot. */
     QUEUED,
     /** Reads the head, and then its log unless the offer or the view says enough. */
@@ -60,15 +72,12 @@ final class Takeover {
     FINISHED;
 
     boolean hasSlot() {
-      return this == READING || this == AWAITING_OFFER || this == WRITING_HEAD;
+      return this == READING || this == WRITING_HEAD;
     }
   }
 
   /** What a takeover needs from its table. */
   interface Host {
-    /** Removes and returns the queued offer of {@code key}. */
-    @Nullable Offer takeQueuedOffer(String key);
-
     /** Answers a read of a key that has no head. */
     Response readAbsentKey(Request request);
 
@@ -80,10 +89,10 @@ final class Takeover {
 
   private final String key;
   private final Host host;
+  private final Reservation memory;
   private final Scheduler scheduler;
   private final TransferScheduler transfers;
   private final LocalPlacement placement;
-  private final Membership membership;
   private final Router router;
   private final RoundReader reader;
   private final RoundStarter starter;
@@ -101,8 +110,8 @@ final class Takeover {
   private long forwardingStartNanos;
   private @Nullable String unusableEtag;
 
-  /** The head that was read, in AWAITING_OFFER. */
-  private @Nullable StoredHead awaitingHead;
+  /** The result of earlier reads, which replaces the next head read if its log is sealed. */
+  private @Nullable StoredHead retainedHead;
 
   /** The head put, in WRITING_HEAD. */
   private RoundStarter.@Nullable Attempt attempt;
@@ -110,20 +119,20 @@ final class Takeover {
   Takeover(
       String key,
       Host host,
+      Reservation memory,
       Scheduler scheduler,
       TransferScheduler transfers,
       LocalPlacement placement,
-      Membership membership,
       Router router,
       RoundReader reader,
       RoundStarter starter,
       OfferAcknowledger acknowledger) {
     this.key = key;
     this.host = host;
+    this.memory = memory;
     this.scheduler = scheduler;
     this.transfers = transfers;
     this.placement = placement;
-    this.membership = membership;
     this.router = router;
     this.reader = reader;
     this.starter = starter;
@@ -137,7 +146,7 @@ final class Takeover {
 
   /** Returns whether the takeover will go on without a further call or offer. */
   boolean isRunning() {
-    return state != State.IDLE && state != State.FORWARDING;
+    return state != State.IDLE && state != State.DEFERRED && state != State.FORWARDING;
   }
 
   void addCall(Call call) {
@@ -155,42 +164,102 @@ final class Takeover {
       attempt.onCallWaiting();
     } else if (!isRunning()) {
       activityNanos = scheduler.getNanos();
-      transitionTo(State.QUEUED);
-      int queuedStepNumber = stepNumber;
-      transfers.submitForRequest(() -> stepNumber == queuedStepNumber ? leaveQueue() : 0);
+      waitForSlot();
     }
   }
 
-  private int leaveQueue() {
-    Offer queued = host.takeQueuedOffer(key);
-    if (queued != null) {
-      offers.add(queued);
-    }
-    if (offers.isEmpty() && calls.stream().allMatch(Call::isAnswered)) {
-      finish(null, router::route);
-      return 0;
-    }
-    readHead();
-    return 1;
+  private void waitForSlot() {
+    transitionTo(State.QUEUED);
+    transfers.submitForRequest(
+        createStartTask(() -> !offers.isEmpty() || !calls.stream().allMatch(Call::isAnswered)));
   }
 
-  /** Takes the key for {@code offer}, which the scheduler has admitted or a request waits for. */
-  void addOffer(Offer offer) {
-    // A repeated offer may lack the records that the first one has.
-    if (offers.stream().noneMatch(older -> OfferQueue.isRepeat(older, offer))) {
-      offers.removeIf(older -> older.getCustodianLogId() == offer.getCustodianLogId());
-      offers.add(offer);
+  /** Starts as the CPU allows, within {@code delayNanos}, if {@code shouldStart} holds then. */
+  void deferStart(long delayNanos, BooleanSupplier shouldStart) {
+    transitionTo(State.DEFERRED);
+    transfers.submitWithDeadline(delayNanos, createStartTask(shouldStart));
+  }
+
+  private TransferScheduler.Task createStartTask(BooleanSupplier shouldStart) {
+    int expectedStepNumber = stepNumber;
+    return () -> {
+      if (stepNumber != expectedStepNumber) {
+        return 0;
+      } else if (!shouldStart.getAsBoolean()) {
+        finish(null, router::route);
+        return 0;
+      }
+      if (state == State.DEFERRED) {
+        activityNanos = scheduler.getNanos();
+      }
+      if (retainedHead != null && !placement.getView().isLive(retainedHead.head().getLogId())) {
+        inspectHead(retainedHead);
+      } else {
+        readHead();
+      }
+      return 1;
+    };
+  }
+
+  /** Notes that {@code logId} probably holds the key, unless a prefetch would add nothing. */
+  boolean tryAddHint(long logId) {
+    if (isRunning() || state == State.DEFERRED || retainedHead != null || !offers.isEmpty()) {
+      return false;
     }
+    holderLogId = logId;
+    return true;
+  }
+
+  /** Returns whether {@code offer} needs {@link #deferStart}; otherwise the takeover goes on. */
+  boolean addOffer(Offer offer) {
+    boolean isScheduled =
+        state == State.DEFERRED
+            && offers.stream().anyMatch(older -> older.getUrgent() || !offer.getUrgent());
+    retainOffer(offer);
     if (!isRunning()) {
+      if (!offer.getPlanned()) {
+        return !isScheduled;
+      }
       activityNanos = scheduler.getNanos();
     }
     EndedRound ended = EndedRound.findInOffer(offer);
     if (ended != null && state != State.WRITING_HEAD) {
       takeOver(ended);
-    } else if (awaitingHead != null) {
-      inspectHead(awaitingHead);
+    } else if (state == State.AWAITING_OFFER) {
+      waitForSlot();
     } else if (!isRunning() || state == State.BACKING_OFF) {
       readHead();
+    }
+    return false;
+  }
+
+  /** Keeps one offer of each custodian. */
+  private void retainOffer(Offer offer) {
+    Offer retained = offer;
+    for (Offer older : offers) {
+      // A repeated offer may lack the records that the first one has.
+      if (older.getHasRecords()
+          && older.getLogId() == offer.getLogId()
+          && older.getRound() == offer.getRound()
+          && older.getCustodianLogId() == offer.getCustodianLogId()) {
+        retained = older.toBuilder().setUrgent(older.getUrgent() || offer.getUrgent()).build();
+      }
+    }
+    offers.removeIf(older -> older.getCustodianLogId() == offer.getCustodianLogId());
+    offers.add(retained);
+    retainHead(retainedHead != null && retainedHead.matchesOffer(offer) ? retainedHead : null);
+  }
+
+  /** Without memory for them, drops the head and the records, which the store also has. */
+  private void retainHead(@Nullable StoredHead stored) {
+    retainedHead = stored;
+    long headBytes = stored == null ? 0 : stored.head().getSerializedSize();
+    long offerBytes = offers.stream().mapToLong(Offer::getSerializedSize).sum();
+    if (!memory.tryResize(BASE_BYTES + headBytes + offerBytes)) {
+      retainedHead = null;
+      offers.replaceAll(
+          offer -> offer.toBuilder().clearHead().clearHasRecords().clearDeltas().build());
+      memory.resize(BASE_BYTES);
     }
   }
 
@@ -203,7 +272,7 @@ final class Takeover {
   }
 
   void expireIfIdle() {
-    if (!isRunning() && scheduler.getNanos() - activityNanos > IDLE_TIMEOUT_NANOS) {
+    if ((state == State.IDLE || state == State.FORWARDING) && scheduler.getNanos() - activityNanos > IDLE_TIMEOUT_NANOS) {
       finish(null, router::route);
     }
   }
@@ -216,7 +285,6 @@ final class Takeover {
     }
     state = newState;
     stepNumber++;
-    awaitingHead = null;
     attempt = null;
   }
 
@@ -248,16 +316,15 @@ final class Takeover {
 
   private void readHead() {
     transitionTo(State.READING);
+    retainHead(null);
     int earlierCallCount = calls.size();
     boolean wasOffered = !offers.isEmpty();
     reader.readHead(
         key,
         bindToStep(
             result -> {
-              if (result instanceof RoundReader.Present present) {
-                inspectHead(present.stored());
-              } else if (result instanceof RoundReader.Damaged damaged) {
-                fail(damaged.reason());
+              if (result instanceof Found found) {
+                decodeHead(found);
               } else if (wasOffered) {
                 fail(
                     "object " + ObjectNames.getHeadName(key) + ": absent, but a log lists its key");
@@ -268,6 +335,14 @@ final class Takeover {
                 handleAbsentHead(earlierCallCount);
               }
             }));
+  }
+
+  private void decodeHead(Found found) {
+    try {
+      inspectHead(StoredHead.decode(key, found));
+    } catch (CorruptObjectException e) {
+      fail(String.valueOf(e.getMessage()));
+    }
   }
 
   private void handleAbsentHead(int earlierCallCount) {
@@ -292,27 +367,48 @@ final class Takeover {
     if (ended == null && offer != null) {
       ended = EndedRound.findInOffer(stored, offer, !isLive);
     }
-    boolean isOfferLate = offer != null || scheduler.getNanos() - activityNanos >= OFFER_WAIT_NANOS;
-    if (placement.isDraining() && offer == null) {
+    boolean isPrefetch = calls.isEmpty() && offers.isEmpty();
+    if ((placement.isDraining() && offer == null) || (isPrefetch && logId != holderLogId)) {
       finish(null, router::route);
     } else if (ended != null) {
       takeOver(ended);
-    } else if (offer == null
+    } else if (!isPrefetch
+        && offer == null
         && holderRefusalCount == 0
         && logId != placement.getLogId()
         && isLive) {
       forwardCalls(logId);
-    } else if (reader.mayReadLog(logId, isOfferLate)) {
+    } else if (isPrefetch ? reader.mayPrefetchLog(logId) : mayReadLog(logId, offer != null)) {
       transitionTo(State.READING);
-      reader.readLog(stored, bindToStep(log -> inspectLog(stored, log)));
+      reader.readLog(stored, bindToStep(log -> inspectLog(stored, isLive, log)));
+    } else if (isPrefetch) {
+      retainHead(stored);
+      transitionTo(State.IDLE);
     } else {
-      transitionTo(State.AWAITING_OFFER);
-      awaitingHead = stored;
-      scheduleInStep(OFFER_POLL_NANOS, () -> inspectHead(stored));
+      retainHead(stored);
+      awaitOffer(logId, offer != null);
     }
   }
 
-  private void inspectLog(StoredHead stored, LogReader.Result result) {
+  private boolean mayReadLog(long logId, boolean hasOffer) {
+    return reader.mayReadLog(
+        logId, hasOffer || scheduler.getNanos() - activityNanos >= OFFER_WAIT_NANOS);
+  }
+
+  private void awaitOffer(long logId, boolean hasOffer) {
+    transitionTo(State.AWAITING_OFFER);
+    scheduleInStep(
+        OFFER_POLL_NANOS,
+        () -> {
+          if (mayReadLog(logId, hasOffer)) {
+            waitForSlot();
+          } else {
+            awaitOffer(logId, hasOffer);
+          }
+        });
+  }
+
+  private void inspectLog(StoredHead stored, boolean wasLive, LogReader.Result result) {
     if (!(result instanceof LogReader.Records records)) {
       failIfRepeated(stored.etag(), ((LogReader.Unreadable) result).reason());
       return;
@@ -320,16 +416,18 @@ final class Takeover {
     long logId = stored.head().getLogId();
     EndedRound ended = EndedRound.findInLog(stored, records);
     if (ended != null) {
-      if (ended.getCause() == EndedRound.Cause.SEALED) {
-        membership.reportSealed(logId);
-      }
       takeOver(ended);
     } else if (logId == placement.getLogId()) {
       releaseAbandonedRound(stored, records);
     } else if (placement.getView().findMember(logId) != null) {
-      forwardCalls(logId);
+      retainHead(starter.foldRecords(stored, records.getDeltas(key)));
+      if (wasLive && !placement.getView().isLive(logId) && !(calls.isEmpty() && offers.isEmpty())) {
+        // The seal came after the read of the root.
+        waitForSlot();
+      } else {
+        forwardCalls(logId);
+      }
     } else {
-      membership.reportUnresponsive(logId);
       retryAfterBackoff();
     }
   }
@@ -411,6 +509,10 @@ final class Takeover {
 
   private void finish(@Nullable HeldKey held, Consumer<Call> callHandler) {
     transitionTo(State.FINISHED);
+    // A task that the scheduler still has refers to this takeover.
+    offers.clear();
+    retainedHead = null;
+    memory.release();
     host.onFinished(key, held);
     removeCalls().forEach(callHandler);
   }

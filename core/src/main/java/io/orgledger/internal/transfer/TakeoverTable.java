@@ -1,5 +1,12 @@
 package io.orgledger.internal.transfer;
 
+import java.util.HashSet;
+import java.util.Set;
+import io.orgledger.internal.proto.PrefetchHint;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.MemoryBudget.Reservation;
+import io.orgledger.internal.base.MemoryBudget;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Text;
@@ -28,36 +35,52 @@ final class TakeoverTable implements Takeover.Host {
    */
   private static final long IDLE_KEY_DELAY_NANOS = SECONDS.toNanos(30);
 
+  /** Covers a seal wait. A prefetch that has not started by then is dropped. */
+  private static final long HINT_TIMEOUT_NANOS = SECONDS.toNanos(3);
+
+  interface TakeoverFactory {
+    Takeover createTakeover(String key, Takeover.Host host, Reservation memory);
+  }
+
+  private final Scheduler scheduler;
   private final TransferScheduler transfers;
   private final LocalPlacement placement;
   private final KeyTable keys;
   private final Custody custody;
-  private final OfferQueue offers;
+  private final MemoryBudget.Account memory;
   private final OfferAcknowledger acknowledger;
   private final CorruptionReporter corruption;
-  private final BiFunction<String, Takeover.Host, Takeover> takeoverFactory;
+  private final TakeoverFactory takeoverFactory;
   private final Consumer<HeldKey> onKeyAdded;
+  private final Metrics.Counter prefetchCount;
+  private final Metrics.Counter prefetchHitCount;
   private final Map<String, Takeover> takeovers = new LinkedHashMap<>();
+  private final Set<String> prefetchedKeys = new HashSet<>();
 
   TakeoverTable(
+      Scheduler scheduler,
       TransferScheduler transfers,
       LocalPlacement placement,
       KeyTable keys,
       Custody custody,
-      OfferQueue offers,
+      MemoryBudget.Account memory,
       OfferAcknowledger acknowledger,
       CorruptionReporter corruption,
-      BiFunction<String, Takeover.Host, Takeover> takeoverFactory,
-      Consumer<HeldKey> onKeyAdded) {
+      TakeoverFactory takeoverFactory,
+      Consumer<HeldKey> onKeyAdded,
+ Metrics metrics) {
+    this.scheduler = scheduler;
     this.transfers = transfers;
     this.placement = placement;
     this.keys = keys;
     this.custody = custody;
-    this.offers = offers;
+    this.memory = memory;
     this.acknowledger = acknowledger;
     this.corruption = corruption;
     this.takeoverFactory = takeoverFactory;
     this.onKeyAdded = onKeyAdded;
+    prefetchCount = metrics.getCounter("takeover_prefetches_total");
+    prefetchHitCount = metrics.getCounter("takeover_prefetch_hits_total");
   }
 
   /** Returns false, and ignores {@code call}, if its takeover would only be refused in the end. */
@@ -81,6 +104,10 @@ final class TakeoverTable implements Takeover.Host {
     return true;
   }
 
+  boolean isEmpty() {
+    return takeovers.isEmpty();
+  }
+
   boolean isWritingAnyHead() {
     return takeovers.values().stream().anyMatch(Takeover::isWritingHead);
   }
@@ -95,34 +122,45 @@ final class TakeoverTable implements Takeover.Host {
     List.copyOf(takeovers.values()).forEach(Takeover::expireIfIdle);
   }
 
+  /** Prefetches use only the CPU that is free, since an overloaded fleet has many suspicions. */
+  void receiveHint(PrefetchHint hint) {
+    String key = hint.getKey();
+    if (placement.isDraining()
+        || !placement.getView().isLive(hint.getLogId())
+        || hint.getLogId() == placement.getLogId()
+        || keys.findKey(key) != null) {
+      return;
+    }
+    Takeover takeover = tryGetOrCreateTakeover(key);
+    if (takeover != null && takeover.tryAddHint(hint.getLogId())) {
+      long hintNanos = scheduler.getNanos();
+      takeover.deferStart(HINT_TIMEOUT_NANOS, () -> tryStartPrefetch(key, hintNanos));
+    }
+  }
+
+  private boolean tryStartPrefetch(String key, long hintNanos) {
+    if (scheduler.getNanos() - hintNanos >= HINT_TIMEOUT_NANOS) {
+      return false;
+    }
+    prefetchCount.increment();
+    prefetchedKeys.add(key);
+    return true;
+  }
+
+  /** The custodian repeats an offer that is dropped for lack of memory, or as another's key. */
   void receiveOffer(Offer offer) {
     String key = offer.getKey();
     if (acknowledgeIfListed(offer) || offer.getPassed()) {
       return;
     }
-    Takeover takeover = takeovers.get(key);
-    if (offer.getPlanned() || (takeover != null && takeover.isRunning())) {
-      getOrCreateTakeover(key).addOffer(offer);
-    } else if (offers.addOffer(offer)) {
-      long delayNanos =
-          offer.getUrgent()
-              ? 0
-              : IDLE_KEY_DELAY_NANOS + Math.floorMod(Text.computeHash(key), IDLE_KEY_DELAY_NANOS);
-      transfers.submitWithDeadline(delayNanos, () -> startQueuedOffer(key));
+    boolean isUrgent = offer.getUrgent();
+    Takeover takeover = isUrgent ? getOrCreateTakeover(key) : tryGetOrCreateTakeover(key);
+    if (takeover != null && takeover.addOffer(offer)) {
+      long jitterNanos = Math.floorMod(Text.computeHash(key), IDLE_KEY_DELAY_NANOS);
+      takeover.deferStart(
+          isUrgent ? 0 : IDLE_KEY_DELAY_NANOS + jitterNanos,
+          () -> !placement.isDraining() && (isUrgent || placement.isTarget(key)));
     }
-  }
-
-  /** The custodian offers an idle key again if a later member has become its target. */
-  private int startQueuedOffer(String key) {
-    Offer offer = offers.removeOffer(key);
-    if (offer == null
-        || acknowledgeIfListed(offer)
-        || placement.isDraining()
-        || !(offer.getUrgent() || placement.isTarget(key))) {
-      return 0;
-    }
-    getOrCreateTakeover(key).addOffer(offer);
-    return 1;
   }
 
   /** Returns whether this log has the offered round or a later one, and so needs no takeover. */
@@ -137,12 +175,17 @@ final class TakeoverTable implements Takeover.Host {
   }
 
   private Takeover getOrCreateTakeover(String key) {
-    return takeovers.computeIfAbsent(key, unused -> takeoverFactory.apply(key, this));
+    return takeovers.computeIfAbsent(
+        key, unused -> takeoverFactory.createTakeover(key, this, memory.createReservation()));
   }
 
-  @Override
-  public @Nullable Offer takeQueuedOffer(String key) {
-    return offers.removeOffer(key);
+  /** Returns null if there is no memory for a new takeover. */
+  private @Nullable Takeover tryGetOrCreateTakeover(String key) {
+    Reservation reserved = takeovers.containsKey(key) ? null : memory.tryReserve(Takeover.BASE_BYTES);
+    if (reserved != null) {
+      takeovers.put(key, takeoverFactory.createTakeover(key, this, reserved));
+    }
+    return takeovers.get(key);
   }
 
   @Override
@@ -158,6 +201,7 @@ final class TakeoverTable implements Takeover.Host {
   @Override
   public void onFinished(String key, @Nullable HeldKey held) {
     takeovers.remove(key);
+    prefetchHitCount.add(prefetchedKeys.remove(key) && held != null ? 1 : 0);
     if (held != null) {
       onKeyAdded.accept(held);
     }
