@@ -27,6 +27,12 @@ final class TransferScheduler {
   /** The share of the store scheduler's bound that takeovers may use. */
   static final int SLOT_COUNT = 192;
 
+  /**
+   * The next keys start behind the events that have queued meanwhile. On a saturated core the
+   * backlog therefore stays here, and not in the event loop, where it would delay every other step.
+   */
+  static final int KEYS_PER_EVENT = 8;
+
   /** Work on a batch of keys. It may find that nothing is left to do. */
   interface Task {
     /** Starts the work, and returns the number of keys that it moves. */
@@ -57,13 +63,9 @@ final class TransferScheduler {
     metrics.setGauge("takeover_wait_millis", this::getRequestWaitMillis);
   }
 
-  /** Starts {@code task} inside this call if a slot is free. */
   void submitForRequest(Task task) {
-    if (usedSlotCount < SLOT_COUNT && requestTasks.isEmpty()) {
-      task.start();
-    } else {
-      requestTasks.add(new TimedTask(scheduler.getNanos(), 0, task));
-    }
+    requestTasks.add(new TimedTask(scheduler.getNanos(), 0, task));
+    scheduleDispatch();
   }
 
   void submitWithDeadline(long delayNanos, Task task) {
@@ -106,23 +108,26 @@ final class TransferScheduler {
       dispatchScheduled = true;
       scheduler.execute(
           () -> {
-            startTasks();
             dispatchScheduled = false;
+            startTasks();
           });
     }
   }
 
   private void startTasks() {
-    while (usedSlotCount < SLOT_COUNT) {
-      if (!requestTasks.isEmpty()) {
-        requestTasks.remove().task().start();
-        continue;
+    for (int startedCount = 0; usedSlotCount < SLOT_COUNT; ) {
+      if (startedCount >= KEYS_PER_EVENT) {
+        scheduleDispatch();
+        return;
       }
-      Task task = pollPacedTask();
+      boolean isPaced = requestTasks.isEmpty();
+      Task task = isPaced ? pollPacedTask() : requestTasks.remove().task();
       if (task == null) {
         break;
       }
-      pacer.consumePermits(task.start());
+      int keyCount = task.start();
+      startedCount += keyCount;
+      pacer.consumePermits(isPaced ? keyCount : 0);
     }
     if (!tickScheduled && hasPacedTasks() && usedSlotCount < SLOT_COUNT) {
       tickScheduled = true;
@@ -130,7 +135,7 @@ final class TransferScheduler {
           CpuPacer.TICK_NANOS,
           () -> {
             tickScheduled = false;
-            startTasks();
+            scheduleDispatch();
           });
     }
   }
