@@ -75,6 +75,13 @@ final class CallSweeper {
     scanNoLaterThan(call.sentNanos + UNRESPONSIVE_NANOS);
   }
 
+  /** A killed replica is sealed long before a forward to it is overdue. */
+  void hintIfSuspected(long logId) {
+    if (membership.isSuspected(logId)) {
+      scheduler.execute(() -> hints.sendHints(Set.of(logId)));
+    }
+  }
+
   void recordAnswer(long senderLogId) {
     answeringLogIds.add(senderLogId);
   }

@@ -360,6 +360,9 @@ public final class Router {
       scheduler.execute(() -> onMessage(logId, message));
     } else {
       membership.send(logId, message);
+      if (message.getForwardsCount() > 0) {
+        sweeper.hintIfSuspected(logId);
+      }
     }
   }
 }
