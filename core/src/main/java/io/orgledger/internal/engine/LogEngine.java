@@ -148,7 +148,8 @@ public final class LogEngine implements Engine {
             stateStore,
             settings.ownership(),
             () -> firstRound.getAsLong(),
-            metrics, memory);
+            metrics,
+            memory);
   }
 
   /** Sets the source of the lowest round of a new key, before the start. */

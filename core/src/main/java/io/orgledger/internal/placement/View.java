@@ -1,13 +1,13 @@
 package io.orgledger.internal.placement;
 
-import java.util.Collections;
-import java.util.TreeSet;
-import java.util.Set;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +49,9 @@ public final class View {
             ? placement
             : holders;
     joined = routes == placement ? placement : placeOn(Member.State.JOINED, Member.State.JOINED);
-    members.stream().filter(member -> member.state() == Member.State.SEALED).forEach(member -> sealedLogIds.add(member.logId()));
+    members.stream()
+        .filter(member -> member.state() == Member.State.SEALED)
+        .forEach(member -> sealedLogIds.add(member.logId()));
     fingerprint = sumLogIds(placement) + 31 * sumLogIds(routes) + (isInMassRecovery() ? 1 : 0);
   }
 
@@ -141,7 +143,8 @@ public final class View {
 
   /** Returns whether a large fleet has so many sealed logs that their keys may saturate it. */
   public boolean isInMassRecovery() {
-    return isLarge() && sealedLogIds.size() * thresholds.membersPerSealedLog() > getCandidates().size();
+    return isLarge()
+        && sealedLogIds.size() * thresholds.membersPerSealedLog() > getCandidates().size();
   }
 
   /** Returns the logs that are sealed and not retired, in ascending order. */

@@ -1,9 +1,9 @@
 package io.orgledger.internal.transfer;
 
-import io.orgledger.internal.base.MemoryBudget;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.base.Lifetime;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.ScopedScheduler;
@@ -80,7 +80,7 @@ public final class KeyMover implements LocalKeys {
         OwnershipSettings settings,
         LongSupplier firstRound,
         Metrics metrics,
-MemoryBudget memory) {
+        MemoryBudget memory) {
       this.scheduler = scheduler;
       this.stores = stores;
       this.membership = membership;
@@ -89,7 +89,7 @@ MemoryBudget memory) {
       this.settings = settings;
       this.firstRound = firstRound;
       this.metrics = metrics;
- takeoverMemory = memory.getAccount("takeovers", MemoryBudget.Priority.LOAD);
+      takeoverMemory = memory.getAccount("takeovers", MemoryBudget.Priority.LOAD);
     }
 
     public KeyMover createMover(Member self, LogWriter log, KeyTable keys) {
@@ -123,7 +123,8 @@ MemoryBudget memory) {
     sender = new HandoffSender(scheduler, transfers, placement, keys, custody, outbox, metrics);
     receiver = new HandoffReceiver(scheduler, transfers, placement, keys, stateStore, outbox);
     vacantKeys = new VacantKeys(scheduler, keys, custody, sender, heads);
-    var reader = new RoundReader(store, logReaders, membership, settings.maxDirectlyReadLogs(), metrics);
+    var reader =
+        new RoundReader(store, logReaders, membership, settings.maxDirectlyReadLogs(), metrics);
     var starter =
         new RoundStarter(
             scheduler,
@@ -137,7 +138,7 @@ MemoryBudget memory) {
             metrics);
     takeovers =
         new TakeoverTable(
-scheduler,
+            scheduler,
             transfers,
             placement,
             keys,
@@ -148,8 +149,8 @@ scheduler,
             (key, host, memory) ->
                 new Takeover(
                     key,
-host,
-memory,
+                    host,
+                    memory,
                     scheduler,
                     transfers,
                     placement,
@@ -157,18 +158,19 @@ memory,
                     reader,
                     starter,
                     acknowledger),
-            this::onKeyAdded, metrics);
+            this::onKeyAdded,
+            metrics);
     recoverer =
         new Recoverer(
-scheduler,
-placement,
+            scheduler,
+            placement,
             logId ->
                 new LogRecovery(
                     logId,
                     scheduler,
                     transfers,
                     placement,
-reader::areOffersAwaited,
+                    reader::areOffersAwaited,
                     logReaders.getReader(logId),
                     retirer,
                     outbox,

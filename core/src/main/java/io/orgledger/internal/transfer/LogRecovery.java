@@ -1,6 +1,5 @@
 package io.orgledger.internal.transfer;
 
-import java.util.function.BooleanSupplier;
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -26,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -274,7 +274,9 @@ final class LogRecovery {
     }
     boolean isAwaited = areOffersAwaited.getAsBoolean();
     List<Entry> slice = new ArrayList<>();
-    for (int count = isAwaited ? SLICE_SUCCESSOR_COUNT : 1; count > 0 && groups.hasNext(); count--) {
+    for (int count = isAwaited ? SLICE_SUCCESSOR_COUNT : 1;
+        count > 0 && groups.hasNext();
+        count--) {
       slice.addAll(groups.next());
     }
     TransferScheduler.Task task =

@@ -1,13 +1,13 @@
 package io.orgledger.internal.transfer;
 
-import java.util.HashMap;
-import java.util.Set;
-import io.orgledger.internal.base.Scheduler;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.proto.Acquired;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongFunction;
 
 /**

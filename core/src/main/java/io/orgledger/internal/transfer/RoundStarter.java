@@ -1,6 +1,5 @@
 package io.orgledger.internal.transfer;
 
-import io.orgledger.internal.proto.Snapshot;
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 
 import io.orgledger.internal.base.Metrics;
@@ -17,6 +16,7 @@ import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.HandoffEvent;
 import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.StateStore;
 import io.orgledger.internal.store.CorruptObjectException;

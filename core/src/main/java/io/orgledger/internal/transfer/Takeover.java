@@ -1,19 +1,16 @@
 package io.orgledger.internal.transfer;
 
-import java.util.function.BooleanSupplier;
-import io.orgledger.internal.store.ObjectStore.Found;
-import io.orgledger.internal.base.MemoryBudget.Reservation;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Backoff;
+import io.orgledger.internal.base.MemoryBudget.Reservation;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.head.EndedRound;
 import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.key.HeldKey;
 import io.orgledger.internal.log.LogReader;
-import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
@@ -22,8 +19,10 @@ import io.orgledger.internal.routing.Router;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -272,7 +271,8 @@ final class Takeover {
   }
 
   void expireIfIdle() {
-    if ((state == State.IDLE || state == State.FORWARDING) && scheduler.getNanos() - activityNanos > IDLE_TIMEOUT_NANOS) {
+    if ((state == State.IDLE || state == State.FORWARDING)
+        && scheduler.getNanos() - activityNanos > IDLE_TIMEOUT_NANOS) {
       finish(null, router::route);
     }
   }

@@ -1,27 +1,26 @@
 package io.orgledger.internal.transfer;
 
-import java.util.HashSet;
-import java.util.Set;
-import io.orgledger.internal.proto.PrefetchHint;
-import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.base.Metrics;
-import io.orgledger.internal.base.MemoryBudget.Reservation;
-import io.orgledger.internal.base.MemoryBudget;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.base.MemoryBudget.Reservation;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.key.CorruptionReporter;
 import io.orgledger.internal.key.HeldKey;
 import io.orgledger.internal.key.KeyTable;
 import io.orgledger.internal.log.ListedKey;
 import io.orgledger.internal.proto.Offer;
+import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.routing.Call;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +67,7 @@ final class TakeoverTable implements Takeover.Host {
       CorruptionReporter corruption,
       TakeoverFactory takeoverFactory,
       Consumer<HeldKey> onKeyAdded,
- Metrics metrics) {
+      Metrics metrics) {
     this.scheduler = scheduler;
     this.transfers = transfers;
     this.placement = placement;
@@ -181,7 +180,8 @@ final class TakeoverTable implements Takeover.Host {
 
   /** Returns null if there is no memory for a new takeover. */
   private @Nullable Takeover tryGetOrCreateTakeover(String key) {
-    Reservation reserved = takeovers.containsKey(key) ? null : memory.tryReserve(Takeover.BASE_BYTES);
+    Reservation reserved =
+        takeovers.containsKey(key) ? null : memory.tryReserve(Takeover.BASE_BYTES);
     if (reserved != null) {
       takeovers.put(key, takeoverFactory.createTakeover(key, this, reserved));
     }

@@ -44,12 +44,27 @@ class TransferSchedulerTest {
       transfers.submitWithDeadline(ofMillis(500).toNanos(), () -> moveKeys(1));
     }
     transfers.submitForRequest(createTask("request"));
+    scheduler.runFor(ofMillis(0));
     assertThat(startedTasks).containsExactly("request");
 
     scheduler.runFor(ofMillis(490));
     assertThat(movedKeyCount).isBetween(1, 50);
     scheduler.runFor(ofMillis(20));
     assertThat(movedKeyCount).isEqualTo(1000);
+  }
+
+  @Test
+  void runsOtherEventsBetweenStartsOfManyRequests() {
+    for (int index = 0; index < 100; index++) {
+      transfers.submitForRequest(() -> moveKeys(1));
+    }
+    List<Integer> observedCounts = new ArrayList<>();
+    scheduler.execute(() -> observedCounts.add(movedKeyCount));
+
+    scheduler.runFor(ofMillis(0));
+
+    assertThat(observedCounts).containsExactly(TransferScheduler.KEYS_PER_EVENT);
+    assertThat(movedKeyCount).isEqualTo(100);
   }
 
   @Test

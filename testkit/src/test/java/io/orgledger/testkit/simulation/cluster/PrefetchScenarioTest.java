@@ -59,6 +59,24 @@ class PrefetchScenarioTest {
   }
 
   @Test
+  void readsHeadBeforeKilledHolderIsSealed() {
+    List<LogState> statesAtHeadRead = new ArrayList<>();
+    scenario.store.setFaultSelector(
+        request -> {
+          if (request.isGet(HEAD_NAME)) {
+            statesAtHeadRead.add(scenario.audit.getRoot(holderLogId).getState());
+          }
+          return StoreFault.NONE;
+        });
+    holder.getProcess().crash();
+
+    scenario.saveWrites(entryPoint, 1);
+
+    assertThat(statesAtHeadRead).startsWith(LogState.LOG_STATE_OPEN);
+    assertThat(successor.getMetric("takeover_prefetch_hits_total")).isEqualTo(1);
+  }
+
+  @Test
   void keepsWritesThatHolderSavesAfterPrefetch() {
     scenario.world.getNetwork().partition(List.of("a"), List.of("b", "c"));
     Call call = scenario.submitWrite(entryPoint);
@@ -83,7 +101,7 @@ class PrefetchScenarioTest {
     waitForPrefetch();
     scenario.healAll();
     assertThat(scenario.waitForResponse(call)).matches(Call::isAcknowledged);
-    scenario.world.runFor(Duration.ofSeconds(5));
+    scenario.world.runFor(Duration.ofSeconds(11));
     assertThat(scenario.getHead().getRound()).isEqualTo(round);
 
     holder.getProcess().crash();
@@ -93,7 +111,8 @@ class PrefetchScenarioTest {
   }
 
   @Test
-  void cancelsRemainingReadsOnceSuspectSavesWrites() {
+  void prefetchesFewKeysOnBusyMachineAfterFalseSuspicion() {
+    successor.getProcess().setExternalCpuLoad(0.9);
     List<String> keys = Scenario.findKeys("a", "b", "c").limit(1000).toList();
     submitWrites(entryPoint, keys).forEach(scenario::waitForResponse);
     holder.getProcess().pause();
@@ -103,14 +122,19 @@ class PrefetchScenarioTest {
     holder.getProcess().resume();
     scenario.saveWrites(successor, 1);
     calls.forEach(scenario::waitForResponse);
-    scenario.world.runFor(Duration.ofSeconds(2));
+    scenario.world.runFor(Duration.ofSeconds(30));
 
     assertThat(scenario.getHead().getLogId()).isEqualTo(holderLogId);
-    assertThat(successor.getMetric("takeover_prefetches_total")).isLessThan(keys.size());
+    assertThat(successor.getMetric("takeover_prefetches_total")).isLessThan(keys.size() / 5);
   }
 
   @Test
-  void takesOverWithoutPrefetchWhenEntryPointIsOverloaded() {
+  void takesOverWithoutHintWhenEntryPointIsOverloaded() {
+    List<String> hintSenders = new ArrayList<>();
+    scenario.world.getNetwork().setDropFilter((source, target, message) -> {
+      message.getOwnership().getPrefetchHintsList().forEach(hint -> hintSenders.add(source));
+      return false;
+    });
     scenario.isolateReplica(holder);
     List<Call> calls = submitWrites(entryPoint, Collections.nCopies(3001, KEY));
 
@@ -118,7 +142,7 @@ class PrefetchScenarioTest {
 
     assertThat(calls).allMatch(Call::isAcknowledged);
     assertThat(scenario.getHead().getLogId()).isEqualTo(successor.getLogId());
-    assertThat(successor.getMetric("takeover_prefetches_total")).isZero();
+    assertThat(hintSenders).isEmpty();
   }
 
   @Test
