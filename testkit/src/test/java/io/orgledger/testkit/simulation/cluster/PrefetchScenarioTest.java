@@ -107,7 +107,9 @@ class PrefetchScenarioTest {
     holder.getProcess().crash();
     scenario.saveWrites(entryPoint, 1);
 
-    assertThat(successor.getMetric("takeover_prefetch_hits_total")).as("expired").isZero();
+    assertThat(successor.getMetric("takeover_prefetches_total"))
+        .as("the first has expired")
+        .isEqualTo(2);
   }
 
   @Test
@@ -131,10 +133,17 @@ class PrefetchScenarioTest {
   @Test
   void takesOverWithoutHintWhenEntryPointIsOverloaded() {
     List<String> hintSenders = new ArrayList<>();
-    scenario.world.getNetwork().setDropFilter((source, target, message) -> {
-      message.getOwnership().getPrefetchHintsList().forEach(hint -> hintSenders.add(source));
-      return false;
-    });
+    scenario
+        .world
+        .getNetwork()
+        .setDropFilter(
+            (source, target, message) -> {
+              message
+                  .getOwnership()
+                  .getPrefetchHintsList()
+                  .forEach(hint -> hintSenders.add(source));
+              return false;
+            });
     scenario.isolateReplica(holder);
     List<Call> calls = submitWrites(entryPoint, Collections.nCopies(3001, KEY));
 
