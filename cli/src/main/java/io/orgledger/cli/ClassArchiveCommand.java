@@ -1,13 +1,19 @@
 package io.orgledger.cli;
 
+import io.orgledger.api.StoreLocation;
 import io.orgledger.emulator.Emulator;
 import io.orgledger.emulator.EmulatorOptions;
 import io.orgledger.harness.FreePorts;
+import io.orgledger.testkit.bench.KeyHistory;
+import io.orgledger.testkit.bench.KeySizes;
+import io.orgledger.testkit.bench.Preloader;
 import io.orgledger.testkit.load.AttemptListener;
+import io.orgledger.testkit.load.ClientTransport;
 import io.orgledger.testkit.load.HttpSettings;
 import io.orgledger.testkit.load.KeySpace;
 import io.orgledger.testkit.load.LoadGenerator;
 import io.orgledger.testkit.load.LoadSettings;
+import io.orgledger.testkit.load.Transport;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
@@ -34,6 +40,11 @@ import picocli.CommandLine.Spec;
 final class ClassArchiveCommand implements Callable<Integer> {
   private static final String BUCKET = "training";
   private static final int KEY_COUNT = 20;
+  private static final KeySpace KEYS = new KeySpace(KEY_COUNT, 0, 1);
+
+  /** Enough for an id page, whose filter a takeover reads. */
+  private static final int REQUEST_ID_COUNT = 1_000;
+
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   @Option(names = "--data-dir", required = true, hidden = true)
@@ -42,28 +53,47 @@ final class ClassArchiveCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     // Not closed: the replicas drain into it while the JVM shuts down.
     Emulator emulator = Emulator.start(new EmulatorOptions(dataDirectory, BUCKET));
-    List<URI> urls =
-        List.of(
-            startReplica("a", emulator.getEndpoint()), startReplica("b", emulator.getEndpoint()));
-    var settings =
-        new LoadSettings(new KeySpace(KEY_COUNT, 0, 1), "calls", 1, 1, TIMEOUT, keyIndex -> null);
-    var transports = new HttpSettings(() -> urls, KEY_COUNT, null);
+    URI endpoint = emulator.getEndpoint();
+    Preloader.preloadKeys(
+        StoreLocation.newBuilder()
+            .addUrl("s3://" + BUCKET)
+            .addEndpoint(endpoint.toString())
+            .build(),
+        KEYS,
+        new KeySizes(KeySizes.Distribution.MIXED, 0.5),
+        new KeyHistory(REQUEST_ID_COUNT, 0, 0),
+        progress -> {});
+    writeEveryKey(createHttpTransports(startReplica("a", endpoint, "127.0.0.1:0")));
+    String peerAddress = "127.0.0.1:" + FreePorts.findPort();
+    // The second replica takes over half of the keys during these writes.
+    writeEveryKey(createHttpTransports(startReplica("b", endpoint, peerAddress)));
+    long savedCount = writeEveryKey(ClientTransport.createFactory(List.of(peerAddress), null));
+    return savedCount > 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private static Transport.Factory createHttpTransports(URI url) {
+    return new HttpSettings(() -> List.of(url), KEY_COUNT, null);
+  }
+
+  /** Retries until a replica serves, and returns the number of acknowledged writes. */
+  private static long writeEveryKey(Transport.Factory transports) {
+    var settings = new LoadSettings(KEYS, "calls", 1, 1, TIMEOUT, keyIndex -> null);
     try (var generator = new LoadGenerator(settings, transports, AttemptListener.NONE)) {
-      // The generator retries until a replica serves.
       generator.writeEveryKey(KEY_COUNT).join();
       generator.writeEveryKey(KEY_COUNT).join();
-      return generator.getAcknowledgedCount() > 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+      return generator.getAcknowledgedCount();
     }
   }
 
-  private URI startReplica(String name, URI endpoint) throws IOException {
+  private URI startReplica(String name, URI endpoint, String peerAddress) throws IOException {
     URI url = URI.create("http://127.0.0.1:" + FreePorts.findPort());
     List<String> arguments = new ArrayList<>(List.of("replica", "--name", name));
     arguments.addAll(List.of("--store", "s3://" + BUCKET, "--endpoint", endpoint.toString()));
-    arguments.addAll(List.of("--listen", "127.0.0.1:0", "--http", url.getAuthority()));
+    arguments.addAll(List.of("--listen", peerAddress, "--http", url.getAuthority()));
+    arguments.addAll(List.of("--standby-ms", "0"));
     PrintWriter err = spec.commandLine().getErr();
     new Thread(() -> Main.execute(arguments, Map.of(), err, err)).start();
     return url;

@@ -38,12 +38,21 @@ final class CommitPacer {
   private long lastEndNanos;
   private double averageWrites;
   private double averageSpacingNanos;
+  private boolean movingKeys;
 
   CommitPacer(LogSettings settings, long nowNanos) {
     this.settings = settings;
     lastStartNanos = nowNanos - settings.commitIntervalNanos();
     lastEndNanos = lastStartNanos;
     averageSpacingNanos = settings.commitIntervalNanos();
+  }
+
+  /**
+   * Keeps the interval from growing during a join or drain. Its few writes per put are temporary,
+   * and its head puts cost ten times what the longer interval would save.
+   */
+  void setMovingKeys(boolean movingKeys) {
+    this.movingKeys = movingKeys;
   }
 
   static boolean isBatchFull(int writeCount) {
@@ -56,7 +65,7 @@ final class CommitPacer {
       return Math.max(0, lastStartNanos + getBusyIntervalNanos() - nowNanos);
     }
     long interval = settings.commitIntervalNanos();
-    if (averageWrites >= INTERACTIVE_BATCH_WRITES) {
+    if (!movingKeys && averageWrites >= INTERACTIVE_BATCH_WRITES) {
       long targetInterval = (long) (TARGET_BATCH_WRITE_COUNT * averageSpacingNanos / averageWrites);
       interval = Math.max(interval, Math.min(2 * interval, targetInterval));
     }

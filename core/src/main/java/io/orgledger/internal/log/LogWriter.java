@@ -234,6 +234,11 @@ public final class LogWriter {
     scheduleCommit();
   }
 
+  /** Sets whether this log is joining or draining, which keeps its commit interval short. */
+  public void setMovingKeys(boolean movingKeys) {
+    pacer.setMovingKeys(movingKeys);
+  }
+
   public void setReachability(Reachability reachability) {
     this.reachability = reachability;
   }

@@ -18,6 +18,10 @@ final class CpuPacer {
   /** Keys also move on a machine that its requests alone keep above the target. */
   private static final double MIN_KEYS_PER_SECOND = 40;
 
+  /** A slow start takes 3 s and 64 keys to reach the minimum, whatever the load. */
+  private static final double SLOW_START_KEYS_PER_SECOND = 8;
+
+  private static final double SLOW_START_INCREASE_FACTOR = 1.05;
   private static final double MAX_INCREASE_FACTOR = 1.25;
   private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(100);
 
@@ -38,6 +42,14 @@ final class CpuPacer {
 
   long getKeysPerSecond() {
     return (long) keysPerSecond;
+  }
+
+  /**
+   * Lowers the rate for a process that has not run a takeover yet. Its first keys load classes, are
+   * interpreted and start the compiler, so one sample's worth of them would saturate the core.
+   */
+  void beginSlowStart() {
+    keysPerSecond = SLOW_START_KEYS_PER_SECOND;
   }
 
   /** Returns whether a batch of any size may start now. */
@@ -68,7 +80,10 @@ final class CpuPacer {
     }
     // The root damps the loop: a move uses most of its CPU a few store requests after its start.
     double factor = Math.min(wasExhausted ? MAX_INCREASE_FACTOR : 1, Math.sqrt(TARGET_LOAD / load));
-    keysPerSecond = Math.max(MIN_KEYS_PER_SECOND, keysPerSecond * factor);
+    keysPerSecond =
+        keysPerSecond < MIN_KEYS_PER_SECOND
+            ? keysPerSecond * SLOW_START_INCREASE_FACTOR
+            : Math.max(MIN_KEYS_PER_SECOND, keysPerSecond * factor);
     wasExhausted = false;
   }
 

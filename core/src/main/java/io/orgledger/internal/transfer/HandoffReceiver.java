@@ -36,6 +36,7 @@ final class HandoffReceiver {
   private final Map<String, Batch> grantedBatchesByKey = new HashMap<>();
 
   private boolean hasGrantedKey;
+  private boolean isFirstBatch = true;
 
   private static final class Batch {
     final long holderLogId;
@@ -109,6 +110,10 @@ final class HandoffReceiver {
 
   /** Sends the grants in one message, once the cache is warm for all their keys. */
   private int grantBatch(Batch batch) {
+    if (isFirstBatch && placement.isJoining(placement.getLogId())) {
+      transfers.beginSlowStart();
+    }
+    isFirstBatch = false;
     batch
         .hintsByKey
         .keySet()

@@ -18,12 +18,14 @@ import io.orgledger.internal.proto.WarmHint;
 import io.orgledger.internal.routing.PeerOutbox;
 import io.orgledger.internal.state.KeyState;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The holder's side of a planned handoff. It proposes the keys that its view places elsewhere, in
@@ -31,8 +33,11 @@ import java.util.Set;
  * state, so the successor needs one head put and no read.
  */
 final class HandoffSender {
-  /** Two of 400 replicas exchange about 12 keys, which then share each of their messages. */
-  static final int MAX_BATCH_KEY_COUNT = 32;
+  /**
+   * A batch shares four messages, but its store requests reach the successor's core in bursts of
+   * about a millisecond for each key, which its writes wait for.
+   */
+  static final int MAX_BATCH_KEY_COUNT = 8;
 
   /**
    * A drain waits for grants beyond this, which is half of a successor's queue. A dropped proposal
@@ -57,6 +62,9 @@ final class HandoffSender {
 
   /** The moves to propose. Successors take turns, so that all of them work in parallel. */
   private final Map<Long, Set<Move>> waitingMovesBySuccessor = new LinkedHashMap<>();
+
+  /** The joiners that have asked for proposals, which can be before the view has their state. */
+  private final Set<Long> requesterLogIds = new HashSet<>();
 
   private int waitingCount;
   private View previousView = View.EMPTY;
@@ -117,6 +125,13 @@ final class HandoffSender {
         considerKey(held);
       }
     }
+    requesterLogIds.removeIf(logId -> !view.isLive(logId));
+    submitTaskIfIdle();
+  }
+
+  void receiveProposalRequest(long joinerLogId) {
+    requesterLogIds.add(joinerLogId);
+    submitTaskIfIdle();
   }
 
   /** Brings the move of {@code held} in line with the view. */
@@ -135,9 +150,7 @@ final class HandoffSender {
       moves.put(held.getKey(), move);
       waitingMovesBySuccessor.computeIfAbsent(targetLogId, id -> new LinkedHashSet<>()).add(move);
       waitingCount++;
-      if (currentTaskNumber == 0) {
-        submitTask();
-      }
+      submitTaskIfIdle();
     }
   }
 
@@ -150,14 +163,31 @@ final class HandoffSender {
         waitingMovesBySuccessor.remove(move.successorLogId);
       }
     }
+    submitTaskIfIdle();
+  }
+
+  private void submitTaskIfIdle() {
     if (currentTaskNumber == 0) {
       submitTask();
     }
   }
 
+  /** Returns the log that gets the next batch. Only a drain proposes to a joiner unrequested. */
+  private @Nullable Long findNextSuccessor() {
+    for (Long logId : waitingMovesBySuccessor.keySet()) {
+      if (placement.isDraining()
+          || requesterLogIds.contains(logId)
+          || !placement.isJoining(logId)) {
+        return logId;
+      }
+    }
+    return null;
+  }
+
   /** A drain gives the next batch its share of the remaining time. */
   private void submitTask() {
-    if (waitingCount == 0
+    Long successorLogId = findNextSuccessor();
+    if (successorLogId == null
         || (placement.isDraining() && moves.size() - waitingCount >= MAX_PROPOSED_KEY_COUNT)) {
       currentTaskNumber = 0;
       return;
@@ -166,7 +196,7 @@ final class HandoffSender {
     currentTaskNumber = taskNumber;
     TransferScheduler.Task task = () -> currentTaskNumber == taskNumber ? proposeNextBatch() : 0;
     if (placement.isDraining()) {
-      int nextSize = waitingMovesBySuccessor.values().iterator().next().size();
+      int nextSize = requireNonNull(waitingMovesBySuccessor.get(successorLogId)).size();
       double share = (double) Math.min(nextSize, MAX_BATCH_KEY_COUNT) / waitingCount;
       transfers.submitWithDeadline((long) (getRemainingDrainNanos() * share), task);
     } else {
@@ -180,8 +210,8 @@ final class HandoffSender {
 
   private int proposeNextBatch() {
     List<Move> batch = new ArrayList<>();
-    if (waitingCount > 0) {
-      long successorLogId = waitingMovesBySuccessor.keySet().iterator().next();
+    Long successorLogId = findNextSuccessor();
+    if (successorLogId != null) {
       Set<Move> waitingMoves = requireNonNull(waitingMovesBySuccessor.remove(successorLogId));
       for (Iterator<Move> iterator = waitingMoves.iterator();
           iterator.hasNext() && batch.size() < MAX_BATCH_KEY_COUNT; ) {

@@ -39,25 +39,21 @@ import java.util.function.LongSupplier;
 public final class KeyMover implements LocalKeys {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
 
-  /**
-   * A join is complete after this many ticks without a proposal. An early guess costs only hops.
-   */
-  private static final int QUIET_JOIN_TICK_COUNT = 20;
-
   private final Scheduler scheduler;
   private final Membership membership;
   private final Router router;
+  private final LogWriter log;
   private final KeyTable keys;
   private final LocalPlacement placement;
 
   private final Custody custody;
   private final HandoffSender sender;
   private final HandoffReceiver receiver;
+  private final Join join;
   private final VacantKeys vacantKeys;
   private final LogReaderCache logReaders;
   private final TakeoverTable takeovers;
   private final Recoverer recoverer;
-  private int quietJoinTickCount;
 
   /** Assembles the mover of each log that a replica opens. */
   public static final class Factory {
@@ -99,6 +95,7 @@ public final class KeyMover implements LocalKeys {
   }
 
   private KeyMover(Factory factory, Member self, LogWriter log, KeyTable keys) {
+    this.log = log;
     this.keys = keys;
     router = factory.router;
     Lifetime lifetime = log.getLifetime();
@@ -122,6 +119,7 @@ public final class KeyMover implements LocalKeys {
     custody = new Custody(scheduler, placement, log, outbox, settings.maxOfferBytes());
     sender = new HandoffSender(scheduler, transfers, placement, keys, custody, outbox, metrics);
     receiver = new HandoffReceiver(scheduler, transfers, placement, keys, stateStore, outbox);
+    join = new Join(transfers, placement, receiver, outbox);
     vacantKeys = new VacantKeys(scheduler, keys, custody, sender, heads);
     var reader =
         new RoundReader(store, logReaders, membership, settings.maxDirectlyReadLogs(), metrics);
@@ -212,18 +210,11 @@ public final class KeyMover implements LocalKeys {
     custody.runTick();
     vacantKeys.runTick();
     recoverer.updateRecoveries();
-    finishJoinIfQuiet();
-    scheduler.schedule(TICK_NANOS, this::runTick);
-  }
-
-  private void finishJoinIfQuiet() {
-    Member self = placement.getView().findMember(getLogId());
-    boolean isQuiet =
-        self != null && self.state() == Member.State.JOINING && !receiver.pollActivity();
-    quietJoinTickCount = isQuiet ? quietJoinTickCount + 1 : 0;
-    if (quietJoinTickCount >= QUIET_JOIN_TICK_COUNT) {
+    log.setMovingKeys(placement.isDraining() || placement.isJoining(getLogId()));
+    if (join.runTick()) {
       membership.finishJoin();
     }
+    scheduler.schedule(TICK_NANOS, this::runTick);
   }
 
   /** The next step does not wait for a tick, which is late on a saturated replica. */
@@ -256,6 +247,9 @@ public final class KeyMover implements LocalKeys {
       takeovers.receiveOffer(offer);
     }
     message.getProposalsList().forEach(proposal -> receiver.receiveProposal(senderLogId, proposal));
+    if (message.getProposalsRequested()) {
+      sender.receiveProposalRequest(senderLogId);
+    }
     message.getGrantsList().forEach(key -> sender.receiveGrant(senderLogId, key));
     message.getPrefetchHintsList().forEach(this::receivePrefetchHint);
     for (Acquired acquired : message.getAcquiredList()) {

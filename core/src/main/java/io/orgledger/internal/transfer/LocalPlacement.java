@@ -34,6 +34,11 @@ final class LocalPlacement {
     return findTargetLogId(Text.computeHash(key)) == getLogId();
   }
 
+  boolean isJoining(long logId) {
+    Member member = getView().findMember(logId);
+    return member != null && member.state() == Member.State.JOINING;
+  }
+
   /** Returns the number of members that come before this one as the recoverer of {@code logId}. */
   int getRecovererRank(long logId) {
     // A standby would otherwise share the work of the member that it outranks.

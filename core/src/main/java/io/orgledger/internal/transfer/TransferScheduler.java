@@ -78,6 +78,10 @@ final class TransferScheduler {
     scheduleDispatch();
   }
 
+  void beginSlowStart() {
+    pacer.beginSlowStart();
+  }
+
   /** Takes a slot even if none is free, so a batch can exceed the bound by its size. */
   void acquireSlot() {
     usedSlotCount++;

@@ -25,6 +25,21 @@ class CommitPacerTest {
     assertThat(NANOSECONDS.toMillis(delayNanos)).isEqualTo(expectedMillis);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 100", "true, 50"})
+  void lengthensIntervalForSmallBatchesUnlessKeysMove(boolean movingKeys, long expectedMillis) {
+    var pacer =
+        new CommitPacer(LogSettings.DEFAULT.withCommitIntervalNanos(MILLISECONDS.toNanos(50)), 0);
+    pacer.setMovingKeys(movingKeys);
+    for (int index = 0; index < 100; index++) {
+      pacer.recordStart(10, MILLISECONDS.toNanos(100L * index));
+    }
+
+    long delayNanos = pacer.getDelayNanos(1, pacer.getLastStartNanos());
+
+    assertThat(NANOSECONDS.toMillis(delayNanos)).isEqualTo(expectedMillis);
+  }
+
   @Test
   void waitsOnlyForALargeSpillAndAtMost25MillisAfterTheLastPut() {
     var pacer = new CommitPacer(LogSettings.DEFAULT, 0);

@@ -132,8 +132,8 @@ class LargeFleetScenarioTest {
     draining.drain(TIMEOUT);
     scenario.waitUntil(() -> keys.stream().noneMatch(draining::holdsKey));
 
-    // Each successor gets about 11 keys.
-    assertThat(grantCounts.getAverage()).isGreaterThan(7);
+    // Each successor gets about 11 keys, which are two batches.
+    assertThat(grantCounts.getAverage()).isBetween(5.5, 8.0);
     assertThat(grantCounts.getSum()).isEqualTo(keys.size());
   }
 

@@ -3,7 +3,10 @@ package io.orgledger.testkit.simulation.cluster;
 import static io.orgledger.testkit.simulation.cluster.Scenario.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.internal.base.Text;
+import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.Member.State;
+import io.orgledger.internal.placement.View;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -76,6 +79,50 @@ class StandbyScenarioTest {
   }
 
   @Test
+  void beginsJoinWithFewProposalsAndKeys() {
+    List<SimulatedReplica> replicas = startFleet(20);
+    List<String> keys = findKeysOfJoiner(replicas, 1000);
+    writeKeys(replicas.get(0), keys);
+    Set<String> proposers = new HashSet<>();
+    scenario
+        .world
+        .getNetwork()
+        .setDropFilter(
+            (source, target, message) -> {
+              if (message.getOwnership().getProposalsCount() > 0) {
+                proposers.add(source);
+              }
+              return false;
+            });
+
+    SimulatedReplica joiner = scenario.startReplica("joiner");
+    scenario.waitUntil(() -> !proposers.isEmpty());
+    scenario.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(proposers).hasSizeLessThan(5);
+    assertThat(keys).filteredOn(joiner::holdsKey).hasSizeBetween(1, 24);
+    scenario.waitUntil(() -> getState(joiner, joiner) == State.JOINED);
+    assertThat(keys).allMatch(joiner::holdsKey);
+  }
+
+  @Test
+  void movesKeysAfterJoinWhenProposalRequestsAreLost() {
+    List<SimulatedReplica> replicas = startFleet(3);
+    List<String> keys = findKeysOfJoiner(replicas, 30);
+    writeKeys(replicas.get(0), keys);
+    scenario
+        .world
+        .getNetwork()
+        .setDropFilter((source, target, message) -> message.getOwnership().getProposalsRequested());
+
+    SimulatedReplica joiner = scenario.startReplica("joiner");
+    scenario.waitUntil(() -> getState(joiner, joiner) == State.JOINED);
+
+    assertThat(keys).noneMatch(joiner::holdsKey);
+    scenario.waitUntil(() -> keys.stream().allMatch(joiner::holdsKey));
+  }
+
+  @Test
   void takesKeysAtOnceWhenAllOtherMembersDrain() {
     List<SimulatedReplica> replicas = startFleet(3);
     List<String> keys = IntStream.range(0, 100).mapToObj(index -> "key-" + index).toList();
@@ -112,6 +159,18 @@ class StandbyScenarioTest {
     List<SimulatedReplica> replicas = startReplicas(count);
     scenario.world.runFor(Duration.ofSeconds(8));
     return replicas;
+  }
+
+  private static List<String> findKeysOfJoiner(List<SimulatedReplica> replicas, int keyCount) {
+    List<Member> members = new ArrayList<>(replicas.get(0).getEngine().getView().getMembers());
+    Member joiner = new Member(1, "joiner", 1, "joiner", State.JOINED);
+    members.add(joiner);
+    View view = new View(members);
+    return IntStream.iterate(0, index -> index + 1)
+        .mapToObj(index -> "key-" + index)
+        .filter(key -> joiner.equals(view.findTarget(Text.computeHash(key))))
+        .limit(keyCount)
+        .toList();
   }
 
   private void writeKeys(SimulatedReplica entry, List<String> keys) {
