@@ -1,6 +1,9 @@
 package io.orgledger.json;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import io.orgledger.api.ErrorCodes;
+import io.orgledger.api.Limits;
+import io.orgledger.api.RejectedException;
 import io.orgledger.ledger.value.Identifiers;
 import java.math.BigDecimal;
 
@@ -57,6 +60,14 @@ final class CanonicalJson {
   private StringBuilder appendNumber(String value) {
     BigDecimal number = new BigDecimal(value).stripTrailingZeros();
     boolean isPlain = Math.abs((long) number.scale()) <= maxPlainScale;
+    // 1e40 grows tenfold, so the caller's limit would come after the allocation.
+    if (maxPlainScale > 0 && text.length() > Limits.MAX_VALUE_BYTES) {
+      throw new RejectedException(
+          ErrorCodes.LIMIT_EXCEEDED,
+          "a JSON value may have at most "
+              + Limits.MAX_VALUE_BYTES
+              + " bytes with its numbers written out");
+    }
     return text.append(isPlain ? number.toPlainString() : number.toString());
   }
 

@@ -27,6 +27,13 @@ class JsonFieldsTest {
   }
 
   @Test
+  void stopsWritingOutNumbersAtTheLimitOfAValue() {
+    JsonFields fields = parseObject("{'v': [" + "1e40,".repeat(210_000) + "0]}");
+
+    assertThatThrownBy(() -> fields.getJson("v")).hasMessageContaining("at most 8388608 bytes");
+  }
+
+  @Test
   void retainsNoMemberNameAfterAMebibyteOfInput() throws IOException {
     var parsers = new JsonParsers(/* maxNumberLength= */ 10);
     String name = readFirstName(parsers, "{\"a\": 1}");

@@ -282,10 +282,7 @@ final class S3ObjectStore implements ObjectStore {
     context.runOnContext(
         unused ->
             Future.succeededFuture(requestFactory)
-                .map(
-                    factory ->
-                        signer.signRequest(
-                            factory.get().build(), body.isEmpty() ? null : body::newInput))
+                .compose(factory -> signer.signRequestAsync(factory.get().build(), body))
                 .compose(signed -> exchange.sendRequest(signed, requestKey, body, timeoutMillis))
                 .map(reply -> parseOutcome(reply, replyParser, failureMapper))
                 .otherwise(

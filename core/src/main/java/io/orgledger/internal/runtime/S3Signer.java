@@ -1,6 +1,8 @@
 package io.orgledger.internal.runtime;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.api.StoreLocation;
+import io.vertx.core.Future;
 import io.vertx.core.internal.ContextInternal;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +35,9 @@ import software.amazon.awssdk.utils.Lazy;
 final class S3Signer {
   /** The SDK's providers cache, and renew at least a minute before their credentials expire. */
   private static final long REFRESH_INTERVAL_MILLIS = 2_000;
+
+  /** Without the optimizing compiler, SHA-256 takes 14 ms for this many bytes. */
+  private static final int MAX_INLINE_PAYLOAD_BYTES = 1 << 20;
 
   private final AwsV4HttpSigner signer = AwsV4HttpSigner.create();
   private final WarningLog warningLog = new WarningLog(S3Signer.class);
@@ -80,6 +85,13 @@ final class S3Signer {
                     .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
                     .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false))
         .request();
+  }
+
+  /** Signs a large body on a worker thread, so that its hash delays no commit. */
+  Future<SdkHttpRequest> signRequestAsync(SdkHttpRequest request, ByteString body) {
+    return body.size() <= MAX_INLINE_PAYLOAD_BYTES
+        ? Future.succeededFuture(signRequest(request, body.isEmpty() ? null : body::newInput))
+        : context.executeBlocking(() -> signRequest(request, body::newInput), /* ordered= */ false);
   }
 
   private void scheduleRefresh() {

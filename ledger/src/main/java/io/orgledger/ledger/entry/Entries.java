@@ -3,6 +3,7 @@ package io.orgledger.ledger.entry;
 import static io.orgledger.ledger.storage.LedgerOperations.NAMESPACE;
 import static io.orgledger.ledger.storage.LedgerOperations.newQuery;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Empty;
 import io.orgledger.api.Entry;
@@ -36,6 +37,10 @@ public final class Entries {
 
   /** Sets the entry {@code name} to {@code valueJson}, which must be one valid JSON value. */
   public static void putEntry(Transaction transaction, String name, String valueJson) {
+    putEntry(transaction, name, ByteString.copyFromUtf8(valueJson));
+  }
+
+  static void putEntry(Transaction transaction, String name, ByteString valueJson) {
     transaction.runInNamespace(
         NAMESPACE,
         () -> {
@@ -43,7 +48,7 @@ public final class Entries {
               EntryNames.ofApplicationEntry(name),
               Codecs.APPLICATION_ENTRY,
               ApplicationEntry.newBuilder()
-                  .setValueJson(valueJson)
+                  .setValueJsonBytes(valueJson)
                   .setVersion(transaction.getVersion())
                   .build());
         });

@@ -60,10 +60,11 @@ public final class Transactions {
     }
     for (EntryOperation operation : request.getOperationsList()) {
       Identifiers.checkIdentifier("name", operation.getName());
-      Rejections.checkLimit("value", operation.getPutJsonBytes().size(), MAX_VALUE_BYTES, "bytes");
       if (operation.hasPutJson()) {
         JsonTexts.checkJson("value", operation.getPutJson());
       }
+      // Last, since a message keeps the form that was read last, and all later steps need bytes.
+      Rejections.checkLimit("value", operation.getPutJsonBytes().size(), MAX_VALUE_BYTES, "bytes");
     }
     return request;
   }
@@ -80,7 +81,7 @@ public final class Transactions {
       String name = operation.getName();
       String sum = "";
       switch (operation.getTypeCase()) {
-        case PUT_JSON -> Entries.putEntry(transaction, name, operation.getPutJson());
+        case PUT_JSON -> Entries.putEntry(transaction, name, operation.getPutJsonBytes());
         case DELETE -> transaction.delete(EntryNames.ofApplicationEntry(name));
         case ADD -> sum = applyAddition(transaction, name, operation.getAdd());
         case TYPE_NOT_SET -> throw new InvalidInputException("an operation must have a type");

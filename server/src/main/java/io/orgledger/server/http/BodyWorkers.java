@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * behind values of megabytes. Thread-safe.
  */
 public final class BodyWorkers implements AutoCloseable {
-  /** A batch of 1,000 events is of medium size. */
-  private static final int MAX_MEDIUM_BYTES = 512 << 10;
-
   /** The body, the parser's UTF-16 buffer, the parsed text and the encoded request. */
   private static final int PARSING_BYTES_PER_BODY_BYTE = 6;
 
@@ -40,7 +37,7 @@ public final class BodyWorkers implements AutoCloseable {
 
   /** Runs {@code handler} on a worker thread, or {@code refusal} if there is no memory for it. */
   void runHandler(int bodyBytes, Runnable handler, Runnable refusal) {
-    SizeClass sizeClass = bodyBytes <= MAX_MEDIUM_BYTES ? medium : large;
+    SizeClass sizeClass = bodyBytes <= HttpMemory.MAX_MEDIUM_BYTES ? medium : large;
     long parsingBytes = (long) bodyBytes * PARSING_BYTES_PER_BODY_BYTE;
     sizeClass
         .executor()

@@ -13,12 +13,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The HTTP server's accounts in the replica's memory budget. Thread-safe.
  *
- * <p>A client decides how long its upload or its answer stays in memory. Large buffers therefore
- * have an account of their own, which leaves half of the budget to small requests and to the core.
+ * <p>A client decides how long its upload or its answer stays in memory. Each size class therefore
+ * has an account of its own, and all but the smallest leave at least as much free as they hold.
  */
 public final class HttpMemory {
   /** A batch of 100 events is small. */
   static final int MAX_SMALL_BYTES = 32 << 10;
+
+  /** A batch of 1,000 events is of medium size. */
+  static final int MAX_MEDIUM_BYTES = 512 << 10;
 
   /** Long enough for one refusal to end every stalled transfer. */
   private static final long CONTENTION_NANOS = SECONDS.toNanos(2);
@@ -26,6 +29,7 @@ public final class HttpMemory {
   private final MemoryBudget budget;
   private final Account connections;
   private final Account requests;
+  private final Account mediumBuffers;
   private final Account largeBuffers;
   private final AtomicLong refusalCount = new AtomicLong();
   private volatile long contentionEndNanos = System.nanoTime();
@@ -34,6 +38,7 @@ public final class HttpMemory {
     this.budget = budget;
     connections = budget.getAccount("http_connections", Priority.LOAD);
     requests = budget.getAccount("http_requests", Priority.REQUEST);
+    mediumBuffers = budget.getAccount("http_medium_buffers", Priority.BACKGROUND);
     largeBuffers = budget.getAccount("http_large_buffers", Priority.LOAD);
   }
 
@@ -43,7 +48,7 @@ public final class HttpMemory {
 
   /** Returns the bytes of unanswered requests and unsent answers. */
   public long getInFlightBytes() {
-    return requests.getHeldBytes() + largeBuffers.getHeldBytes();
+    return requests.getHeldBytes() + mediumBuffers.getHeldBytes() + largeBuffers.getHeldBytes();
   }
 
   public long getRefusalCount() {
@@ -95,7 +100,13 @@ public final class HttpMemory {
   /** The memory of one request or answer, in the account for its size. Not thread-safe. */
   final class BufferReservation {
     private Reservation reservation = requests.createReservation();
-    private boolean large;
+    private Account account = requests;
+    private long expectedBytes;
+
+    /** Selects the account by the size that the buffer will grow to. */
+    void setExpectedBytes(long expectedBytes) {
+      this.expectedBytes = expectedBytes;
+    }
 
     long getByteCount() {
       return reservation.getByteCount();
@@ -108,7 +119,7 @@ public final class HttpMemory {
         return true;
       }
       selectAccount(byteCount);
-      if ((!large || leavesRoomForSmallerBuffers(byteCount)) && reservation.tryResize(byteCount)) {
+      if (reservation.tryResize(byteCount)) {
         return true;
       }
       recordRefusal();
@@ -125,18 +136,16 @@ public final class HttpMemory {
       reservation.release();
     }
 
-    /** The budget alone would refuse a batch of 100 KB as soon as a value of 8 MB. */
-    private boolean leavesRoomForSmallerBuffers(long byteCount) {
-      long otherBytes = largeBuffers.getHeldBytes() - getByteCount();
-      long freeBytes = budget.getWorkLimitBytes() - budget.getReservedBytes();
-      return otherBytes == 0 || freeBytes >= otherBytes + byteCount;
-    }
-
     private void selectAccount(long byteCount) {
-      if (large != (byteCount > MAX_SMALL_BYTES)) {
-        large = !large;
+      long finalBytes = Math.max(byteCount, expectedBytes);
+      Account selected =
+          finalBytes <= MAX_SMALL_BYTES
+              ? requests
+              : finalBytes <= MAX_MEDIUM_BYTES ? mediumBuffers : largeBuffers;
+      if (selected != account) {
+        account = selected;
         Reservation previous = reservation;
-        reservation = (large ? largeBuffers : requests).createReservation();
+        reservation = selected.createReservation();
         reservation.resize(previous.getByteCount());
         previous.release();
       }

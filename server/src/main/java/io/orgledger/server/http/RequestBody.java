@@ -33,6 +33,7 @@ final class RequestBody {
   /** Reserves the memory of the request's head, or throws a {@link Problem}. */
   void beginBody(long declaredLength) {
     checkLength(declaredLength);
+    reservation.setExpectedBytes(declaredLength);
     // A body that arrives with its head then needs no second update of the shared counters.
     reserveCapacity(declaredLength <= headBytes ? (int) declaredLength : 0);
   }
