@@ -31,6 +31,7 @@ public final class StoreClient {
   private final ObjectStore store;
   private final Scheduler scheduler;
   private final BooleanSupplier isActive;
+  private final AttemptBudget.Source budgets;
 
   /** The outcome of {@link #compareAndSwap}. */
   public sealed interface SwapResult {}
@@ -46,7 +47,7 @@ public final class StoreClient {
 
   /** A {@link #compareAndSwap} that may still be running. */
   public interface PendingSwap {
-    /** Sends one more attempt now, unless the outcome is known. */
+    /** Sends a hedge now, unless the outcome is known or the budget refuses it. */
     void sendAttempt();
   }
 
@@ -54,6 +55,13 @@ public final class StoreClient {
     this.store = store;
     this.scheduler = scheduler;
     this.isActive = isActive;
+    AttemptBudget ownBudget = new AttemptBudget();
+    budgets = store instanceof AttemptBudget.Source shared ? shared : name -> ownBudget;
+  }
+
+  /** Returns the time to leave between the starts of two puts of {@code name}, for throttling. */
+  public long getMinPutIntervalNanos(String name) {
+    return budgets.getBudget(name).getMinPutIntervalNanos();
   }
 
   /** See {@link ObjectStore#getClockMillis}. */
@@ -71,8 +79,10 @@ public final class StoreClient {
         request,
         bindToLifetime(
             result -> {
+              budgets.getBudget(request.name()).recordResult(result);
               if (result instanceof Failed) {
-                retryLater(failureCount, () -> get(request, failureCount + 1, callback));
+                retryLater(
+                    request.name(), failureCount, () -> get(request, failureCount + 1, callback));
               } else {
                 callback.accept(result);
               }
@@ -106,10 +116,12 @@ public final class StoreClient {
         PutCondition.NONE,
         bindToLifetime(
             result -> {
+              budgets.getBudget(name).recordPutResult(result);
               if (result instanceof Accepted) {
                 callback.accept(true);
               } else {
                 retryLater(
+                    name,
                     failureCount,
                     () -> putUnless(isAbandoned, name, body, failureCount + 1, callback));
               }
@@ -165,10 +177,14 @@ public final class StoreClient {
         token,
         bindToLifetime(
             result -> {
+              budgets.getBudget(prefix).recordResult(result);
               if (result instanceof Listed page) {
                 callback.accept(page);
               } else {
-                retryLater(failureCount, () -> listPage(prefix, token, failureCount + 1, callback));
+                retryLater(
+                    prefix,
+                    failureCount,
+                    () -> listPage(prefix, token, failureCount + 1, callback));
               }
             }));
   }
@@ -187,10 +203,14 @@ public final class StoreClient {
         names.subList(0, count),
         bindToLifetime(
             result -> {
+              budgets.getBudget(names.get(0)).recordResult(result);
               if (result instanceof Deleted) {
                 deleteBatches(names.subList(count, names.size()), 0, onDeleted);
               } else {
-                retryLater(failureCount, () -> deleteBatches(names, failureCount + 1, onDeleted));
+                retryLater(
+                    names.get(0),
+                    failureCount,
+                    () -> deleteBatches(names, failureCount + 1, onDeleted));
               }
             }));
   }
@@ -203,10 +223,12 @@ public final class StoreClient {
     };
   }
 
-  private void retryLater(int failureCount, Runnable attempt) {
+  /** Without a token, a retry waits for the longest backoff. */
+  private void retryLater(String name, int failureCount, Runnable attempt) {
+    boolean isPrompt = budgets.getBudget(name).tryAcquireRetry();
 
     scheduler.schedule(
-        RETRY_NANOS.sampleDelay(failureCount, scheduler.getRandom()),
+        RETRY_NANOS.sampleDelay(isPrompt ? failureCount : Integer.MAX_VALUE, scheduler.getRandom()),
         () -> {
           if (isActive.getAsBoolean()) {
             attempt.run();
@@ -226,6 +248,7 @@ public final class StoreClient {
     private int hedgeCount;
     private int failureCount;
     private int pendingAttemptCount;
+    private long lastAttemptNanos;
     private boolean finished;
 
     Swap(
@@ -240,9 +263,25 @@ public final class StoreClient {
     }
 
     void start(long hedgeDelayNanos) {
-      sendAttempt();
+      sendPut();
+      scheduleHedge(hedgeDelayNanos);
+    }
+
+    /** After the first delay the put seems lost, so a further attempt counts as a retry. */
+    private void sendDelayedHedge(long hedgeDelayNanos) {
+      if (hedgeCount == 1) {
+        sendAttempt();
+      } else if (pendingAttemptCount > 0
+          && scheduler.getNanos() - lastAttemptNanos >= hedgeDelayNanos / 2
+          && budgets.getBudget(name).tryAcquireRetry()) {
+        sendPut();
+      }
+      scheduleHedge(2 * hedgeDelayNanos);
+    }
+
+    private void scheduleHedge(long hedgeDelayNanos) {
       if (hedgeDelayNanos > 0 && hedgeCount++ < MAX_HEDGE_COUNT && isPending()) {
-        hedgeTimer = scheduler.schedule(hedgeDelayNanos, () -> start(2 * hedgeDelayNanos));
+        hedgeTimer = scheduler.schedule(hedgeDelayNanos, () -> sendDelayedHedge(hedgeDelayNanos));
       }
     }
 
@@ -252,16 +291,24 @@ public final class StoreClient {
 
     @Override
     public void sendAttempt() {
+      if (isPending() && budgets.getBudget(name).tryAcquireHedge()) {
+        sendPut();
+      }
+    }
+
+    private void sendPut() {
       if (!isPending()) {
         return;
       }
       pendingAttemptCount++;
+      lastAttemptNanos = scheduler.getNanos();
       store.put(
           name,
           body,
           PutCondition.replacing(expectedEtag),
           result -> {
             pendingAttemptCount--;
+            budgets.getBudget(name).recordPutResult(result);
             if (!isPending()) {
               return;
             }
@@ -278,7 +325,7 @@ public final class StoreClient {
 
     private void retryAttempt() {
       if (pendingAttemptCount == 0 || failureCount == 0) {
-        retryLater(failureCount++, this::sendAttempt);
+        retryLater(name, failureCount++, this::sendPut);
       }
     }
 

@@ -76,6 +76,7 @@ public final class StoreScheduler {
   }
 
   private final class Shard {
+    final AttemptBudget budget = new AttemptBudget();
     final AdaptiveLimit limit = new AdaptiveLimit(scheduler::getWallMillis);
     int activeCount;
   }
@@ -91,7 +92,7 @@ public final class StoreScheduler {
     }
   }
 
-  private final class RequestQueue implements ObjectStore {
+  private final class RequestQueue implements ObjectStore, AttemptBudget.Source {
     private final Priority priority;
     private final List<ShardQueue> shardQueues = shards.stream().map(ShardQueue::new).toList();
     private int nextShardIndex;
@@ -127,6 +128,11 @@ public final class StoreScheduler {
       return priority == Priority.COMMIT
           || classCount == 0
           || (totalCount < limit && classCount < limit * priority.share);
+    }
+
+    @Override
+    public AttemptBudget getBudget(String name) {
+      return shards.get(store.getShardIndex(name)).budget;
     }
 
     @Override

@@ -24,9 +24,10 @@ public final class LimitEnforcer {
 
   /** Returns false if a request for {@code objectCount} objects is throttled. */
   public boolean tryAdmit(RequestType type, int objectCount, long nowNanos) {
-    return type == RequestType.PUT || type == RequestType.DELETE
-        ? limits.writesPerSecond() == 0 || writes.tryTake(objectCount, nowNanos)
-        : limits.readsPerSecond() == 0 || reads.tryTake(objectCount, nowNanos);
+    if (type == RequestType.PUT || type == RequestType.DELETE) {
+      return limits.writesPerSecond() == 0 || writes.tryTake(objectCount, nowNanos);
+    }
+    return limits.readsPerSecond() == 0 || reads.tryTake(objectCount, nowNanos);
   }
 
   /** Returns the time before an admitted put starts. */

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Measures the store's concurrency limit with 192 writers on each replica, as in a takeover. */
 class StoreThrottlingTest {
   private static final int WRITER_COUNT = 192;
-  private static final Duration SETTLING_DURATION = Duration.ofSeconds(20);
+
   private static final Duration MEASUREMENT_DURATION = Duration.ofSeconds(20);
 
   private final SimulatedWorld world = new SimulatedWorld(1);
@@ -42,7 +42,6 @@ class StoreThrottlingTest {
     world.runFor(Duration.ofSeconds(1));
 
     store.setFaultProbabilities(Map.of(StoreFault.THROTTLE, throttledShare));
-    world.runFor(SETTLING_DURATION);
 
     double allowedRate = unlimited.measureRates().putsPerSecond();
     assertThat(measureRates().putsPerSecond()).isGreaterThan(0.8 * allowedRate);
@@ -53,12 +52,11 @@ class StoreThrottlingTest {
   void backsOffFromSaturatedStore(int replicaCount, int requestsPerSecond) {
     limitRequestRate(requestsPerSecond);
     startWriters(replicaCount, Priority.TAKEOVER);
-    world.runFor(SETTLING_DURATION);
 
     Rates rates = measureRates();
 
     assertThat(rates.putsPerSecond()).isGreaterThan(0.95 * requestsPerSecond);
-    assertThat(rates.attemptsPerPut()).isLessThan(1.5);
+    assertThat(rates.attemptsPerPut()).isLessThan(1.4);
   }
 
   @Test
