@@ -70,7 +70,7 @@ public final class Entries {
   private static Page listEntries(StateView view, PageRequest request) {
     Page.Builder page = Page.newBuilder();
     String cursor =
-        new PagedScan<>(view::scan, Entry::name, /* descending= */ false)
+        PagedScan.ofEntries(view, /* descending= */ false)
             .readPage(
                 NameRange.ofPrefix(EntryNames.ofApplicationEntry(request.getPrefix())),
                 request,

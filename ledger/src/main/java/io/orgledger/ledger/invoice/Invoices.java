@@ -8,7 +8,6 @@ import static io.orgledger.ledger.storage.LedgerOperations.newQuery;
 
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
-import io.orgledger.api.Entry;
 import io.orgledger.api.NameRange;
 import io.orgledger.api.Outbox;
 import io.orgledger.api.Query;
@@ -196,7 +195,7 @@ public final class Invoices {
   private static Page listInvoices(StateView view, PageRequest request) {
     Page.Builder page = Page.newBuilder();
     String cursor =
-        new PagedScan<>(view::scanReverse, Entry::name, /* descending= */ true)
+        PagedScan.ofEntries(view, /* descending= */ true)
             .readPage(
                 NameRange.ofPrefix(EntryNames.INVOICE_PREFIX),
                 request,

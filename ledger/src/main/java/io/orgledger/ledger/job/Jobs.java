@@ -7,7 +7,6 @@ import static io.orgledger.ledger.storage.LedgerOperations.newQuery;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
-import io.orgledger.api.Entry;
 import io.orgledger.api.NameRange;
 import io.orgledger.api.Outbox;
 import io.orgledger.api.Query;
@@ -261,7 +260,7 @@ public final class Jobs {
   private static Page listJobs(StateView view, PageRequest request) {
     Page.Builder page = Page.newBuilder();
     String cursor =
-        new PagedScan<>(view::scan, Entry::name, /* descending= */ false)
+        PagedScan.ofEntries(view, /* descending= */ false)
             .readPage(
                 NameRange.ofPrefix(EntryNames.JOB_PREFIX),
                 request,

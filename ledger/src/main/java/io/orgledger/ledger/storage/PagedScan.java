@@ -1,13 +1,16 @@
 package io.orgledger.ledger.storage;
 
 import com.google.protobuf.MessageLite;
+import io.orgledger.api.Entry;
 import io.orgledger.api.NameRange;
+import io.orgledger.api.StateView;
 import io.orgledger.ledger.proto.PageRequest;
 import io.orgledger.ledger.value.InvalidInputException;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,10 +19,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param reader returns the first items of a range, in the order of the listing
  * @param namer returns an item's name within the range
+ * @param sizer returns an item's stored bytes, which stay in memory until the page is complete
  * @param descending whether {@code reader} returns the highest names first
  */
 public record PagedScan<T>(
-    BiFunction<NameRange, Integer, List<T>> reader, Function<T, String> namer, boolean descending) {
+    BiFunction<NameRange, Integer, List<T>> reader,
+    Function<T, String> namer,
+    ToIntFunction<T> sizer,
+    boolean descending) {
   public static final int MAX_LIMIT = 1000;
 
   /** With one more value of the largest size, this still fits a query's result. */
@@ -29,6 +36,14 @@ public record PagedScan<T>(
 
   /** Small, because each item may have 8 MiB. */
   private static final int CHUNK_LENGTH = 4;
+
+  public static PagedScan<Entry> ofEntries(StateView view, boolean descending) {
+    return new PagedScan<>(
+        descending ? view::scanReverse : view::scan,
+        Entry::name,
+        entry -> entry.value().length,
+        descending);
+  }
 
   /** Converts an item. Returns null to filter it out. */
   public interface Converter<T, M> {
@@ -59,8 +74,9 @@ public record PagedScan<T>(
         if (message != null) {
           page.accept(message);
           itemCount++;
-          byteCount += message.getSerializedSize();
         }
+        byteCount +=
+            Math.max(sizer.applyAsInt(item), message == null ? 0 : message.getSerializedSize());
         cursor = namer.apply(item);
       }
     } while (chunk.size() == CHUNK_LENGTH);

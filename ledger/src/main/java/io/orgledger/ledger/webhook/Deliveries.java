@@ -95,7 +95,11 @@ public final class Deliveries {
   private static Page listDeliveries(StateView view, PageRequest request) {
     Page.Builder page = Page.newBuilder();
     String cursor =
-        new PagedScan<>(view::listOutboxEntries, OutboxEntry::id, /* descending= */ false)
+        new PagedScan<OutboxEntry>(
+                view::listOutboxEntries,
+                OutboxEntry::id,
+                entry -> entry.message().length,
+                /* descending= */ false)
             .readPage(
                 NameRange.ALL,
                 request,
