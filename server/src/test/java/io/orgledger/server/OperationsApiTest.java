@@ -55,7 +55,11 @@ class OperationsApiTest {
       expectedCodes.add((String) field.get(null));
     }
     // An event has no result to decode, and is not a read.
-    expectedCodes.removeAll(List.of(ErrorCodes.UNDECODABLE_RESULT, ErrorCodes.STORE_READ_FAILED));
+    expectedCodes.removeAll(
+        List.of(
+            ErrorCodes.UNDECODABLE_RESULT,
+            ErrorCodes.RESULT_NOT_STORED,
+            ErrorCodes.STORE_READ_FAILED));
     // An unavailable event has the code of its cause.
     expectedCodes.remove(ErrorCodes.UNAVAILABLE);
 
