@@ -1,5 +1,6 @@
 package io.orgledger.client;
 
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.engine.Engine;
 import io.orgledger.internal.placement.Member;
@@ -37,7 +38,8 @@ public final class ScriptedReplica implements Engine {
             loop,
             new InMemoryObjectStore(new TreeMap<>(), loop, 1),
             ClusterRecord.newBuilder().setClusterId(clusterName.hashCode()).build());
-    TcpNetwork network = TcpNetwork.bind(loop, host + ":0", keys, null, new Metrics());
+    TcpNetwork network =
+        TcpNetwork.bind(loop, host + ":0", keys, null, new Metrics(), new MemoryBudget(320 << 20));
     member =
         new Member(
             logId, "replica-" + logId, 1, "127.0.0.1:" + network.getPort(), Member.State.JOINED);

@@ -53,6 +53,7 @@ public final class ReplicaBuilder {
   private OwnershipSettings ownershipSettings =
       OwnershipSettings.forHeap(Runtime.getRuntime().maxMemory());
   private long pageCacheBytes = Runtime.getRuntime().maxMemory() / PAGE_CACHE_HEAP_DIVISOR;
+  private long memoryBudgetBytes = MemoryBudget.getLimitForHeap(Runtime.getRuntime().maxMemory());
 
   ReplicaBuilder() {}
 
@@ -155,11 +156,8 @@ public final class ReplicaBuilder {
 
   /**
    * Sets what runs, once and on the callback executor, when a started replica stops by itself:
-   * another process has taken its name, full garbage collections have taken over half of 15
-   * seconds, or an internal check has failed. The replica stays unavailable, so the usual reaction
-   * is to exit. The error is logged in any case.
-   *
-   * <p>Without a handler, full collections do not stop the replica, since nothing would restart it.
+   * another process has taken its name, or an internal check has failed. The replica stays
+   * unavailable, so the usual reaction is to exit. The error is logged in any case.
    */
   public ReplicaBuilder setFatalErrorHandler(Consumer<OrgledgerException> fatalErrorHandler) {
     this.fatalErrorHandler = fatalErrorHandler;
@@ -228,8 +226,18 @@ public final class ReplicaBuilder {
   }
 
   /**
-   * Sets the heap for cached pages. Default: a third of the maximum heap. The cache uses less, down
-   * to a quarter of this, after full garbage collections that free too little.
+   * Sets the heap for all that grows with input or state: requests, results, connections' queues,
+   * key states and cached pages. Requests that do not fit are refused as overloaded. Lower it if
+   * the application needs much of the heap. Default: five eighths of the maximum heap.
+   */
+  public ReplicaBuilder setMemoryBudgetBytes(long memoryBudgetBytes) {
+    this.memoryBudgetBytes = Arguments.checkPositive("memoryBudgetBytes", memoryBudgetBytes);
+    return this;
+  }
+
+  /**
+   * Sets the most heap for cached pages, which use what is left of the memory budget. Default: a
+   * third of the maximum heap.
    */
   public ReplicaBuilder setPageCacheBytes(long pageCacheBytes) {
     this.pageCacheBytes = Arguments.checkPositive("pageCacheBytes", pageCacheBytes);
@@ -294,6 +302,6 @@ public final class ReplicaBuilder {
             logSettings,
             ownershipSettings,
             StateSettings.DEFAULT.withCacheBytes(pageCacheBytes),
-            MemoryBudget.getLimitForHeap(Runtime.getRuntime().maxMemory())));
+            memoryBudgetBytes));
   }
 }

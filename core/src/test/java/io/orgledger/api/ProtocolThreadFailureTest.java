@@ -2,6 +2,7 @@ package io.orgledger.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.embedded.EmbeddedReplica;
 import io.orgledger.internal.embedded.Environment;
@@ -75,8 +76,8 @@ class ProtocolThreadFailureTest {
     }
 
     @Override
-    public Adapters openAdapters(EventLoop loop, Metrics metrics) {
-      return shared.openAdapters(loop, metrics);
+    public Adapters openAdapters(EventLoop loop, Metrics metrics, MemoryBudget memory) {
+      return shared.openAdapters(loop, metrics, memory);
     }
   }
 }

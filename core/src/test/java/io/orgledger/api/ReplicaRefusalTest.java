@@ -5,7 +5,6 @@ import static io.orgledger.api.Counters.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -37,17 +36,17 @@ class ReplicaRefusalTest {
               return input;
             });
     Application application = Application.newBuilder().addCommand(ADD).addCommand(block).build();
-    try (InMemoryCluster cluster = InMemoryCluster.start(application, 1)) {
-      Replica replica = cluster.getReplica(0);
+    try (InMemoryCluster cluster = new InMemoryCluster()) {
+      Replica replica =
+          cluster.addReplica(
+              builder -> builder.addApplication(application).setMemoryBudgetBytes(1 << 20));
       Object unused = replica.submit("acme", RequestId.random(), block, Empty.INSTANCE);
       blocked.await();
       Duration shortTimeout = Duration.ofNanos(1);
       CompletableFuture<WriteResult<Long>> expired = replica.submit(createWrite(), shortTimeout);
-      replica.submitAll(
-          Collections.nCopies(1 << 17, createWrite()),
-          shortTimeout,
-          Runnable::run,
-          (index, result) -> {});
+      for (int count = 0; count < 4000; count++) {
+        unused = replica.submit(createWrite(), shortTimeout);
+      }
 
       WriteResult<Long> refused = replica.submit(createWrite(), TIMEOUT).join();
       resumed.release();
@@ -55,6 +54,41 @@ class ReplicaRefusalTest {
       assertThat(refused.status()).isEqualTo(WriteResult.Status.UNAVAILABLE);
       assertThat(refused.errorCode()).isEqualTo(ErrorCodes.OVERLOADED);
       assertThat(expired.join().errorCode()).isEqualTo(ErrorCodes.TIMEOUT);
+    }
+  }
+
+  @Test
+  void servesOtherKeysBeforeTheBacklogOfAnExpensiveKey() {
+    AtomicInteger runCount = new AtomicInteger();
+    Command<Empty, Empty> expensive =
+        Command.of(
+            "expensive",
+            1,
+            Codec.EMPTY,
+            Codec.EMPTY,
+            (transaction, input) -> {
+              if (runCount.getAndIncrement() >= 0) {
+                LockSupport.parkNanos(Duration.ofMillis(3).toNanos());
+              }
+              return input;
+            });
+    Application application =
+        Application.newBuilder().addCommand(ADD).addCommand(expensive).build();
+    try (InMemoryCluster cluster = InMemoryCluster.start(application, 1)) {
+      Replica replica = cluster.getReplica(0);
+      replica.submit("flood", RequestId.random(), ADD, 1L).join();
+      replica.submit(createWrite(), TIMEOUT).join();
+      List<CompletableFuture<WriteResult<Empty>>> backlog =
+          IntStream.range(0, 2000)
+              .mapToObj(
+                  index -> replica.submit("flood", RequestId.random(), expensive, Empty.INSTANCE))
+              .toList();
+
+      assertThat(replica.submit(createWrite(), TIMEOUT).join().isSaved()).isTrue();
+
+      // A negative count makes the remaining commands quick.
+      assertThat(runCount.getAndSet(Integer.MIN_VALUE)).isLessThan(500);
+      assertThat(backlog).allMatch(future -> future.join().isSaved());
     }
   }
 

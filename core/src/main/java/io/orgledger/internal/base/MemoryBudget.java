@@ -6,23 +6,27 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The heap that one replica may use for everything that grows with input or state. Work in progress
- * reserves its bytes in an {@link Account} before it allocates them, and may use half of the
- * budget. Key states and cached pages use whatever is not reserved. Thread-safe, and deterministic
- * on one thread. journal/memory-budget.md has the alternatives.
+ * reserves its bytes in an {@link Account} before it allocates them, and may use five eighths of
+ * the budget. Key states and cached pages use whatever is not reserved. Thread-safe, and
+ * deterministic on one thread. journal/memory-budget.md has the alternatives.
  *
  * <p>A reservation is granted if it leaves enough free. It must leave more the larger it is, so
  * that large items cannot crowd out small ones, and the more its account already holds, so that no
  * account starves another.
  */
 public final class MemoryBudget {
-  /** A reservation must leave this multiple of its size free, up to an eighth of the work limit. */
+  /** A reservation must leave this multiple of its size free, up to 30% of the work limit. */
   private static final int HEADROOM_PER_BYTE = 256;
+
+  /** G1's region in heaps of up to 2 GB. */
+  private static final int REGION_BYTES = 1 << 20;
 
   /** Orders the waiting accounts, and sets how much of the free memory an account may take. */
   public enum Priority {
@@ -30,10 +34,13 @@ public final class MemoryBudget {
     RECLAIM(1),
     /** Requests and their answers. One account can hold eight ninths of the work limit. */
     REQUEST(0.125),
-    /** Loads of pages and keys, and takeovers. One account can hold half. */
+    /**
+     * Loads of pages and keys, and takeovers. One account can hold half. The waiter of an empty
+     * account is always granted, since the work that waits for it may hold all other memory.
+     */
     LOAD(1),
-    /** Jobs, scans and prefetches. One account can hold a third. */
-    BACKGROUND(2);
+    /** Jobs, scans and prefetches. One account can hold a quarter. */
+    BACKGROUND(3);
 
     private final double freeBytesPerHeldByte;
 
@@ -52,14 +59,35 @@ public final class MemoryBudget {
   private volatile List<Account> accounts = List.of();
   private volatile boolean hasWaiters;
 
+  // Written by the protocol thread.
+  private volatile long stateBytes;
+  private volatile long cachedBytes;
+  private volatile Runnable evictionTrigger = () -> {};
+
   public MemoryBudget(long limitBytes) {
     this.limitBytes = limitBytes;
-    workLimitBytes = limitBytes / 2;
+    workLimitBytes = limitBytes / 8 * 5;
   }
 
   /** Returns the budget for a heap. With more live data, G1 cannot avoid full collections. */
   public static long getLimitForHeap(long heapBytes) {
     return heapBytes / 8 * 5;
+  }
+
+  /** Returns the heap that an array occupies, including the unusable rest of its G1 regions. */
+  public static long getArrayBytes(long length) {
+    if (length < REGION_BYTES / 8) {
+      return length;
+    }
+    long sizeBytes = length + 16;
+    return sizeBytes < REGION_BYTES / 2
+        ? REGION_BYTES / (REGION_BYTES / sizeBytes)
+        : (sizeBytes / REGION_BYTES + 1) * REGION_BYTES;
+  }
+
+  /** Returns how much of {@code limitBytes} an item must leave free for smaller ones. */
+  public static long getHeadroomBytes(long itemBytes, long limitBytes) {
+    return Math.min(itemBytes * HEADROOM_PER_BYTE, limitBytes / 10 * 3);
   }
 
   /** Returns the account {@code name}, which is created on first use and labels its metrics. */
@@ -94,6 +122,46 @@ public final class MemoryBudget {
     return reservedBytes.get();
   }
 
+  /** Returns what the key states and the page cache may use together. */
+  public long getUnreservedBytes() {
+    return Math.max(0, limitBytes - reservedBytes.get());
+  }
+
+  /** Returns what the reservations and the key states leave for the page cache. */
+  public long getCacheLimitBytes() {
+    return Math.max(0, getUnreservedBytes() - stateBytes);
+  }
+
+  public void setStateBytes(long byteCount) {
+    stateBytes = byteCount;
+    triggerEvictionIfFull();
+  }
+
+  public void setCachedBytes(long byteCount) {
+    cachedBytes = byteCount;
+  }
+
+  /** Runs {@code evictor} on {@code executor} whenever the page cache exceeds its limit. */
+  public void setCacheEvictor(Executor executor, Runnable evictor) {
+    AtomicBoolean isScheduled = new AtomicBoolean();
+    evictionTrigger =
+        () -> {
+          if (!isScheduled.get() && !isScheduled.getAndSet(true)) {
+            executor.execute(
+                () -> {
+                  isScheduled.set(false);
+                  evictor.run();
+                });
+          }
+        };
+  }
+
+  private void triggerEvictionIfFull() {
+    if (cachedBytes > getCacheLimitBytes()) {
+      evictionTrigger.run();
+    }
+  }
+
   private void grantWaiters() {
     List<Runnable> notifications = new ArrayList<>();
     synchronized (this) {
@@ -121,10 +189,38 @@ public final class MemoryBudget {
     private final Queue<Waiter> waiters = new ArrayDeque<>();
 
     private volatile int generation;
+    private volatile @Nullable Account largeItems;
 
     private Account(String name, Priority priority) {
       this.name = name;
       this.priority = priority;
+    }
+
+    /** Returns whether an item belongs in {@link #getLargeItemAccount}. */
+    public boolean isLarge(long itemBytes) {
+      return itemBytes > workLimitBytes / 512;
+    }
+
+    /**
+     * Returns the account for this one's large items, so that small ones never wait behind them. It
+     * can hold at most half of the work limit, which leaves room for the later stages of its items.
+     */
+    public Account getLargeItemAccount() {
+      Account account = largeItems;
+      if (account == null) {
+        account =
+            getAccount("large_" + name, priority == Priority.REQUEST ? Priority.LOAD : priority);
+        largeItems = account;
+      }
+      return account;
+    }
+
+    public Account selectBySize(long itemBytes) {
+      return isLarge(itemBytes) ? getLargeItemAccount() : this;
+    }
+
+    long getWorkLimitBytes() {
+      return workLimitBytes;
     }
 
     /** Returns a reservation of no bytes, for its holder to resize. */
@@ -161,6 +257,10 @@ public final class MemoryBudget {
         generation++;
       }
       addBytes(-heldBytes.get());
+      Account large = largeItems;
+      if (large != null) {
+        large.releaseAll();
+      }
     }
 
     public String getName() {
@@ -178,7 +278,9 @@ public final class MemoryBudget {
     private void grantWaiters(List<Runnable> notifications) {
       while (!waiters.isEmpty()) {
         Waiter waiter = waiters.element();
-        if (!tryAddBytes(waiter.byteCount(), waiter.byteCount())) {
+        if (priority == Priority.LOAD && heldBytes.get() == 0) {
+          addBytes(waiter.byteCount());
+        } else if (!tryAddBytes(waiter.byteCount(), waiter.byteCount())) {
           return;
         }
         waiters.remove();
@@ -197,7 +299,7 @@ public final class MemoryBudget {
       }
       long minFreeBytes =
           Math.max(
-              Math.min(itemBytes * HEADROOM_PER_BYTE, workLimitBytes / 8),
+              getHeadroomBytes(itemBytes, workLimitBytes),
               (long) (otherBytes * priority.freeBytesPerHeldByte));
       // An item counts as at most half of the work limit, so that any item can run alone.
       long excessBytes = Math.max(0, itemBytes - workLimitBytes / 2);
@@ -210,13 +312,16 @@ public final class MemoryBudget {
         }
       } while (!reservedBytes.compareAndSet(current, current + addedBytes));
       heldBytes.addAndGet(addedBytes);
+      triggerEvictionIfFull();
       return true;
     }
 
     private void addBytes(long byteCount) {
       heldBytes.addAndGet(byteCount);
       reservedBytes.addAndGet(byteCount);
-      if (byteCount < 0 && hasWaiters) {
+      if (byteCount > 0) {
+        triggerEvictionIfFull();
+      } else if (hasWaiters) {
         MemoryBudget.this.grantWaiters();
       }
     }
@@ -262,6 +367,12 @@ public final class MemoryBudget {
       if (addedBytes != 0 && generation == account.generation) {
         account.addBytes(addedBytes);
       }
+    }
+
+    /** Moves {@code movedBytes} of this reservation to a new one. */
+    public Reservation split(long movedBytes) {
+      byteCount -= movedBytes;
+      return new Reservation(account, generation == account.generation ? movedBytes : 0);
     }
 
     /** Sets the size to zero. Idempotent. */

@@ -5,20 +5,25 @@ package io.orgledger.internal.base;
  * items touch no shared counter. Confined to that thread.
  */
 public final class PooledReservation {
-  private static final int STEP_BYTES = 32 << 10;
-
+  private final long stepBytes;
   private final MemoryBudget.Reservation reservation;
   private long usedBytes;
 
   public PooledReservation(MemoryBudget.Account account) {
     reservation = account.createReservation();
+    stepBytes = account.getWorkLimitBytes() / 4096;
   }
 
   /** Adds an item of {@code byteCount}, unless that much is not available. */
   public boolean tryAddBytes(long byteCount) {
+    return tryAddBytes(byteCount, byteCount);
+  }
+
+  /** Adds items of {@code byteCount} in total, the largest of which has {@code itemBytes}. */
+  public boolean tryAddBytes(long byteCount, long itemBytes) {
     long newUsedBytes = usedBytes + byteCount;
     if (newUsedBytes > reservation.getByteCount()
-        && !reservation.tryResize(newUsedBytes + STEP_BYTES, byteCount)) {
+        && !reservation.tryResize(newUsedBytes + stepBytes, itemBytes)) {
       return false;
     }
     usedBytes = newUsedBytes;
@@ -29,7 +34,7 @@ public final class PooledReservation {
   public void addBytes(long byteCount) {
     usedBytes += byteCount;
     if (usedBytes > reservation.getByteCount()) {
-      reservation.resize(usedBytes + STEP_BYTES);
+      reservation.resize(usedBytes + stepBytes);
     }
   }
 
@@ -37,8 +42,8 @@ public final class PooledReservation {
     usedBytes -= byteCount;
     if (usedBytes == 0) {
       reservation.release();
-    } else if (reservation.getByteCount() - usedBytes > 2 * STEP_BYTES) {
-      reservation.resize(usedBytes + STEP_BYTES);
+    } else if (reservation.getByteCount() - usedBytes > 2 * stepBytes) {
+      reservation.resize(usedBytes + stepBytes);
     }
   }
 

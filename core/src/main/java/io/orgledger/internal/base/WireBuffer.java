@@ -13,6 +13,10 @@ import java.util.Arrays;
 public final class WireBuffer {
 
   private static final int TAG_TYPE_BITS = 3;
+  private static final int MIN_TRIMMED_BYTES = 256 << 10;
+
+  /** Room for the fields after a large value, which would otherwise cause another copy of it. */
+  private static final int TRAILER_BYTES = 256;
 
   private byte[] bytes;
   private int length;
@@ -39,10 +43,17 @@ public final class WireBuffer {
     length = newLength;
   }
 
+  /** Replaces the backing array by an exact copy, if most of a large one is unused. */
+  public void trimCapacity() {
+    if (bytes.length - length > Math.max(length, MIN_TRIMMED_BYTES)) {
+      bytes = Arrays.copyOf(bytes, length);
+    }
+  }
+
   /** Appends {@code byteCount} unspecified bytes, and returns the offset of the first. */
   public int allocateBytes(int byteCount) {
     if (byteCount > bytes.length - length) {
-      bytes = Arrays.copyOf(bytes, Math.addExact(length, byteCount) + length / 2);
+      bytes = Arrays.copyOf(bytes, Math.addExact(length, byteCount) + length / 2 + TRAILER_BYTES);
     }
     length += byteCount;
     return length - byteCount;

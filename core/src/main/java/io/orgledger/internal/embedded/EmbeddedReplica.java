@@ -75,6 +75,16 @@ public final class EmbeddedReplica implements Replica {
     return memory;
   }
 
+  /**
+   * Returns whether requests for most keys would now wait too long, so that a server should refuse
+   * them before it parses them. One key's flood, cold keys or one slow peer do not cause this.
+   */
+  public boolean isOverloaded() {
+    RunningReplica replica = running;
+    return replica != null
+        && (replica.submissions.isOverloaded() || replica.engine.arePeersOverloaded());
+  }
+
   @Override
   public synchronized void start() {
     if (startCalled || closed) {

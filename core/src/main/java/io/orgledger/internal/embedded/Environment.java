@@ -1,5 +1,6 @@
 package io.orgledger.internal.embedded;
 
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.engine.Engine;
@@ -15,7 +16,7 @@ public interface Environment {
   EventLoop createLoop(Consumer<Throwable> onFatalError);
 
   /** Opens the adapters. Blocks, and runs before the first event of {@code loop}. */
-  Adapters openAdapters(EventLoop loop, Metrics metrics);
+  Adapters openAdapters(EventLoop loop, Metrics metrics, MemoryBudget memory);
 
   /**
    * Open adapters.

@@ -1,5 +1,6 @@
 package io.orgledger.internal.embedded;
 
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.network.Network;
@@ -42,7 +43,7 @@ public final class InMemoryEnvironment implements Environment {
   }
 
   @Override
-  public Adapters openAdapters(EventLoop loop, Metrics metrics) {
+  public Adapters openAdapters(EventLoop loop, Metrics metrics, MemoryBudget memory) {
     String address = "in-memory:" + lastPort.incrementAndGet();
     Endpoint endpoint = new Endpoint(loop);
     endpoints.put(address, endpoint);

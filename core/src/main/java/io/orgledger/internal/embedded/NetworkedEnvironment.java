@@ -5,6 +5,7 @@ import io.orgledger.api.Application;
 import io.orgledger.api.Command;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.api.TlsSettings;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.runtime.Bucket;
@@ -81,11 +82,11 @@ public final class NetworkedEnvironment implements Environment {
   }
 
   @Override
-  public Adapters openAdapters(EventLoop loop, Metrics metrics) {
+  public Adapters openAdapters(EventLoop loop, Metrics metrics, MemoryBudget memory) {
     Bucket bucket = Bucket.open(loop, location, metrics);
     LOG.info("opened cluster {} in {}", bucket.getClusterId(), location);
     PeerKeys peerKeys = PeerKeys.publish(loop, bucket.getStore(), bucket.getRecord());
-    TcpNetwork network = TcpNetwork.bind(loop, listenAddress, peerKeys, tls, metrics);
+    TcpNetwork network = TcpNetwork.bind(loop, listenAddress, peerKeys, tls, metrics, memory);
     int port = advertised.port() == 0 ? network.getPort() : advertised.port();
     return new Adapters(
         loop,

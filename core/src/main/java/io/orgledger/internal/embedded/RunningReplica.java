@@ -73,9 +73,7 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
   private volatile boolean draining;
 
   // Confined to the protocol thread.
-  private final HeapMonitor heapMonitor =
-      new HeapMonitor(
-          System::nanoTime, FullCollections::getTotalMillis, FullCollections::getLiveFraction);
+
   private CompletableFuture<?> lastNotification = CompletableFuture.completedFuture(null);
 
   /** Opens the adapters, which blocks. */
@@ -91,7 +89,7 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
     loop = environment.createLoop(error -> fail("internal error: " + error, error));
     Containment containment;
     try {
-      adapters = environment.openAdapters(loop, metrics);
+      adapters = environment.openAdapters(loop, metrics, memory);
       var factory =
           new EngineFactory(adapters.scheduler(), adapters.store(), adapters.network(), metrics);
       MembershipSettings membership =
@@ -119,7 +117,7 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
       loop.close();
       throw e;
     }
-    submissions = new SubmissionQueue(loop, engine, resultCallbacks);
+    submissions = new SubmissionQueue(loop, engine, resultCallbacks, memory);
     storeWorker =
         new StoreWorker(adapters.scheduler(), adapters.store(), callbackExecutor, READER_SETTINGS);
     storeReader =
@@ -208,7 +206,7 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
   public void onReady() {
     engineUnreadyReason = null;
     started.complete(null);
-    loop.repeatUrgently(HeapMonitor.POLL_INTERVAL.toNanos(), this::pollHeap);
+
     loop.schedule(READINESS_POLL_INTERVAL.toNanos(), this::pollReadiness);
   }
 
@@ -252,15 +250,6 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
   private void pollReadiness() {
     engineUnreadyReason = engine.findUnreadyReason();
     loop.schedule(READINESS_POLL_INTERVAL.toNanos(), this::pollReadiness);
-  }
-
-  private void pollHeap() {
-    heapMonitor.pollCollections();
-    engine.setMemoryScale(heapMonitor.getMemoryScale());
-    // Without a handler nothing restarts the replica, whereas the application's heap may recover.
-    if (heapMonitor.isThrashing() && settings.fatalErrorHandler() != null) {
-      fail(HeapMonitor.THRASHING_REASON, null);
-    }
   }
 
   private void notifyListeners(Consumer<OwnershipListener> notification) {

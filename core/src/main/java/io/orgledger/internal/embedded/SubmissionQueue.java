@@ -2,6 +2,7 @@ package io.orgledger.internal.embedded;
 
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.base.CpuCache;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.engine.Engine;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.proto.Request;
@@ -24,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * exactly once, also when the protocol thread fails or stalls.
  */
 final class SubmissionQueue {
-  /** Requests that wait for the protocol thread; more are refused at once. */
-  private static final int MAX_QUEUED_COUNT = 1 << 17;
 
   /** Requests started between two polls for I/O, so that a flood cannot delay pings or commits. */
   private static final int MAX_COUNT_PER_TURN = 2048;
@@ -55,7 +54,7 @@ final class SubmissionQueue {
 
   // Guarded by queue.
   private final Queue<Submission> queue = new ArrayDeque<>();
-  private int queuedCount;
+  private final SubmissionAdmission admission;
   private boolean turnScheduled;
   private boolean stopped;
 
@@ -73,6 +72,7 @@ final class SubmissionQueue {
     private final boolean[] delivered;
     private final @Nullable Request[] requests;
     private final long deadlineNanos;
+    private final SubmissionAdmission.Demand demand;
     private final Executor executor;
     private final ResponseBatcher.Receiver receiver;
     private int startedCount;
@@ -89,7 +89,9 @@ final class SubmissionQueue {
       delivered = new boolean[requests.length];
       this.executor = executor;
       this.receiver = receiver;
-      deadlineNanos = System.nanoTime() + timeoutNanos;
+      long nowNanos = System.nanoTime();
+      deadlineNanos = nowNanos + timeoutNanos;
+      demand = new SubmissionAdmission.Demand(requests, nowNanos);
     }
 
     /** Passes on the first response, since a stalled protocol thread may answer later too. */
@@ -140,21 +142,27 @@ final class SubmissionQueue {
     }
   }
 
-  SubmissionQueue(Executor loop, Engine engine, ResultCallbacks callbacks) {
+  SubmissionQueue(Executor loop, Engine engine, ResultCallbacks callbacks, MemoryBudget memory) {
     this.loop = loop;
     this.engine = engine;
     this.callbacks = callbacks;
-    responses = new ResponseBatcher(loop, callbacks);
+    responses =
+        new ResponseBatcher(
+            loop,
+            callbacks,
+            memory.getAccount("undelivered_results", MemoryBudget.Priority.REQUEST));
+    admission = new SubmissionAdmission(memory, System.nanoTime());
   }
 
   /** Queues a non-empty submission, from any thread. */
   void submit(Submission submission) {
     Response refusal;
     synchronized (queue) {
-      refusal = stopped ? NOT_RUNNING : queuedCount >= MAX_QUEUED_COUNT ? OVERLOADED : null;
+      refusal =
+          stopped ? NOT_RUNNING : admission.tryAddDemand(submission.demand) ? null : OVERLOADED;
       if (refusal == null) {
         queue.add(submission);
-        queuedCount += submission.requests.length;
+
         if (turnScheduled) {
           return;
         }
@@ -166,6 +174,11 @@ final class SubmissionQueue {
     } else {
       submission.refuse(refusal, callbacks);
     }
+  }
+
+  /** Returns whether a new request would wait too long for the protocol thread. Any thread. */
+  boolean isOverloaded() {
+    return admission.isOverloaded();
   }
 
   /** Answers everything that is pending, as the protocol thread's last event. */
@@ -207,7 +220,7 @@ final class SubmissionQueue {
     synchronized (queue) {
       queued = queue.stream().filter(isDue).toList();
       queue.removeIf(isDue);
-      queued.forEach(submission -> queuedCount -= submission.requests.length);
+      queued.forEach(submission -> admission.removeDemand(submission.demand, System.nanoTime()));
     }
     queued.forEach(submission -> submission.refuse(STALLED, callbacks));
     List<Submission> started;
@@ -244,11 +257,12 @@ final class SubmissionQueue {
   }
 
   private void dequeue(int maxCount) {
+    long nowNanos = System.nanoTime();
     synchronized (queue) {
       for (long count = 0; count < maxCount && !queue.isEmpty(); ) {
         Submission submission = queue.remove();
         count += submission.requests.length;
-        queuedCount -= submission.requests.length;
+        admission.removeDemand(submission.demand, nowNanos);
         dequeued.add(submission);
         synchronized (unanswered) {
           submission.unansweredIndex = unanswered.size();

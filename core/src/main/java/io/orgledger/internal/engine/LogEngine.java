@@ -78,6 +78,7 @@ public final class LogEngine implements Engine {
   private final UploadGate uploads;
   private final StoreScheduler stores;
   private final Metrics metrics;
+  private final MemoryBudget memory;
   private final List<Runnable> stopCallbacks = new ArrayList<>();
   private @Nullable Listener listener;
   private @Nullable OpenLog current;
@@ -85,7 +86,7 @@ public final class LogEngine implements Engine {
   private View previousView = View.EMPTY;
   private State state = State.RUNNING;
   private LongSupplier firstRound = () -> 0;
-  private double memoryScale = 1;
+
   private long drainDeadlineNanos;
   private long stopDeadlineNanos;
   private boolean serving;
@@ -107,21 +108,24 @@ public final class LogEngine implements Engine {
     this.membership = membership;
     this.settings = settings;
     this.metrics = metrics;
+    this.memory = memory;
     deliveries = runner.getDeliveries();
     quarantine = runner.getQuarantine();
     metrics.setMemoryBudget(memory);
     uploads = new UploadGate(store, scheduler);
     stores = new StoreScheduler(uploads, scheduler, metrics);
     BooleanSupplier isRunning = () -> state != State.STOPPED;
-    router = new Router(scheduler, membership, settings.ownership().maxPendingRequests(), metrics);
+    router = new Router(scheduler, membership, memory, metrics);
     stateStore =
         new PagedStateStore(
             scheduler,
             new StoreClient(stores.getStore(Priority.PAGE_READ), scheduler, isRunning),
             new StoreClient(stores.getStore(Priority.BACKGROUND), scheduler, isRunning),
             metrics,
-            settings.state());
-    metrics.setGauge("memory_limit_percent", () -> Math.round(100 * memoryScale));
+            settings.state(),
+            memory,
+            "pinned_pages");
+
     history =
         new RoundHistory(
             metrics,
@@ -136,7 +140,6 @@ public final class LogEngine implements Engine {
             router,
             history,
             settings.ownership(),
-            () -> memoryScale,
             memory,
             metrics);
     movers =
@@ -300,10 +303,9 @@ public final class LogEngine implements Engine {
     }
   }
 
-  /** Limits the page cache and the states to {@code scale} times the sizes in the settings. */
-  public void setMemoryScale(double scale) {
-    memoryScale = scale;
-    stateStore.setCacheScale(scale);
+  /** Returns whether most forwards would wait too long for their peers. Any thread. */
+  public boolean arePeersOverloaded() {
+    return router.arePeersOverloaded();
   }
 
   @Override
@@ -343,7 +345,7 @@ public final class LogEngine implements Engine {
       }
       closeLog();
       LogWriter writer =
-          new LogWriter(self.logId(), scheduler, stores, settings.log(), metrics, this);
+          new LogWriter(self.logId(), scheduler, stores, settings.log(), memory, metrics, this);
       uploads.setLog(writer);
       writer.setReachability(reachability);
       KeyTable keys = keyTables.createTable(writer, self.name(), membership::getView);

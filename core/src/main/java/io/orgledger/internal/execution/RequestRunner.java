@@ -14,6 +14,7 @@ import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.PageMissException;
 import io.orgledger.internal.state.PagePins;
 import io.orgledger.internal.state.RequestLookup;
+import io.orgledger.internal.state.WriteRefusedException;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 
@@ -123,6 +124,13 @@ final class RequestRunner {
     boolean rejected = false;
     try {
       result = Writes.applyCommand(command, transaction, request.getInput(), request, pins);
+    } catch (WriteRefusedException e) {
+      return Outcomes.createError(
+          Status.STATUS_UNAVAILABLE,
+          round,
+          state,
+          ErrorCodes.OVERLOADED,
+          "the replica has no memory for the write");
     } catch (RejectedException e) {
       // Nobody retries the library's own requests after a rejection.
       if (command.isReserved() || !ErrorCodes.isSavedRejection(Writes.truncateError(e.getCode()))) {

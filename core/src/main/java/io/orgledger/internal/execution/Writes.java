@@ -6,6 +6,7 @@ import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.state.PageMissException;
 import io.orgledger.internal.state.PagePins;
 import io.orgledger.internal.state.StoredRequest;
+import io.orgledger.internal.state.WriteRefusedException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,7 @@ final class Writes {
                       request, request.getDiscardsResult() ? ByteString.EMPTY : result));
       try {
         transaction.applyWithinLimits(result, requests, pins);
-      } catch (RejectedException | PageMissException e) {
+      } catch (RejectedException | PageMissException | WriteRefusedException e) {
         throw e;
       } catch (RuntimeException e) {
         command.reportFatalError(e);

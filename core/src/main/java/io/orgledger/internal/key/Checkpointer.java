@@ -25,14 +25,11 @@ final class Checkpointer {
 
   /**
    * The pause between two scans for each held key while the log is over its limit and no checkpoint
-   * is queued, or states load fast.
+   * is queued, or the states are over theirs.
    */
   private static final long URGENT_SCAN_PAUSE_NANOS_PER_KEY = MICROSECONDS.toNanos(10);
 
   private static final long FAILURE_PAUSE_NANOS = SECONDS.toNanos(5);
-
-  /** Writes are refused while one key's logged writes exceed this, so that handoffs stay small. */
-  private static final long MAX_KEY_LOG_BYTES = 24 << 20;
 
   private final Scheduler scheduler;
   private final LogWriter log;
@@ -44,7 +41,7 @@ final class Checkpointer {
 
   private final Metrics.Counter checkpointCount;
   private final ConcurrencyLimiter<HeldKey> limiter;
-  private long logBytes;
+  private final LogBacklog backlog;
 
   private long lastScanNanos;
   private long lastLogScanNanos;
@@ -55,6 +52,7 @@ final class Checkpointer {
       HeadStore heads,
       Collection<HeldKey> keys,
       StateEvictor evictor,
+      LogBacklog backlog,
       CorruptionReporter corruption,
       OwnershipSettings settings,
       Metrics metrics) {
@@ -63,19 +61,19 @@ final class Checkpointer {
     this.heads = heads;
     this.keys = keys;
     this.evictor = evictor;
+    this.backlog = backlog;
     this.corruption = corruption;
     this.settings = settings;
     limiter = new ConcurrencyLimiter<>(scheduler, MAX_CONCURRENCY, this::startCheckpoint);
     checkpointCount = metrics.getCounter("checkpoints_total");
     lastScanNanos = scheduler.getNanos();
     lastLogScanNanos = lastScanNanos;
-    metrics.setGauge("log_bytes", () -> logBytes);
+    metrics.setGauge("log_bytes", backlog::getLogBytes);
   }
 
-  /** Returns whether a write must be refused because checkpoints have fallen behind. */
+  /** Returns whether timers must wait for checkpoints, which they do before small writes. */
   boolean isLogFull(KeyState state) {
-    return logBytes > settings.maxLogBytes() + Math.max(settings.maxLogBytes(), MAX_KEY_LOG_BYTES)
-        || state.getLogBytes() > MAX_KEY_LOG_BYTES;
+    return !backlog.admitsWrite(state.getLogBytes(), settings.checkpointBytes() / 16);
   }
 
   void removeKey(HeldKey held) {
@@ -84,8 +82,9 @@ final class Checkpointer {
   }
 
   private void setLogBytes(HeldKey held, long keyLogBytes) {
-    logBytes += keyLogBytes - held.logBytes;
-    held.logBytes = keyLogBytes;
+    long addedBytes = keyLogBytes - held.logBytes;
+    backlog.setLogBytes(held, keyLogBytes);
+    evictor.addStateBytes(addedBytes);
   }
 
   void onWrite(HeldKey held, long nowNanos) {
@@ -114,13 +113,14 @@ final class Checkpointer {
   void runTick() {
     long nowNanos = scheduler.getNanos();
     long keyCount = keys.size();
+    evictor.publishStateBytes();
 
     long pauseNanos =
-        evictor.isLoadingFast() ? URGENT_SCAN_PAUSE_NANOS_PER_KEY : settings.scanPauseNanosPerKey();
+        evictor.needsScan() ? URGENT_SCAN_PAUSE_NANOS_PER_KEY : settings.scanPauseNanosPerKey();
     if (nowNanos - lastScanNanos >= pauseNanos * keyCount) {
       lastScanNanos = nowNanos;
       scanKeys(nowNanos).forEach(limiter::submitTask);
-    } else if (logBytes > settings.maxLogBytes()
+    } else if (backlog.getLogBytes() > settings.maxLogBytes()
         && !limiter.hasWaitingTasks()
         && nowNanos - lastLogScanNanos >= URGENT_SCAN_PAUSE_NANOS_PER_KEY * keyCount) {
       // Reads no state, each of which would cost several cache misses.
@@ -131,7 +131,11 @@ final class Checkpointer {
   private List<HeldKey> selectLargestKeys(long nowNanos) {
     lastLogScanNanos = nowNanos;
     return ExcessSelector.selectKeys(
-        keys, logBytes, settings.maxLogBytes(), key -> key.logBytes, key -> -key.logBytes);
+        keys,
+        backlog.getLogBytes(),
+        settings.maxLogBytes(),
+        key -> key.logBytes,
+        key -> -key.logBytes);
   }
 
   /** Returns the keys that need a checkpoint: for their age, the log's size, or an unload. */

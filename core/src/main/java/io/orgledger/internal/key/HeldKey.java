@@ -12,6 +12,7 @@ import io.orgledger.internal.proto.KeyDiagnostics;
 import io.orgledger.internal.routing.Call;
 import io.orgledger.internal.state.KeyState;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,7 @@ public final class HeldKey {
 
   final long keyHash;
 
-  // The key is its own entry in three collections, since each map would cost a write a cache miss.
+  // The key is its own entry in four collections, since each map would cost a write a cache miss.
 
   /** The chain of {@link HeldKeyIndex}. */
   @Nullable HeldKey nextInBucket;
@@ -46,6 +47,13 @@ public final class HeldKey {
 
   @Nullable Long checkpointDueNanos;
   boolean checkpointForced;
+
+  /** For {@link FairScheduler}: when the key is back within its share, and its waiting calls. */
+  long busyUntilNanos;
+
+  long waitStartNanos;
+  @Nullable Deque<Call> waitingCalls;
+  boolean lastRunLong;
 
   /** The position in {@link TimerQueue}, or 0 if the key has none. */
   long queuedDueMillis;
@@ -58,6 +66,7 @@ public final class HeldKey {
     this.head = head;
     this.takeoverEvent = takeoverEvent;
     lastUseNanos = nowNanos;
+    busyUntilNanos = nowNanos;
     keyHash = listing.getKeyHash();
   }
 

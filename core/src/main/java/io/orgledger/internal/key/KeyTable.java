@@ -30,7 +30,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +65,6 @@ public final class KeyTable {
     private final Router router;
     private final RoundHistory history;
     private final OwnershipSettings settings;
-    private final DoubleSupplier memoryScale;
     private final MemoryBudget memory;
     private final Metrics metrics;
 
@@ -78,7 +76,6 @@ public final class KeyTable {
         Router router,
         RoundHistory history,
         OwnershipSettings settings,
-        DoubleSupplier memoryScale,
         MemoryBudget memory,
         Metrics metrics) {
       this.scheduler = scheduler;
@@ -88,7 +85,6 @@ public final class KeyTable {
       this.router = router;
       this.history = history;
       this.settings = settings;
-      this.memoryScale = memoryScale;
       this.memory = memory;
       this.metrics = metrics;
     }
@@ -113,10 +109,12 @@ public final class KeyTable {
     var heads = new HeadStore(backgroundStore, scheduler.getRandom());
     var corruption = new CorruptionReporter(metrics);
     keys = new HeldKeyIndex(log.getLogId());
-    evictor = new StateEvictor(scheduler, keys.getKeys(), settings, factory.memoryScale, metrics);
+    MemoryBudget memory = factory.memory;
+    var backlog = new LogBacklog(settings, memory);
+    evictor = new StateEvictor(scheduler, keys.getKeys(), settings, memory, backlog, metrics);
     checkpointer =
         new Checkpointer(
-            scheduler, log, heads, keys.getKeys(), evictor, corruption, settings, metrics);
+            scheduler, log, heads, keys.getKeys(), evictor, backlog, corruption, settings, metrics);
     purger = new FleetPurger(scheduler, log, backgroundStore, router.getOutbox());
     eraser = new Eraser(lifetime, checkpointer, purger, metrics);
     var committer = new OutcomeCommitter(scheduler, log, router, this::onWrite);
@@ -134,12 +132,30 @@ public final class KeyTable {
             factory.memory,
             metrics);
     pausedKeys = new PausedKeys(scheduler, lifetime, backgroundStore, metrics);
+    var fairScheduler = new FairScheduler(scheduler, lifetime, router);
     executor =
         new RequestExecutor(
-            scheduler, runner, router, committer, loader, checkpointer, explainer, corruption);
+            scheduler,
+            runner,
+            router,
+            committer,
+            loader,
+            fairScheduler,
+            backlog,
+            memory,
+            explainer,
+            corruption);
     noTakeoverReads =
         new NoTakeoverReads(
-            scheduler, lifetime, backgroundStore, runner, router, keys, committer, settings);
+            scheduler,
+            lifetime,
+            backgroundStore,
+            runner,
+            router,
+            keys,
+            committer,
+            settings,
+            memory);
     metrics.setGauge("held_keys", () -> lifetime.isActive() ? getKeys().size() : 0);
     metrics.setGauge("max_held_keys", settings::maxHeldKeys);
   }
@@ -248,7 +264,7 @@ public final class KeyTable {
   }
 
   public boolean wasMemoryRecentlyFull() {
-    return evictor.wasMemoryRecentlyFull();
+    return evictor.isMemoryFull();
   }
 
   /** Returns the request counts of the busiest keys in their current rounds, highest first. */

@@ -2,6 +2,7 @@ package io.orgledger.internal.key;
 
 import io.orgledger.internal.base.ConcurrencyLimiter;
 import io.orgledger.internal.base.Lifetime;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.ScopedScheduler;
@@ -35,13 +36,14 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 final class NoTakeoverReads {
-  /** Bounds the pinned pages, and the CPU that a scan takes from live requests. */
+  /** Bounds the CPU that a scan takes from live requests. */
   private static final int MAX_RUNNING_COUNT = 32;
 
   /** A checkpoint may delete a page that a store read still needs. */
   private static final int MAX_RESTART_COUNT = 3;
 
   private static final int LOG_CACHE_DIVISOR = 4;
+  private static final String ACCOUNT_NAME = "scanned_pages";
 
   private final Scheduler scheduler;
   private final OperationRunner runner;
@@ -64,7 +66,8 @@ final class NoTakeoverReads {
       Router router,
       HeldKeyIndex keys,
       OutcomeCommitter committer,
-      OwnershipSettings settings) {
+      OwnershipSettings settings,
+      MemoryBudget memory) {
     limiter =
         new ConcurrencyLimiter<>(
             new ScopedScheduler(scheduler, lifetime), MAX_RUNNING_COUNT, this::startRead);
@@ -75,9 +78,16 @@ final class NoTakeoverReads {
     this.keys = keys;
     this.committer = committer;
     this.settings = settings;
+    memory.getAccount(ACCOUNT_NAME, MemoryBudget.Priority.LOAD).releaseAll();
     uncachedStates =
         new PagedStateStore(
-            scheduler, store, store, new Metrics(), StateSettings.DEFAULT.withCacheBytes(0));
+            scheduler,
+            store,
+            store,
+            new Metrics(),
+            StateSettings.DEFAULT.withCacheBytes(0),
+            memory,
+            ACCOUNT_NAME);
     loader = new StoredKeyLoader(store, uncachedStates, settings.maxLogBytes() / LOG_CACHE_DIVISOR);
   }
 

@@ -9,8 +9,8 @@ import static java.util.concurrent.TimeUnit.MINUTES;
  * @param checkpointPeriodNanos mean age of a key's oldest logged write at its checkpoint
  * @param checkpointBytes size of one key's logged writes that starts its checkpoint
  * @param maxLogBytes size of all logged writes above which the largest keys are checkpointed
- * @param maxMemoryBytes heap of all keys' states above which the least recently used are unloaded
- * @param maxPendingRequests number of unanswered requests above which new ones are refused
+ * @param maxMemoryBytes heap of all keys' states above which the least recently used are unloaded,
+ *     even if the memory budget has room
  * @param maxOfferBytes size of records above which a successor reads them from the store
  * @param maxDirectlyReadLogs number of sealed logs above which a successor waits for their
  *     recoverers to send the records
@@ -23,7 +23,6 @@ public record OwnershipSettings(
     long checkpointBytes,
     long maxLogBytes,
     long maxMemoryBytes,
-    int maxPendingRequests,
     int maxOfferBytes,
     int maxDirectlyReadLogs,
     int maxHeldKeys,
@@ -39,7 +38,6 @@ public record OwnershipSettings(
         512 << 10,
         Math.min(heapBytes / 8, 128 << 20),
         heapBytes / 3,
-        (int) Math.min(heapBytes >> 14, 200_000),
         4 << 20,
         8,
         (int) Math.min(heapBytes >> 12, Integer.MAX_VALUE),
@@ -52,7 +50,6 @@ public record OwnershipSettings(
         checkpointBytes,
         maxLogBytes,
         maxMemoryBytes,
-        maxPendingRequests,
         maxOfferBytes,
         maxDirectlyReadLogs,
         maxHeldKeys,
@@ -65,7 +62,6 @@ public record OwnershipSettings(
         checkpointBytes,
         maxLogBytes,
         maxMemoryBytes,
-        maxPendingRequests,
         maxOfferBytes,
         maxDirectlyReadLogs,
         maxHeldKeys,

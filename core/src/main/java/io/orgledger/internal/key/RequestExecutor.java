@@ -1,5 +1,6 @@
 package io.orgledger.internal.key;
 
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.execution.OperationRunner;
 import io.orgledger.internal.execution.OperationRunner.Completed;
@@ -15,18 +16,24 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs each request at once on its key's unsaved state. A request that misses a page waits alone,
- * so requests that are pending together may run in any order.
+ * as do those of a key that is over its share of the thread, so requests that are pending together
+ * may run in any order.
  */
 final class RequestExecutor {
   /** A checkpoint of this replica may delete a page during its load, but not again and again. */
   private static final int MAX_ABSENT_PAGE_RETRIES = 3;
+
+  /** A request may read a few of the largest values, however small the heap is. */
+  private static final long MIN_PINNED_LIMIT_BYTES = 40 << 20;
 
   private final Scheduler scheduler;
   private final OperationRunner runner;
   private final Router router;
   private final OutcomeCommitter committer;
   private final StateLoader loader;
-  private final Checkpointer checkpointer;
+  private final FairScheduler fairScheduler;
+  private final PagePins.WriteAdmission writeAdmission;
+  private final long maxPinnedBytes;
   private final KeyExplainer explainer;
   private final CorruptionReporter corruption;
 
@@ -36,7 +43,9 @@ final class RequestExecutor {
       Router router,
       OutcomeCommitter committer,
       StateLoader loader,
-      Checkpointer checkpointer,
+      FairScheduler fairScheduler,
+      LogBacklog backlog,
+      MemoryBudget memory,
       KeyExplainer explainer,
       CorruptionReporter corruption) {
     this.scheduler = scheduler;
@@ -44,7 +53,9 @@ final class RequestExecutor {
     this.router = router;
     this.committer = committer;
     this.loader = loader;
-    this.checkpointer = checkpointer;
+    this.fairScheduler = fairScheduler;
+    writeAdmission = backlog::admitsWrite;
+    maxPinnedBytes = Math.max(MIN_PINNED_LIMIT_BYTES, memory.getWorkLimitBytes() / 2);
     this.explainer = explainer;
     this.corruption = corruption;
   }
@@ -52,8 +63,10 @@ final class RequestExecutor {
   void executeCall(HeldKey held, Call call) {
     KeyState state = held.getListing().getState();
     if (!held.getListing().isServing() || state == null) {
-      held.blockCall(call);
-      loader.loadState(held);
+      if (!held.getListing().isServing() || router.tryQueueForLoad(call)) {
+        held.blockCall(call);
+        loader.loadState(held);
+      }
       return;
     }
     if (call.request.getKind() == Request.Kind.KIND_EXPLAIN) {
@@ -61,19 +74,27 @@ final class RequestExecutor {
       committer.commitOutcome(held, explanation, call, scheduler.getNanos());
       return;
     }
-    if (call.isWrite() && checkpointer.isLogFull(state)) {
-      router.completeCall(call, Refusals.LOG_FULL);
+    long startNanos = scheduler.getNanos();
+    if (!fairScheduler.tryStartRun(held, call, startNanos)) {
       return;
     }
-    PagePins pins = call.pins != null ? call.pins : new PagePins();
-    long startNanos = scheduler.getNanos();
+    if (call.isWrite()
+        && !writeAdmission.admitsWrite(state.getLogBytes(), call.request.getInput().size())) {
+      router.refuseCall(call, Refusals.LOG_FULL);
+      return;
+    }
+    PagePins pins = call.pins != null ? call.pins : new PagePins(writeAdmission);
     Outcome outcome = runner.runRequest(held.getKey(), held.getRound(), state, call.request, pins);
     long endNanos = scheduler.getNanos();
     held.recordRun(startNanos, endNanos);
+    fairScheduler.recordRun(held, startNanos, endNanos);
     if (outcome instanceof Completed completed) {
       held.countRequest();
-      call.pins = null;
       committer.commitOutcome(held, completed, call, endNanos);
+      call.pins = null;
+
+    } else if (pins.getRequiredBytes() > maxPinnedBytes) {
+      router.refuseCall(call, Refusals.createReadTooLarge(maxPinnedBytes));
     } else {
       call.pins = pins;
       if (!call.isWrite()) {
@@ -97,6 +118,7 @@ final class RequestExecutor {
         || !held.getListing().isServing()
         || (failure.absent() && call.absentPageCount++ < MAX_ABSENT_PAGE_RETRIES)) {
       router.route(call);
+      call.dropUnreservedPins();
     } else {
       router.completeCall(call, corruption.reportCorruption(failure.reason()));
     }

@@ -1,7 +1,6 @@
 package io.orgledger.internal.key;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.proto.Response;
@@ -10,7 +9,6 @@ import io.orgledger.internal.state.KeyState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Bounds the heap of the keys' states, by unloading those that have been idle for longest. */
@@ -18,55 +16,61 @@ final class StateEvictor {
   /** The least excess of the states' memory at which further states are refused. */
   private static final long MIN_MEMORY_EXCESS_BYTES = 16 << 20;
 
-  private static final long RECENTLY_FULL_NANOS = SECONDS.toNanos(5);
+  /** The heap of a held key besides its state. */
+  private static final int HELD_KEY_BYTES = 600;
 
-  private final Scheduler scheduler;
+  /** The states' part of the memory that is not reserved. The page cache gets the rest. */
+  private static final double STATE_FRACTION = 0.55;
+
   private final Collection<HeldKey> keys;
   private final OwnershipSettings settings;
-  private final DoubleSupplier memoryScale;
+  private final MemoryBudget memory;
+  private final LogBacklog backlog;
   private long memoryBytes;
-  private long loadedBytesSinceScan;
+  private long excessBytesAfterScan;
 
   /** A state that has been idle since this time is unloaded as soon as its checkpoint ends. */
   private long evictionNanos;
-
-  private long lastMemoryFullNanos;
 
   /** Creates an evictor for {@code keys}, which is a live view of the held keys. */
   StateEvictor(
       Scheduler scheduler,
       Collection<HeldKey> keys,
       OwnershipSettings settings,
-      DoubleSupplier memoryScale,
+      MemoryBudget memory,
+      LogBacklog backlog,
       Metrics metrics) {
-    this.scheduler = scheduler;
+
     this.keys = keys;
     this.settings = settings;
-    this.memoryScale = memoryScale;
+    this.memory = memory;
+    this.backlog = backlog;
     evictionNanos = scheduler.getNanos();
-    lastMemoryFullNanos = evictionNanos - RECENTLY_FULL_NANOS;
+
     metrics.setGauge("state_memory_bytes", () -> memoryBytes);
   }
 
   /** Returns whether a request may not load a state, because unloading has fallen behind. */
   boolean isMemoryFull() {
     long limit = getMemoryLimit();
-    return memoryBytes - limit > Math.max(limit / 3, MIN_MEMORY_EXCESS_BYTES);
+    return getExcessBytes() > Math.max(limit / 3, MIN_MEMORY_EXCESS_BYTES);
   }
 
-  /**
-   * Returns whether {@link #isMemoryFull}, which changes with each unload, held in the last 5 s.
-   */
-  boolean wasMemoryRecentlyFull() {
-    return scheduler.getNanos() - lastMemoryFullNanos < RECENTLY_FULL_NANOS;
+  /** Returns whether growth or a lower limit has used up the headroom that the last scan left. */
+  boolean needsScan() {
+    long excessBytes = getExcessBytes();
+    return excessBytes > 0
+        && excessBytes - excessBytesAfterScan > getMemoryLimit() * ExcessSelector.HEADROOM_FRACTION;
   }
 
-  /**
-   * Returns whether the states loaded since the last scan have used up the headroom that it left.
-   */
-  boolean isLoadingFast() {
-    return memoryBytes > getMemoryLimit()
-        && loadedBytesSinceScan > settings.maxMemoryBytes() * ExcessSelector.HEADROOM_FRACTION;
+  /** Adjusts the estimate between two scans. */
+  void addStateBytes(long byteCount) {
+    memoryBytes += byteCount;
+  }
+
+  /** Tells the memory budget how much the page cache must leave to the states. */
+  void publishStateBytes() {
+    memory.setStateBytes(Math.max(0, memoryBytes - backlog.getDueBytes()) + getHeldKeyBytes());
   }
 
   /** Returns why a request may not start a round here, or null if it may. */
@@ -78,25 +82,21 @@ final class StateEvictor {
   }
 
   void onStateLoaded(HeldKey held) {
-    long stateBytes = getMemoryBytes(held);
-    memoryBytes += stateBytes;
-    loadedBytesSinceScan += stateBytes;
-    recordIfMemoryFull();
+    memoryBytes += getMemoryBytes(held);
   }
 
   /** Measures all states and unloads the excess. Returns the keys that need a checkpoint first. */
   List<HeldKey> unloadExcess(long nowNanos) {
     memoryBytes = 0;
-    loadedBytesSinceScan = 0;
+
     for (HeldKey held : keys) {
       memoryBytes += getMemoryBytes(held);
     }
-    recordIfMemoryFull();
     List<HeldKey> remainingKeys = new ArrayList<>();
     for (HeldKey held :
         ExcessSelector.selectKeys(
             keys,
-            memoryBytes,
+            memoryBytes - backlog.getDueBytes(),
             getMemoryLimit(),
             StateEvictor::getMemoryBytes,
             key -> key.getLastUseNanos() - nowNanos)) {
@@ -105,6 +105,7 @@ final class StateEvictor {
         remainingKeys.add(held);
       }
     }
+    excessBytesAfterScan = getExcessBytes();
     return remainingKeys;
   }
 
@@ -114,17 +115,18 @@ final class StateEvictor {
     }
   }
 
-  /** A held key needs 0.6 KB besides its state, so the most keys leave the states half. */
-  private long getMemoryLimit() {
-    double keyFraction = Math.min(1, (double) keys.size() / settings.maxHeldKeys());
-    long maxBytes = (long) (settings.maxMemoryBytes() * memoryScale.getAsDouble());
-    return maxBytes - (long) (maxBytes * keyFraction / 2);
+  /** Logged writes that are due for a checkpoint have a reservation instead. */
+  private long getExcessBytes() {
+    return memoryBytes - backlog.getDueBytes() - getMemoryLimit();
   }
 
-  private void recordIfMemoryFull() {
-    if (isMemoryFull()) {
-      lastMemoryFullNanos = scheduler.getNanos();
-    }
+  private long getMemoryLimit() {
+    long availableBytes = Math.max(0, memory.getUnreservedBytes() - getHeldKeyBytes());
+    return Math.min(settings.maxMemoryBytes(), (long) (availableBytes * STATE_FRACTION));
+  }
+
+  private long getHeldKeyBytes() {
+    return (long) keys.size() * HELD_KEY_BYTES;
   }
 
   private boolean tryUnloadState(HeldKey held) {

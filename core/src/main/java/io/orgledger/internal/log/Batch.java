@@ -35,6 +35,11 @@ final class Batch {
     return true;
   }
 
+  /** Frees the room of the records that were too large, since a batch is kept until its spill. */
+  void trimCapacity() {
+    buffer.trimCapacity();
+  }
+
   List<EncodedRecord> getRecords() {
     return records;
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.base.CpuCache;
 import io.orgledger.internal.base.Lifetime;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.WireBuffer;
@@ -96,6 +97,7 @@ public final class LogWriter {
       Scheduler scheduler,
       StoreScheduler stores,
       LogSettings settings,
+      MemoryBudget memory,
       Metrics metrics,
       Listener listener) {
     this.logId = logId;
@@ -116,6 +118,7 @@ public final class LogWriter {
             settings,
             store,
             stores.createClient(Priority.BACKGROUND, lifetime),
+            memory,
             metrics,
             writes -> {
               storedDeferredWrites.addAll(writes);
@@ -423,6 +426,7 @@ public final class LogWriter {
     }
     recordCache = new WireBuffer(recordCache.getLength());
     if (batch.getSizeBytes() > 0) {
+      batch.trimCapacity();
       runSet.addBatch(batch);
     }
     return advancedKeys;

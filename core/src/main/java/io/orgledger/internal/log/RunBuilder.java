@@ -51,6 +51,15 @@ final class RunBuilder {
     keys = new WireBuffer(keyCount * TYPICAL_KEY_BYTES);
   }
 
+  /** Returns the encoded bytes, without those of large writes, which have their own reservation. */
+  long getUnreservedBytes() {
+    long totalBytes = 0;
+    for (ByteString slice : slices) {
+      totalBytes += Math.min(slice.size(), 2 * SLICE_BYTES);
+    }
+    return totalBytes;
+  }
+
   boolean hasRemainingKeys() {
     return position < inputs.getKeys().getKeyCount();
   }

@@ -2,6 +2,7 @@ package io.orgledger.internal.log;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.log.RunBuilder.DeferredWrites;
@@ -46,6 +47,7 @@ final class RunSet {
   private final StoreClient spillStore;
   private final StoreClient backgroundStore;
   private final Consumer<List<DeferredWrites>> onSpilled;
+  private final MemoryBudget.Account account;
   private final Metrics.Counter spillCount;
   private final Metrics.Counter mergeCount;
   private final List<Run> runs = new ArrayList<>();
@@ -88,6 +90,7 @@ final class RunSet {
       LogSettings settings,
       StoreClient spillStore,
       StoreClient backgroundStore,
+      MemoryBudget memory,
       Metrics metrics,
       Consumer<List<DeferredWrites>> onSpilled) {
     this.logId = logId;
@@ -96,6 +99,8 @@ final class RunSet {
     this.spillStore = spillStore;
     this.backgroundStore = backgroundStore;
     this.onSpilled = onSpilled;
+    account = memory.getAccount("log_runs", MemoryBudget.Priority.RECLAIM);
+    account.releaseAll();
     nextMergeNanos = scheduler.getNanos();
     spillCount = metrics.getCounter("log_spills_total");
     mergeCount = metrics.getCounter("log_merges_total");
@@ -265,12 +270,15 @@ final class RunSet {
     }
     long runId = nextRunId++;
     uploadingRunIds.add(runId);
+    // Commits depend on a spill, so it never waits. The limit of the log bounds its size.
+    MemoryBudget.Reservation reservation = account.createReservation();
     Consumer<RunBuilder.Output> upload =
         output ->
             store.put(
                 ObjectNames.getRunName(logId, runId),
                 output.body(),
                 () -> {
+                  reservation.release();
                   installRun(runId, output, inputs);
                   onInstalled.accept(output);
                   startMaintenance();
@@ -282,11 +290,14 @@ final class RunSet {
           builder.copyBatchRecords();
           return builder;
         },
-        builder -> encodeSlices(builder, store != spillStore, upload));
+        builder -> encodeSlices(builder, store != spillStore, reservation, upload));
   }
 
   private void encodeSlices(
-      RunBuilder builder, boolean isMerge, Consumer<RunBuilder.Output> onEncoded) {
+      RunBuilder builder,
+      boolean isMerge,
+      MemoryBudget.Reservation reservation,
+      Consumer<RunBuilder.Output> onEncoded) {
     if (builder.hasRemainingKeys()) {
       long startNanos = scheduler.getNanos();
       builder.encodeSlice();
@@ -294,8 +305,9 @@ final class RunSet {
         nextMergeNanos += MERGE_PAUSE_FACTOR * (scheduler.getNanos() - startNanos);
       }
     }
+    reservation.resize(builder.getUnreservedBytes());
     if (builder.hasRemainingKeys()) {
-      scheduler.execute(() -> encodeSlices(builder, isMerge, onEncoded));
+      scheduler.execute(() -> encodeSlices(builder, isMerge, reservation, onEncoded));
     } else {
       onEncoded.accept(builder.build());
     }

@@ -1,5 +1,6 @@
 package io.orgledger.internal.routing;
 
+import io.orgledger.internal.base.QueueLimit;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.log.EarlyConfirmation;
 import io.orgledger.internal.proto.Forward;
@@ -27,6 +28,7 @@ public final class Call {
 
   public final Request request;
   public final long keyHash;
+  public final long arrivalNanos;
   final long deadlineNanos;
 
   /** The local caller, or null if the answer goes to {@link #senderLogId}. */
@@ -53,8 +55,15 @@ public final class Call {
   /** Its key's successor has been told to prefetch the key. */
   boolean hinted;
 
-  /** The capacity of {@link PendingCalls} that the call uses. */
-  int unitCount;
+  // The memory that the call holds in PendingCalls.
+  long smallItemBytes;
+  long largeItemBytes;
+
+  /** Its key had many pending calls when it arrived. */
+  boolean heavy;
+
+  /** The queue of the {@link AdmissionController} that counts the call. */
+  @Nullable QueueLimit queue;
 
   // What the holder has done for the call so far, which a reroute keeps.
   public int absentPageCount;
@@ -66,12 +75,14 @@ public final class Call {
 
   Call(
       Request request,
-      long deadlineNanos,
+      long arrivalNanos,
+      long timeoutNanos,
       @Nullable Consumer<Response> callback,
       long senderLogId,
       Forward origin) {
     this.request = request;
-    this.deadlineNanos = deadlineNanos;
+    this.arrivalNanos = arrivalNanos;
+    deadlineNanos = arrivalNanos + timeoutNanos;
     this.callback = callback;
     this.senderLogId = senderLogId;
     senderForwardId = origin.getForwardId();
@@ -101,6 +112,13 @@ public final class Call {
   /** Notes that the write is in this replica's state, and so may be saved (safety rule 5). */
   public void markPossiblyApplied() {
     unresolvedCount++;
+  }
+
+  /** Unpins the pages, unless the memory budget counts them. */
+  public void dropUnreservedPins() {
+    if (pins != null && !pins.isReserved()) {
+      pins = null;
+    }
   }
 
   public boolean isAnswered() {

@@ -1,6 +1,9 @@
 package io.orgledger.internal.routing;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.orgledger.api.ErrorCodes;
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.proto.Answer;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;
@@ -8,11 +11,20 @@ import io.orgledger.internal.routing.Call.Location;
 
 /** Answers each call once, to its local caller or its peer, and frees what the call occupies. */
 final class CallResponder {
+  private final Scheduler scheduler;
+  private final AdmissionController admission;
   private final PendingCalls pending;
   private final ForwardTable forwardedCalls;
   private final PeerOutbox outbox;
 
-  CallResponder(PendingCalls pending, ForwardTable forwardedCalls, PeerOutbox outbox) {
+  CallResponder(
+      Scheduler scheduler,
+      AdmissionController admission,
+      PendingCalls pending,
+      ForwardTable forwardedCalls,
+      PeerOutbox outbox) {
+    this.scheduler = scheduler;
+    this.admission = admission;
     this.pending = pending;
     this.forwardedCalls = forwardedCalls;
     this.outbox = outbox;
@@ -26,8 +38,7 @@ final class CallResponder {
     if (releaseIfAnswered(call)) {
       return;
     }
-    call.location = Location.ANSWERED;
-    pending.remove(call);
+    releaseCall(call);
     answerCall(call, response, retry);
   }
 
@@ -47,10 +58,15 @@ final class CallResponder {
   /** Returns whether {@code call} is answered, and frees the capacity of an expired one. */
   boolean releaseIfAnswered(Call call) {
     if (call.location == Location.EXPIRED) {
-      call.location = Location.ANSWERED;
-      pending.remove(call);
+      releaseCall(call);
     }
     return call.isAnswered();
+  }
+
+  private void releaseCall(Call call) {
+    call.location = Location.ANSWERED;
+    pending.remove(call);
+    admission.removeCall(call);
   }
 
   private void answerCall(Call call, Response response, boolean retry) {
@@ -79,6 +95,8 @@ final class CallResponder {
                 .setForwardId(call.senderForwardId)
                 .setAttempt(call.senderAttempt)
                 .setRetry(retry)
+                .setServiceMillis(
+                    (int) NANOSECONDS.toMillis(scheduler.getEventNanos() - call.arrivalNanos))
                 .setResponse(response));
   }
 }

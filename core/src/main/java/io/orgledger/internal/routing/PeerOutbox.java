@@ -46,7 +46,8 @@ public final class PeerOutbox {
       }
       draft = drafts.computeIfAbsent(logId, unused -> new Draft());
     }
-    if (draft.sizeBytes > MAX_MESSAGE_BYTES) {
+    // A large item travels alone, since the network may delay or drop it.
+    if (draft.sizeBytes > 0 && draft.sizeBytes + payloadBytes > MAX_MESSAGE_BYTES) {
       sender.accept(logId, draft.message.build());
       draft.message = OwnershipMessage.newBuilder();
       draft.sizeBytes = 0;

@@ -19,6 +19,9 @@ public final class Refusals {
       createUnavailable(
           ErrorCodes.TOO_MANY_KEYS,
           "the key's owner holds as many keys as its heap allows; add replicas or raise -Xmx");
+  static final Response COLD_KEY_BACKLOG =
+      createUnavailable(
+          ErrorCodes.OVERLOADED, "too many requests wait for keys that are not loaded");
   static final Response TIMEOUT =
       createUnavailable(ErrorCodes.TIMEOUT, "no answer within the timeout");
   static final Response NO_OWNER =
@@ -32,6 +35,14 @@ public final class Refusals {
       createUnavailable(ErrorCodes.STORE_READ_FAILED, "an object of the key is absent or damaged");
 
   private Refusals() {}
+
+  public static Response createReadTooLarge(long maxBytes) {
+    return createUnavailable(
+        ErrorCodes.OVERLOADED,
+        "the request reads more than "
+            + maxBytes
+            + " bytes of its key; read less at a time, or raise -Xmx");
+  }
 
   public static Response createCorrupt(String reason) {
     return createUnavailable(ErrorCodes.CORRUPT_STATE, reason);

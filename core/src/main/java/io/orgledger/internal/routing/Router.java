@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.orgledger.internal.base.CpuCache;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.membership.Membership;
@@ -20,7 +21,6 @@ import io.orgledger.internal.routing.Call.Location;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +38,7 @@ public final class Router {
   private static final long MAX_TIMEOUT_MILLIS = Integer.MAX_VALUE;
 
   private final Scheduler scheduler;
-  private final LongSupplier clock;
+  private final AdmissionController admission;
   private final Membership membership;
   private final PeerOutbox outbox;
   private final PendingCalls pending;
@@ -60,18 +60,21 @@ public final class Router {
   private boolean hasAdmittedCall;
   private long lastAdmissionNanos;
 
-  public Router(Scheduler scheduler, Membership membership, int maxPendingCount, Metrics metrics) {
+  public Router(Scheduler scheduler, Membership membership, MemoryBudget memory, Metrics metrics) {
     this.scheduler = scheduler;
-    clock = scheduler::getEventNanos;
+    // Cold keys leave most of the budget to loaded ones.
+    admission =
+        new AdmissionController(
+            scheduler, memory.getWorkLimitBytes() / 4 / PendingCalls.CALL_BYTES);
     this.membership = membership;
     outbox = new PeerOutbox(scheduler, this::sendMessage);
-    pending = new PendingCalls(maxPendingCount);
+    pending = new PendingCalls(memory);
     forwardCount = metrics.getCounter("forwards_total");
     forwardNanos = metrics.getCounter("forward_nanoseconds_total");
     overloadCount = metrics.getCounter("refused_requests_total{reason=\"overloaded\"}");
     tooManyKeysCount = metrics.getCounter("refused_requests_total{reason=\"too_many_keys\"}");
     cutOffCount = metrics.getCounter(CallSweeper.CUT_OFF_COUNTER);
-    responder = new CallResponder(pending, forwardedCalls, outbox);
+    responder = new CallResponder(scheduler, admission, pending, forwardedCalls, outbox);
 
     sweeper =
         new CallSweeper(scheduler, membership, pending, responder, outbox, this::route, metrics);
@@ -79,8 +82,8 @@ public final class Router {
   }
 
   public void submit(Request request, long timeoutNanos, Consumer<Response> callback) {
-    long deadlineNanos = scheduler.getEventNanos() + timeoutNanos;
-    admitCall(new Call(request, deadlineNanos, callback, 0, Forward.getDefaultInstance()));
+    long nowNanos = scheduler.getEventNanos();
+    admitCall(new Call(request, nowNanos, timeoutNanos, callback, 0, Forward.getDefaultInstance()));
   }
 
   /** Handles the offers of a message first: the calls beside them may be for the same keys. */
@@ -98,8 +101,15 @@ public final class Router {
     }
     for (Forward forward : message.getForwardsList()) {
       long timeoutMillis = Math.max(0, Math.min(MAX_TIMEOUT_MILLIS, forward.getTimeoutMillis()));
-      long deadlineNanos = nowNanos + MILLISECONDS.toNanos(timeoutMillis);
-      admitCall(new Call(forward.getRequest(), deadlineNanos, null, senderLogId, forward));
+      long timeoutNanos = MILLISECONDS.toNanos(timeoutMillis);
+      admitCall(
+          new Call(
+              forward.getRequest(),
+              scheduler.getEventNanos(),
+              timeoutNanos,
+              null,
+              senderLogId,
+              forward));
     }
   }
 
@@ -125,6 +135,7 @@ public final class Router {
 
   /** Routes again the calls that were sent to a log that has since been sealed. */
   public void onViewChanged() {
+    admission.onViewChanged(membership.getView());
     pending
         .selectCalls(
             call ->
@@ -147,6 +158,11 @@ public final class Router {
 
   public int getPendingCount() {
     return pending.getCount();
+  }
+
+  /** Returns whether most forwards would wait too long for their peers. Any thread. */
+  public boolean arePeersOverloaded() {
+    return admission.arePeersOverloaded();
   }
 
   public boolean hasAdmittedCall() {
@@ -183,7 +199,7 @@ public final class Router {
     } else if (membership.isCutOff()) {
       cutOffCount.increment();
       responder.sendAnswer(call, Refusals.CUT_OFF, true);
-    } else if (!pending.tryAdd(call, clock)) {
+    } else if (!pending.tryAdd(call)) {
       overloadCount.increment();
       responder.sendAnswer(call, Refusals.OVERLOADED, false);
     } else {
@@ -219,6 +235,7 @@ public final class Router {
       return;
     }
     call.location = Location.LOCAL;
+    admission.removeCall(call);
     LocalKeys current = localKeys;
     if (current != null && current.acceptIfHolding(call)) {
       return;
@@ -232,7 +249,9 @@ public final class Router {
         && (preferred == null
             || preferred.logId() == current.getLogId()
             || call.hopCount >= MAX_HOPS)) {
-      current.resolveHolder(call);
+      if (call.isNoTakeoverRead() || tryQueueForLoad(call)) {
+        current.resolveHolder(call);
+      }
     } else if (preferred == null || call.hopCount >= MAX_HOPS) {
       postponeCall(call);
     } else {
@@ -278,6 +297,10 @@ public final class Router {
     if (responder.releaseIfAnswered(call)) {
       return;
     }
+    if (!admission.tryQueueForPeer(call, logId)) {
+      refuseCall(call, Refusals.OVERLOADED);
+      return;
+    }
     if (call.forwardId == 0) {
       forwardedCalls.addCall(call);
     }
@@ -321,6 +344,9 @@ public final class Router {
       call.unresolvedCount--;
     }
     boolean latest = call.location == Location.FORWARDED && call.attempt == answer.getAttempt();
+    if (latest) {
+      admission.recordAnswer(call, MILLISECONDS.toNanos(answer.getServiceMillis()), nowNanos);
+    }
     if (latest && answer.getRetry()) {
       if (localKeys != null && localKeys.onHolderRefusal(call.getKey(), call.targetLogId)) {
         route(call);
@@ -329,23 +355,39 @@ public final class Router {
       }
     } else if (latest || !(CallResponder.isRefusal(status) || status == Status.STATUS_UNKNOWN)) {
       forwardNanos.add(nowNanos - call.sentNanos);
-      if (nowNanos - call.sentNanos > CallSweeper.UNRESPONSIVE_NANOS
-          || (status == Status.STATUS_UNAVAILABLE
-              && answer.getResponse().getErrorCode().equals(Refusals.OVERLOADED.getErrorCode()))) {
-        pending.throttleKey(call, membership.getView().getCandidates().size(), nowNanos);
+      if (tryRetainResult(call, answer.getResponse())) {
+        completeCall(call, answer.getResponse());
+      } else if (!call.isWrite()) {
+        completeCall(call, Refusals.OVERLOADED);
+      } else if (latest) {
+        // The write is saved, and a resend gets its result again.
+        delayCall(call);
       }
-      completeCall(call, answer.getResponse());
     }
   }
 
-  /** Returns whether there is capacity to keep a read's result until the log is confirmed open. */
+  /** Returns whether there is memory to keep a result, and to pass it on. */
   public boolean tryRetainResult(Call call, Response response) {
     boolean retained = pending.tryAddResult(call, response.getResult().size());
+    if (!retained && call.pins != null) {
+      // Not released earlier, since a waiting load would take the memory.
+      call.pins.releaseReservation();
+      retained = pending.tryAddResult(call, response.getResult().size());
+    }
     overloadCount.add(retained ? 0 : 1);
     return retained;
   }
 
-  /** Counts and sends a refusal for lack of memory. */
+  /** Returns whether {@code call} may wait for its key to be loaded, and refuses it otherwise. */
+  public boolean tryQueueForLoad(Call call) {
+    boolean isAdmitted = admission.tryQueueForLoad(call);
+    if (!isAdmitted) {
+      refuseCall(call, Refusals.COLD_KEY_BACKLOG);
+    }
+    return isAdmitted;
+  }
+
+  /** Counts and sends a refusal for lack of capacity. */
   public void refuseCall(Call call, Response refusal) {
     (refusal.equals(Refusals.TOO_MANY_KEYS) ? tooManyKeysCount : overloadCount).increment();
     completeCall(call, refusal);

@@ -105,6 +105,10 @@ public final class ClientSession implements Connection.Listener<ClientFrame> {
   }
 
   private void addResponse(long attemptId, Response response) {
+    if (response.getSerializedSize() >= ClientProtocol.MAX_BATCH_BYTES) {
+      // A large response travels alone, so that the others can overtake it.
+      sendBatch();
+    }
     ReplicaFrame.Builder currentBatch = getBatch().addAttemptIds(attemptId).addResponses(response);
     batchBytes += response.getSerializedSize();
     if (currentBatch.getResponsesCount() >= ClientProtocol.MAX_BATCH_COUNT
@@ -132,13 +136,31 @@ public final class ClientSession implements Connection.Listener<ClientFrame> {
     if (closed) {
       return;
     }
-    if (connection.send(frame)) {
+    if (connection.send(frame) || connection.send(removeResults(frame))) {
       connection.flush();
     } else {
       // The close makes the client resend; after a silent drop it would wait for its deadline.
       closed = true;
       connection.close("the client does not read its responses");
     }
+  }
+
+  /** Replaces each response that has a result by one that makes the client retry. */
+  private static ReplicaFrame removeResults(ReplicaFrame frame) {
+    ReplicaFrame.Builder builder = frame.toBuilder();
+    for (int index = 0; index < frame.getResponsesCount(); index++) {
+      Response response = frame.getResponses(index);
+      if (!response.getResult().isEmpty()) {
+        boolean isRead = response.getStatus() == Response.Status.STATUS_READ;
+        builder.setResponses(
+            index,
+            Messages.createError(
+                isRead ? Response.Status.STATUS_UNAVAILABLE : Response.Status.STATUS_UNKNOWN,
+                isRead ? ErrorCodes.OVERLOADED : ErrorCodes.UNKNOWN,
+                "the replica has no memory to send the result"));
+      }
+    }
+    return builder.build();
   }
 
   private static @Nullable String findProblem(Request request, int timeoutMillis) {

@@ -1,11 +1,14 @@
 package io.orgledger.internal.runtime;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.MessageLite;
+import io.orgledger.internal.base.MemoryBudget;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -16,21 +19,23 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An authenticated, ordered stream of messages with bounded queues. Its public methods and its
- * listener belong to the protocol thread; encoding, decoding and I/O run on the network thread.
+ * An authenticated stream of messages, whose queues reserve from a memory budget. Messages arrive
+ * in order, except that a small one may overtake large ones that are still queued. Its public
+ * methods and its listener belong to the protocol thread; encoding, decoding and I/O run on the
+ * network thread.
  *
  * @param <T> the type of the received messages
  */
 public final class Connection<T> implements FrameChannel {
   static final int MAX_FRAME_BYTES = 64 << 20;
 
+  /** Of small messages, which bounds their delay and what one stalled receiver can hold. */
   private static final long MAX_QUEUED_BYTES = 32 << 20;
-  private static final long MAX_TOTAL_QUEUED_BYTES = 96 << 20;
 
-  /** Usable whatever the other connections hold, so that a stalled peer cannot block pings. */
-  private static final long RESERVED_QUEUE_BYTES = 64 << 10;
+  /** Above any batch of small items. */
+  private static final int LARGE_MESSAGE_BYTES = 2 * ClientProtocol.MAX_BATCH_BYTES;
 
-  /** Decoded messages take about five times this much heap, for each connection. */
+  /** Reading pauses beyond this, which leaves a backlog with its sender. */
   private static final long MAX_UNDELIVERED_BYTES = 512 << 10;
 
   /**
@@ -38,6 +43,9 @@ public final class Connection<T> implements FrameChannel {
    * and its answers would wait behind the whole backlog, and the thread would then idle.
    */
   private static final long MAX_DELIVERED_BYTES_PER_TURN = 32 << 10;
+
+  /** A receiver that reads nothing for this long is disconnected, which frees its queue. */
+  private static final long WRITE_TIMEOUT_SECONDS = 30;
 
   /** Urgent messages beyond this many wait in order with the others. */
   private static final int MAX_URGENT_COUNT = 64;
@@ -47,7 +55,7 @@ public final class Connection<T> implements FrameChannel {
 
   private final EventLoop loop;
   private final Listener<T> listener;
-  private final AtomicLong totalQueuedBytes;
+  private final Accounts accounts;
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicLong undeliveredBytes = new AtomicLong();
   private final AtomicInteger urgentCount = new AtomicInteger();
@@ -56,12 +64,38 @@ public final class Connection<T> implements FrameChannel {
   private final Queue<Delivery> deliveries = new ConcurrentLinkedQueue<>();
 
   // Protocol thread.
-  private List<MessageLite> turnMessages = new ArrayList<>();
+  private List<Outgoing> turnMessages = new ArrayList<>();
 
   // Network thread.
-  private final List<MessageLite> unsentMessages = new ArrayList<>();
+  private final List<Outgoing> unsentMessages = new ArrayList<>();
+  private final Queue<Outgoing> unsentLargeMessages = new ArrayDeque<>();
+  private boolean writingLargeMessage;
   private @Nullable FrameSocket socket;
   private boolean finishing;
+
+  /**
+   * The memory of the connections to peers, or to clients. Input is needed to finish requests, so
+   * one frame can always arrive.
+   *
+   * @param minOutputBytes what an output account may hold even if the budget is exhausted: the
+   *     contents of a message already exist, and dropping it only causes a resend
+   */
+  record Accounts(
+      MemoryBudget.Account input,
+      MemoryBudget.Account output,
+      MemoryBudget.Account largeOutput,
+      long minOutputBytes) {
+    static Accounts create(MemoryBudget memory, String prefix) {
+      return new Accounts(
+          memory.getAccount(prefix + "_input", MemoryBudget.Priority.RECLAIM),
+          memory.getAccount(prefix + "_output", MemoryBudget.Priority.REQUEST),
+          memory.getAccount("large_" + prefix + "_output", MemoryBudget.Priority.REQUEST),
+          memory.getWorkLimitBytes() / 4);
+    }
+  }
+
+  private record Outgoing(
+      MessageLite message, MemoryBudget.Reservation reservation, boolean large) {}
 
   /** A call of the listener. {@code byteCount} is positive. */
   private record Delivery(long byteCount, Runnable call) {}
@@ -95,27 +129,33 @@ public final class Connection<T> implements FrameChannel {
   }
 
   Connection(
-      EventLoop loop,
-      AtomicLong totalQueuedBytes,
-      Function<FrameChannel, Listener<T>> listenerFactory) {
+      EventLoop loop, Accounts accounts, Function<FrameChannel, Listener<T>> listenerFactory) {
     this.loop = loop;
-    this.totalQueuedBytes = totalQueuedBytes;
+    this.accounts = accounts;
     listener = listenerFactory.apply(this);
   }
 
   @Override
   public boolean send(MessageLite message) {
-    long queued = queuedBytes.get();
-    if (message.getSerializedSize() > MAX_FRAME_BYTES
-        || queued > MAX_QUEUED_BYTES
-        || (queued > RESERVED_QUEUE_BYTES && totalQueuedBytes.get() > MAX_TOTAL_QUEUED_BYTES)) {
+    int sizeBytes = message.getSerializedSize();
+    boolean isLarge = sizeBytes > LARGE_MESSAGE_BYTES;
+    if (sizeBytes > MAX_FRAME_BYTES || queuedBytes.get() > MAX_QUEUED_BYTES) {
       return false;
     }
-    addQueuedBytes(getQueueBytes(message));
+    long heapBytes = MemoryBudget.getArrayBytes(sizeBytes) + MESSAGE_OVERHEAD_BYTES;
+    MemoryBudget.Account account = isLarge ? accounts.largeOutput() : accounts.output();
+    MemoryBudget.Reservation reservation = account.createReservation();
+    if (account.getHeldBytes() == 0
+        || account.getHeldBytes() + heapBytes <= accounts.minOutputBytes()) {
+      reservation.resize(heapBytes);
+    } else if (!reservation.tryResize(heapBytes)) {
+      return false;
+    }
+    queuedBytes.addAndGet(isLarge ? 0 : heapBytes);
     if (turnMessages.isEmpty()) {
       loop.execute(this::flush);
     }
-    turnMessages.add(message);
+    turnMessages.add(new Outgoing(message, reservation, isLarge));
     return true;
   }
 
@@ -124,12 +164,14 @@ public final class Connection<T> implements FrameChannel {
     if (turnMessages.isEmpty()) {
       return;
     }
-    List<MessageLite> messages = turnMessages;
+    List<Outgoing> messages = turnMessages;
     turnMessages = new ArrayList<>();
     loop.getNetworkContext()
         .runOnContext(
             unused -> {
-              unsentMessages.addAll(messages);
+              for (Outgoing outgoing : messages) {
+                (outgoing.large() ? unsentLargeMessages : unsentMessages).add(outgoing);
+              }
               writeUnsentMessages();
             });
   }
@@ -147,6 +189,7 @@ public final class Connection<T> implements FrameChannel {
     }
     socket = authenticatedSocket;
     authenticatedSocket.setAuthenticated(maxFrameBytes);
+    authenticatedSocket.setFrameAccount(accounts.input());
     authenticatedSocket.setFrameHandler(frame -> deliverFrame(authenticatedSocket, frame));
     authenticatedSocket.getCloseReason().onSuccess(reason -> reportClosed(CloseCause.LOST, reason));
     writeUnsentMessages();
@@ -161,6 +204,7 @@ public final class Connection<T> implements FrameChannel {
   void finishOutput() {
     finishing = true;
     if (socket != null) {
+      writeUnsentMessages();
       socket.closeOutput();
     }
   }
@@ -181,34 +225,93 @@ public final class Connection<T> implements FrameChannel {
     }
   }
 
+  /** Writes one large message at a time, so only that one is copied, and delays the small ones. */
   private void writeUnsentMessages() {
-    boolean isClosed = closed.future().isComplete();
-    if (unsentMessages.isEmpty() || (socket == null && !isClosed)) {
+    if (closed.future().isComplete()) {
+      unsentMessages.forEach(this::releaseMessage);
+      unsentMessages.clear();
+      unsentLargeMessages.forEach(this::releaseMessage);
+      unsentLargeMessages.clear();
+    }
+    FrameSocket target = socket;
+    if (target == null) {
       return;
     }
-    long byteCount = sumQueueBytes(unsentMessages);
-    List<MessageLite> messages = List.copyOf(unsentMessages);
-    unsentMessages.clear();
-    if (socket == null || isClosed) {
-      addQueuedBytes(-byteCount);
-    } else {
-      socket.writeFrames(messages).onComplete(result -> addQueuedBytes(-byteCount));
+    if (!unsentMessages.isEmpty()) {
+      List<Outgoing> messages = List.copyOf(unsentMessages);
+      unsentMessages.clear();
+      writeMessages(target, messages, () -> {});
     }
+    while (!unsentLargeMessages.isEmpty() && (!writingLargeMessage || finishing)) {
+      writingLargeMessage = true;
+      writeMessages(
+          target,
+          List.of(unsentLargeMessages.remove()),
+          () ->
+              loop.getNetworkContext()
+                  .runOnContext(
+                      unused -> {
+                        writingLargeMessage = false;
+                        writeUnsentMessages();
+                      }));
+    }
+  }
+
+  private void writeMessages(FrameSocket target, List<Outgoing> messages, Runnable onWritten) {
+    List<MessageLite> frames = new ArrayList<>(messages.size());
+    List<MemoryBudget.Reservation> reservations = new ArrayList<>(messages.size());
+    long smallBytes = 0;
+    for (Outgoing outgoing : messages) {
+      frames.add(outgoing.message());
+      reservations.add(outgoing.reservation());
+      smallBytes += outgoing.large() ? 0 : outgoing.reservation().getByteCount();
+    }
+    long releasedBytes = smallBytes;
+    // The reservations now cover the socket's direct buffer.
+    Future<Void> written = target.writeFrames(frames);
+    if (!written.isComplete()) {
+      var timer =
+          loop.getNetworkContext()
+              .nettyEventLoop()
+              .schedule(
+                  () -> target.close("a write stalled for " + WRITE_TIMEOUT_SECONDS + " s"),
+                  WRITE_TIMEOUT_SECONDS,
+                  SECONDS);
+      written.onComplete(result -> timer.cancel(false));
+    }
+    written.onComplete(
+        result -> {
+          queuedBytes.addAndGet(-releasedBytes);
+          reservations.forEach(MemoryBudget.Reservation::release);
+          onWritten.run();
+        });
+  }
+
+  private void releaseMessage(Outgoing outgoing) {
+    queuedBytes.addAndGet(outgoing.large() ? 0 : -outgoing.reservation().getByteCount());
+    outgoing.reservation().release();
   }
 
   private void deliverFrame(FrameSocket source, byte[] frame) throws IOException {
     T message = listener.decodeFrame(frame);
+    MemoryBudget.Reservation reservation = source.takeFrameReservation();
+    // The listener reserves what it keeps.
+    Runnable delivery =
+        () -> {
+          reservation.release();
+          listener.onMessage(message);
+        };
     if (listener.isUrgent(message) && urgentCount.get() < MAX_URGENT_COUNT) {
       urgentCount.incrementAndGet();
       loop.executeUrgently(
           () -> {
             urgentCount.decrementAndGet();
-            listener.onMessage(message);
+            delivery.run();
           });
       return;
     }
     long byteCount = (long) frame.length + MESSAGE_OVERHEAD_BYTES;
-    if (queueDelivery(byteCount, () -> listener.onMessage(message)) > MAX_UNDELIVERED_BYTES) {
+    if (queueDelivery(byteCount, delivery) > MAX_UNDELIVERED_BYTES) {
       source.setPaused(true);
     }
   }
@@ -239,22 +342,5 @@ public final class Connection<T> implements FrameChannel {
     if (remainingBytes > 0) {
       loop.execute(this::runDeliveries);
     }
-  }
-
-  private void addQueuedBytes(long byteCount) {
-    queuedBytes.addAndGet(byteCount);
-    totalQueuedBytes.addAndGet(byteCount);
-  }
-
-  private static long sumQueueBytes(List<MessageLite> messages) {
-    long byteCount = 0;
-    for (MessageLite message : messages) {
-      byteCount += getQueueBytes(message);
-    }
-    return byteCount;
-  }
-
-  private static long getQueueBytes(MessageLite message) {
-    return (long) message.getSerializedSize() + MESSAGE_OVERHEAD_BYTES;
   }
 }

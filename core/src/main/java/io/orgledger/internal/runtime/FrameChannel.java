@@ -2,7 +2,7 @@ package io.orgledger.internal.runtime;
 
 import com.google.protobuf.MessageLite;
 
-/** The sending side of an ordered connection. Protocol thread only. */
+/** The sending side of a connection. Protocol thread only. */
 public interface FrameChannel {
   /** Queues {@code message} until the end of this loop turn; false means that it was dropped. */
   boolean send(MessageLite message);

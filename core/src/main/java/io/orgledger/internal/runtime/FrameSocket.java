@@ -1,10 +1,13 @@
 package io.orgledger.internal.runtime;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.socket.DuplexChannel;
+import io.orgledger.internal.base.MemoryBudget;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.internal.net.NetSocketInternal;
@@ -13,6 +16,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -39,11 +43,25 @@ final class FrameSocket {
   private static final int MAX_HANDSHAKE_FRAME_BYTES = 256;
   private static final int ACKNOWLEDGEMENT = -1;
 
+  /** A frame holds memory, so this much of it must arrive within each stall timeout. */
+  private static final int MIN_FRAME_PROGRESS_BYTES = 16 << 10;
+
+  /** Small messages take five times their size once decoded, and a batch of them is bounded. */
+  private static final int DECODED_BATCH_FACTOR = 5;
+
   private final NetSocketInternal socket;
   private final Promise<String> closeReason = Promise.promise();
   private final ByteBuffer header = ByteBuffer.allocate(Integer.BYTES);
   private final ByteBuffer trailer = ByteBuffer.allocate(Integer.BYTES);
   private @Nullable ByteBuffer frame;
+  private MemoryBudget.@Nullable Account frameAccount;
+  private MemoryBudget.@Nullable Reservation frameReservation;
+
+  /** The bytes after a header whose frame waits for memory. Reading is paused meanwhile. */
+  private @Nullable ByteBuf waitingBytes;
+
+  private int frameProgressPosition;
+  private int frameWaitTickCount;
   private FrameHandler frameHandler = unused -> close("unexpected frame");
   private int maxFrameBytes = MAX_HANDSHAKE_FRAME_BYTES;
   private boolean authenticated;
@@ -64,6 +82,7 @@ final class FrameSocket {
     this.socket.messageHandler(message -> readBytes((ByteBuf) message));
     socket.exceptionHandler(error -> close(Futures.describeError(error)));
     socket.closeHandler(unused -> closeReason.tryComplete("closed by the other side"));
+    closeReason.future().onSuccess(reason -> discardFrame());
   }
 
   /** Returns a future that completes with the reason when the socket closes. */
@@ -84,9 +103,29 @@ final class FrameSocket {
     acknowledgementWaitTickCount = 0;
   }
 
+  /** Reserves each later frame in {@code account} before it is allocated. */
+  void setFrameAccount(MemoryBudget.Account account) {
+    frameAccount = account;
+  }
+
+  /** Passes the reservation of the frame that is being handled to the caller. */
+  MemoryBudget.Reservation takeFrameReservation() {
+    MemoryBudget.Reservation reservation = requireNonNull(frameReservation);
+    frameReservation = null;
+    return reservation;
+  }
+
   void setPaused(boolean paused) {
     this.paused = paused;
-    if (paused) {
+    updateReading();
+  }
+
+  private boolean isReadingPaused() {
+    return paused || waitingBytes != null;
+  }
+
+  private void updateReading() {
+    if (isReadingPaused()) {
       socket.pause();
     } else {
       socket.resume();
@@ -144,13 +183,19 @@ final class FrameSocket {
     }
     if (acknowledgementDue && acknowledgementWaitTickCount > 0) {
       acknowledgementWaitTickCount--;
-    } else if ((acknowledgementDue || paused) && !outputClosed) {
+    } else if ((acknowledgementDue || isReadingPaused()) && !outputClosed) {
       // A paused reader is alive: it keeps acknowledging, and cannot see the other side's answers.
       acknowledgementDue = false;
       socket.writeMessage(Unpooled.copyInt(ACKNOWLEDGEMENT));
     }
-    if (awaitingAnswer && !paused && ++waitTickCount > STALL_TICK_COUNT) {
+    if (frame != null && frame.position() - frameProgressPosition >= MIN_FRAME_PROGRESS_BYTES) {
+      frameProgressPosition = frame.position();
+      frameWaitTickCount = 0;
+    }
+    if (awaitingAnswer && !isReadingPaused() && ++waitTickCount > STALL_TICK_COUNT) {
       close("no acknowledgement within " + STALL_TICK_COUNT * TICK_MILLIS + " ms");
+    } else if (frame != null && !paused && ++frameWaitTickCount > STALL_TICK_COUNT) {
+      close("a frame stalled for " + STALL_TICK_COUNT * TICK_MILLIS + " ms");
     }
   }
 
@@ -162,8 +207,12 @@ final class FrameSocket {
       }
       while (bytes.isReadable() && !closeReason.future().isComplete()) {
         if (frame == null && fillBuffer(header, bytes)) {
-          startFrame(header.flip().getInt());
+          int length = header.flip().getInt();
           header.clear();
+          if (length != ACKNOWLEDGEMENT && !tryStartFrame(length)) {
+            waitForMemory(length, bytes.retain());
+            return;
+          }
         }
         if (frame != null) {
           acknowledgementDue = true;
@@ -186,10 +235,7 @@ final class FrameSocket {
     }
   }
 
-  private void startFrame(int length) throws IOException {
-    if (length == ACKNOWLEDGEMENT) {
-      return;
-    }
+  private boolean tryStartFrame(int length) throws IOException {
     if (length < 0 || length > maxFrameBytes) {
       throw new IOException(
           "frame length "
@@ -198,7 +244,67 @@ final class FrameSocket {
               + maxFrameBytes
               + " bytes; the other side may use another protocol or TLS setting");
     }
+    if (frameAccount != null) {
+      frameReservation = frameAccount.selectBySize(length).tryReserve(estimateHeapBytes(length));
+      if (frameReservation == null) {
+        return false;
+      }
+    }
+    allocateFrame(length);
+    return true;
+  }
+
+  private void allocateFrame(int length) {
     frame = ByteBuffer.allocate(length);
+    frameProgressPosition = 0;
+    frameWaitTickCount = 0;
+  }
+
+  private void waitForMemory(int length, ByteBuf remainingBytes) {
+    waitingBytes = remainingBytes;
+    updateReading();
+    requireNonNull(frameAccount)
+        .selectBySize(length)
+        .reserveAsync(
+            estimateHeapBytes(length),
+            this::executeOnSocketThread,
+            reservation -> {
+              if (waitingBytes == null) {
+                reservation.release();
+                return;
+              }
+              waitingBytes = null;
+              frameReservation = reservation;
+              allocateFrame(length);
+              readBytes(remainingBytes);
+              updateReading();
+            });
+  }
+
+  private void executeOnSocketThread(Runnable task) {
+    try {
+      socket.channelHandlerContext().executor().execute(task);
+    } catch (RejectedExecutionException e) {
+      // The replica has closed, and its memory budget is no longer used.
+    }
+  }
+
+  private void discardFrame() {
+    frame = null;
+    if (frameReservation != null) {
+      takeFrameReservation().release();
+    }
+    if (waitingBytes != null) {
+      waitingBytes.release();
+      waitingBytes = null;
+    }
+  }
+
+  /** Returns the heap of a frame and its decoded message. */
+  private static long estimateHeapBytes(int length) {
+    return Math.max(
+        2 * MemoryBudget.getArrayBytes(length),
+        (long) DECODED_BATCH_FACTOR * Math.min(length, ClientProtocol.MAX_BATCH_BYTES));
   }
 
   private static int computeChecksum(byte[] bytes, int offset, int length) {

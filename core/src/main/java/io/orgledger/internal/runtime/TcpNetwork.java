@@ -1,6 +1,7 @@
 package io.orgledger.internal.runtime;
 
 import io.orgledger.api.TlsSettings;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.engine.Engine;
 import io.orgledger.internal.network.Network;
@@ -52,7 +53,8 @@ public final class TcpNetwork implements Network, AutoCloseable {
       String address,
       PeerKeys peerKeys,
       @Nullable TlsSettings tls,
-      Metrics metrics) {
+      Metrics metrics,
+      MemoryBudget memory) {
     this.loop = loop;
     this.peerKeys = peerKeys;
     SocketAddress parsed = Transport.parseAddress("listen address", address);
@@ -61,7 +63,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
       throw Futures.newFailure("cannot listen on " + address + ": unknown host");
     }
     isLoopback = resolved.getAddress().isLoopbackAddress();
-    transport = new Transport(loop, Handshake.createPeerInitiator(peerKeys), tls);
+    transport = new Transport(loop, Handshake.createPeerInitiator(peerKeys), tls, memory);
     sentCounter = metrics.getCounter("peer_messages_sent_total");
     sentByteCounter = metrics.getCounter("peer_bytes_sent_total");
     droppedCounter = metrics.getCounter("peer_messages_dropped_total");
@@ -100,9 +102,10 @@ public final class TcpNetwork implements Network, AutoCloseable {
       String address,
       PeerKeys peerKeys,
       @Nullable TlsSettings tls,
-      Metrics metrics) {
+      Metrics metrics,
+      MemoryBudget memory) {
     try {
-      return new TcpNetwork(loop, address, peerKeys, tls, metrics);
+      return new TcpNetwork(loop, address, peerKeys, tls, metrics, memory);
     } catch (RuntimeException e) {
       peerKeys.close();
       throw e;

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.api.TlsSettings;
+import io.orgledger.internal.base.MemoryBudget;
 import io.vertx.core.Future;
 import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.net.HostAndPort;
@@ -16,7 +17,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -28,13 +28,16 @@ public final class Transport {
   private static final long FLUSH_TIMEOUT_MILLIS = 1_000;
   private static final int MAX_PORT = 65_535;
 
+  /** Lets the queues of a client's connections hold about 100 MB. */
+  private static final long CLIENT_MEMORY_BYTES = 256 << 20;
+
   private final EventLoop loop;
   private final ContextInternal context;
   private final Handshake.Initiator initiator;
   private final @Nullable String serverName;
   private final NetClient netClient;
-  private final AtomicLong queuedBytesToReplicas = new AtomicLong();
-  private final AtomicLong queuedBytesToClients = new AtomicLong();
+  private final Connection.Accounts peerAccounts;
+  private final Connection.Accounts clientAccounts;
 
   // Network thread.
   private final Set<FrameSocket> sockets = new HashSet<>();
@@ -43,12 +46,18 @@ public final class Transport {
 
   /** Creates the transport of a client, which proves that it has {@code token}. */
   public Transport(EventLoop loop, ByteString token, @Nullable TlsSettings tls) {
-    this(loop, Handshake.createClientInitiator(token), tls);
+    this(loop, Handshake.createClientInitiator(token), tls, new MemoryBudget(CLIENT_MEMORY_BYTES));
   }
 
-  Transport(EventLoop loop, Handshake.Initiator initiator, @Nullable TlsSettings tls) {
+  Transport(
+      EventLoop loop,
+      Handshake.Initiator initiator,
+      @Nullable TlsSettings tls,
+      MemoryBudget memory) {
     this.loop = loop;
     this.initiator = initiator;
+    peerAccounts = Connection.Accounts.create(memory, "peer");
+    clientAccounts = Connection.Accounts.create(memory, "client");
     context = loop.getNetworkContext();
     serverName = tls == null ? null : tls.serverName();
     NetClientOptions options =
@@ -78,7 +87,7 @@ public final class Transport {
 
   /** Starts to connect. The connection queues messages until it is authenticated. */
   public <T> Connection<T> connect(String address, Connection.Listener<T> listener) {
-    Connection<T> connection = new Connection<>(loop, queuedBytesToReplicas, unused -> listener);
+    Connection<T> connection = new Connection<>(loop, peerAccounts, unused -> listener);
     context.runOnContext(
         unused -> {
           addConnection(connection);
@@ -118,8 +127,7 @@ public final class Transport {
   <T> Connection<T> createInboundConnection(
       boolean isFromClient, Function<FrameChannel, Connection.Listener<T>> listenerFactory) {
     Connection<T> connection =
-        new Connection<>(
-            loop, isFromClient ? queuedBytesToClients : queuedBytesToReplicas, listenerFactory);
+        new Connection<>(loop, isFromClient ? clientAccounts : peerAccounts, listenerFactory);
     addConnection(connection);
     return connection;
   }

@@ -60,6 +60,17 @@ record PageAddress(
     return new PageAddress(key, round, pageId, Kind.ID_PAGE, 0, 0, length);
   }
 
+  /** Estimates the heap of the decoded page. Only the size of a value is known exactly. */
+  long estimateBytes(int nodeBytes) {
+    return switch (kind) {
+      case NODE -> nodeBytes;
+      case VALUE, ID_FILTER -> length;
+      case ID_BLOCK -> 2L * length;
+      // A filter has about two bytes for each record.
+      case ID_PAGE -> 16L * length;
+    };
+  }
+
   String getObjectName() {
     return ObjectNames.getPageName(key, round, pageId);
   }

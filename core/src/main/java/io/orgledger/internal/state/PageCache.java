@@ -2,14 +2,17 @@ package io.orgledger.internal.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.base.Scheduler;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A segmented cache with a byte limit. A page enters the probationary segment and is protected only
- * once a point read uses it again, so scans, flushes and retries evict no filter. Each segment is a
- * FIFO queue; in the protected one, a page that was used since it was queued is queued again.
+ * A segmented cache in what the memory budget has left. A page enters the probationary segment and
+ * is protected only once a point read uses it again, so scans, flushes and retries evict no filter.
+ * Each segment is a FIFO queue; in the protected one, a page that was used since it was queued is
+ * queued again.
  */
 final class PageCache {
   /** Heap of an address, a map entry and a page's object headers. */
@@ -17,8 +20,8 @@ final class PageCache {
 
   private final Segment probation = new Segment();
   private final Segment protectedPages = new Segment();
-  private long limitBytes;
-  private long protectedLimitBytes;
+  private final long maxBytes;
+  private final MemoryBudget memory;
 
   /** Access to a page without a map lookup, for as long as it stays in its segment. */
   static final class Handle {
@@ -60,18 +63,24 @@ final class PageCache {
     }
   }
 
-  PageCache(long limitBytes) {
-    setLimitBytes(limitBytes);
+  PageCache(long maxBytes, MemoryBudget memory, Scheduler scheduler) {
+    this.maxBytes = maxBytes;
+    this.memory = memory;
+    if (maxBytes > 0) {
+      memory.setCacheEvictor(scheduler::execute, this::evictExcess);
+    }
   }
 
-  void setLimitBytes(long newLimitBytes) {
-    limitBytes = newLimitBytes;
-    protectedLimitBytes = newLimitBytes / 8 * 7;
-    evictExcess();
+  private long getLimitBytes() {
+    return Math.min(maxBytes, memory.getCacheLimitBytes());
+  }
+
+  private static long getProtectedLimitBytes(long limitBytes) {
+    return limitBytes / 8 * 7;
   }
 
   private static long getWeight(Page page) {
-    return page.getHeapBytes() + ENTRY_OVERHEAD_BYTES;
+    return MemoryBudget.getArrayBytes(page.getHeapBytes()) + ENTRY_OVERHEAD_BYTES;
   }
 
   @Nullable Page get(PageAddress address, boolean protect) {
@@ -98,7 +107,7 @@ final class PageCache {
 
   private void put(PageAddress address, Page page, Segment segment) {
     remove(address);
-    if (getWeight(page) > protectedLimitBytes) {
+    if (getWeight(page) > getProtectedLimitBytes(getLimitBytes())) {
       return;
     }
     segment.add(address, page);
@@ -106,6 +115,8 @@ final class PageCache {
   }
 
   private void evictExcess() {
+    long limitBytes = getLimitBytes();
+    long protectedLimitBytes = getProtectedLimitBytes(limitBytes);
     while (protectedPages.sizeBytes > protectedLimitBytes) {
       PageAddress eldest = protectedPages.getEldest();
       Handle handle = requireNonNull(protectedPages.handles.get(eldest));
@@ -120,6 +131,7 @@ final class PageCache {
     while (getSizeBytes() > limitBytes) {
       probation.remove(probation.getEldest());
     }
+    memory.setCachedBytes(getSizeBytes());
   }
 
   void remove(PageAddress address) {

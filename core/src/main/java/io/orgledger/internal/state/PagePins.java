@@ -9,7 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The pages that one request has missed or loaded. Loaded pages stay readable for that request
- * whatever the cache evicts, so its reruns make progress. Needs no release.
+ * whatever the cache evicts, so its reruns make progress. The memory budget counts them from each
+ * {@link KeyState#loadPages} until its callback returns, so they need no release, and work that
+ * waits for anything else drops them.
  */
 public final class PagePins {
   /** Bounds the concurrent loads of one request; a further miss recurs in the next run. */
@@ -24,6 +26,70 @@ public final class PagePins {
 
   /** The layout that references the missed pages. */
   @Nullable Layout layout;
+
+  /** The loads whose reservations cover these pages, or are being waited for. */
+  int reservationCount;
+
+  /** Releases the reservation of the latest finished load. */
+  @Nullable Runnable release;
+
+  boolean reservationExtended;
+
+  private final WriteAdmission writeAdmission;
+
+  /** Decides whether a key with {@code keyLogBytes} may log {@code writeBytes} more. */
+  public interface WriteAdmission {
+    boolean admitsWrite(long keyLogBytes, long writeBytes);
+  }
+
+  public PagePins() {
+    this((keyLogBytes, writeBytes) -> true);
+  }
+
+  /** Creates the pins of a request whose write may be refused. */
+  public PagePins(WriteAdmission writeAdmission) {
+    this.writeAdmission = writeAdmission;
+  }
+
+  /** Throws a {@link WriteRefusedException} unless the request may apply its write. */
+  public void checkWriteAdmitted(long keyLogBytes, long writeBytes) {
+    if (!writeAdmission.admitsWrite(keyLogBytes, writeBytes)) {
+      throw new WriteRefusedException();
+    }
+  }
+
+  public boolean isReserved() {
+    return reservationCount > 0;
+  }
+
+  /**
+   * Keeps the pages reserved after the current load's callback, until {@link #releaseReservation}.
+   */
+  public void extendReservation() {
+    reservationExtended = true;
+  }
+
+  /** Releases the reservation of the latest finished load. Idempotent. */
+  public void releaseReservation() {
+    Runnable taken = release;
+    release = null;
+    reservationExtended = false;
+    if (taken != null) {
+      taken.run();
+    }
+  }
+
+  /** Returns the heap of the pinned pages and the missed values. */
+  public long getRequiredBytes() {
+    long pinnedBytes =
+        pages == null ? 0 : pages.values().stream().mapToLong(Page::getHeapBytes).sum();
+    return pinnedBytes
+        + (misses == null ? 0 : misses.stream().mapToLong(PageAddress::length).sum());
+  }
+
+  List<PageAddress> getPinnedAddresses() {
+    return pages == null ? List.of() : List.copyOf(pages.keySet());
+  }
 
   /**
    * Returns whether a read has missed a page since the last {@link KeyState#loadPages}. This stays

@@ -3,6 +3,7 @@ package io.orgledger.internal.state;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.state.KeyState.PageFailure;
@@ -10,36 +11,33 @@ import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
-import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.StoreClient;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's page I/O and cache. */
 final class PageStore {
-  /** Without a bound, a few dozen concurrent reads of the largest values would fill the heap. */
-  private static final long MAX_LOADING_VALUE_BYTES = 32 << 20;
 
-  private final Queue<Runnable> waitingValueReads = new ArrayDeque<>();
   private final Scheduler scheduler;
   private final PageCache cache;
+  private final PageReservations reservations;
+  private final MemoryBudget.Account writeAccount;
   private final Loader foreground;
   private final Loader background;
   private final Metrics.Counter readCount;
   private final Metrics.Counter writeCount;
   private final Metrics.Counter writtenBytes;
   private final Metrics.Counter deleteCount;
-  private long loadingValueBytes;
 
   /** The loads in flight at one priority, each with the callbacks that wait for it. */
-  private record Loader(StoreClient client, Map<PageAddress, List<Waiter>> loads) {}
+  private record Loader(
+      StoreClient client, MemoryBudget.Account account, Map<PageAddress, List<Waiter>> loads) {}
 
   private record Waiter(Consumer<Page> onLoaded, Consumer<PageFailure> onFailure) {}
 
@@ -54,11 +52,19 @@ final class PageStore {
       StoreClient foreground,
       StoreClient background,
       Metrics metrics,
-      long cacheBytes) {
+      StateSettings settings,
+      MemoryBudget memory,
+      MemoryBudget.Account foregroundAccount) {
     this.scheduler = scheduler;
-    this.cache = new PageCache(cacheBytes);
-    this.foreground = new Loader(foreground, new HashMap<>());
-    this.background = new Loader(background, new HashMap<>());
+    this.cache = new PageCache(settings.cacheBytes(), memory, scheduler);
+    this.reservations = new PageReservations(scheduler, settings);
+    this.writeAccount = memory.getAccount("page_writes", MemoryBudget.Priority.RECLAIM);
+    this.foreground = new Loader(foreground, foregroundAccount, new HashMap<>());
+    this.background =
+        new Loader(
+            background,
+            memory.getAccount("background_pages", MemoryBudget.Priority.RECLAIM),
+            new HashMap<>());
     this.readCount = metrics.getCounter("page_reads_total");
     this.writeCount = metrics.getCounter("page_writes_total");
     this.writtenBytes = metrics.getCounter("page_written_bytes_total");
@@ -99,17 +105,60 @@ final class PageStore {
     return page;
   }
 
-  /** Loads, caches and pins all misses of {@code pins}, then reports one failure or null. */
+  /**
+   * Loads, caches and pins all misses of {@code pins}, then reports one failure or null. All its
+   * pages have a reservation until {@code callback} returns. A load that must wait for memory first
+   * unpins its pages, so no two loads wait for each other.
+   */
   void loadMisses(PagePins pins, Priority priority, Consumer<@Nullable PageFailure> callback) {
-    List<PageAddress> misses = pins.takeMisses();
-    Countdown countdown = new Countdown(scheduler, misses.size(), callback);
-    for (PageAddress address : misses) {
+    List<PageAddress> addresses = new ArrayList<>(pins.takeMisses());
+    int missCount = addresses.size();
+    addresses.addAll(pins.getPinnedAddresses());
+    pins.reservationCount++;
+    Consumer<@Nullable PageFailure> onDone =
+        failure -> {
+          pins.releaseReservation();
+          pins.release =
+              () -> {
+                pins.reservationCount--;
+                reservations.releasePages(addresses);
+              };
+          callback.accept(failure);
+          if (!pins.reservationExtended) {
+            pins.releaseReservation();
+          }
+        };
+    MemoryBudget.Account account =
+        (priority == Priority.FOREGROUND ? foreground : background).account();
+    if (reservations.tryReservePages(account, addresses)) {
+      loadPages(addresses.subList(0, missCount), missCount, pins, priority, onDone);
+    } else {
+      pins.retainPages(Set.of());
+      reservations.reservePagesAsync(
+          account, addresses, () -> loadPages(addresses, missCount, pins, priority, onDone));
+    }
+  }
+
+  /** Only the first {@code missCount} pages can fail: a checkpoint may have replaced the others. */
+  private void loadPages(
+      List<PageAddress> addresses,
+      int missCount,
+      PagePins pins,
+      Priority priority,
+      Consumer<@Nullable PageFailure> callback) {
+    Countdown countdown = new Countdown(scheduler, addresses.size(), callback);
+    for (int index = 0; index < addresses.size(); index++) {
+      PageAddress address = addresses.get(index);
       Consumer<Page> onLoaded =
           page -> {
             pins.pin(address, page);
             countdown.succeed();
           };
-      load(address, priority, new Waiter(onLoaded, countdown::fail));
+      load(
+          address,
+          priority,
+          new Waiter(
+              onLoaded, index < missCount ? countdown::fail : unused -> countdown.succeed()));
     }
   }
 
@@ -154,9 +203,8 @@ final class PageStore {
       Consumer<Page> onLoaded,
       Consumer<PageFailure> onFailure) {
     readCount.increment();
-    sendGet(
-        client,
-        address,
+    client.get(
+        address.toGetRequest(),
         result -> {
           if (!(result instanceof Found found)) {
             onFailure.accept(
@@ -174,31 +222,6 @@ final class PageStore {
         });
   }
 
-  private void sendGet(StoreClient client, PageAddress address, Consumer<GetResult> callback) {
-    if (address.kind() != PageAddress.Kind.VALUE) {
-      client.get(address.toGetRequest(), callback);
-      return;
-    }
-    waitingValueReads.add(
-        () -> {
-          loadingValueBytes += address.length();
-          client.get(
-              address.toGetRequest(),
-              result -> {
-                loadingValueBytes -= address.length();
-                startValueReads();
-                callback.accept(result);
-              });
-        });
-    startValueReads();
-  }
-
-  private void startValueReads() {
-    while (loadingValueBytes < MAX_LOADING_VALUE_BYTES && !waitingValueReads.isEmpty()) {
-      waitingValueReads.remove().run();
-    }
-  }
-
   long createPageId() {
     return scheduler.getRandom().nextLong();
   }
@@ -214,7 +237,10 @@ final class PageStore {
       Consumer<PageFailure> onFailure) {
     writeCount.increment();
     writtenBytes.add(page.body().size());
+    MemoryBudget.Reservation reservation = writeAccount.createReservation();
+    // The reservation of a large write already covers the copies of its values.
     if (!(page.contents() instanceof Page.Value)) {
+      reservation.resize(page.body().size());
       cache.put(page.address(), page.contents());
     }
     String name = page.address().getObjectName();
@@ -225,6 +251,7 @@ final class PageStore {
             name,
             page.body(),
             isStored -> {
+              reservation.release();
               if (isStored) {
                 onStored.run();
               } else {

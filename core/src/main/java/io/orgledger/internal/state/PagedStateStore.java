@@ -1,5 +1,6 @@
 package io.orgledger.internal.state;
 
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.proto.Snapshot;
@@ -13,6 +14,7 @@ import java.util.function.Consumer;
 /** Keeps states in immutable pages of the object store. */
 public final class PagedStateStore implements StateStore {
   private static final int WARM_BATCH_PAGE_COUNT = 32;
+  private static final long STANDALONE_LOAD_BYTES = 128 << 20;
 
   private final Scheduler scheduler;
   private final StateSettings settings;
@@ -20,28 +22,52 @@ public final class PagedStateStore implements StateStore {
   private final MergePermits mergePermits = new MergePermits();
   private final Metrics.Counter collisionCount;
 
-  /**
-   * Creates a store with an empty cache.
-   *
-   * @param foreground for reads that a request waits for
-   * @param background for checkpoints, merges, cache warming and garbage collection
-   */
+  /** Creates a store with a memory budget of its own, for use without a replica. */
   public PagedStateStore(
       Scheduler scheduler,
       StoreClient foreground,
       StoreClient background,
       Metrics metrics,
       StateSettings settings) {
-    this.scheduler = scheduler;
-    this.settings = settings;
-    pages = new PageStore(scheduler, foreground, background, metrics, settings.cacheBytes());
-    collisionCount = metrics.getCounter("id_collisions_total");
-    metrics.setGauge("id_merges_running", mergePermits::getMergeCount);
+    this(
+        scheduler,
+        foreground,
+        background,
+        metrics,
+        settings,
+        new MemoryBudget(settings.cacheBytes() + STANDALONE_LOAD_BYTES),
+        "pinned_pages");
   }
 
-  /** Limits the cache to {@code scale} times its size in the settings, and evicts the excess. */
-  public void setCacheScale(double scale) {
-    pages.getCache().setLimitBytes((long) (settings.cacheBytes() * scale));
+  /**
+   * Creates a store with an empty cache.
+   *
+   * @param foreground for reads that a request waits for
+   * @param background for checkpoints, merges, cache warming and garbage collection
+   * @param memory has at most one store whose cache is not empty
+   * @param accountName names the account of the foreground reads
+   */
+  public PagedStateStore(
+      Scheduler scheduler,
+      StoreClient foreground,
+      StoreClient background,
+      Metrics metrics,
+      StateSettings settings,
+      MemoryBudget memory,
+      String accountName) {
+    this.scheduler = scheduler;
+    this.settings = settings;
+    pages =
+        new PageStore(
+            scheduler,
+            foreground,
+            background,
+            metrics,
+            settings,
+            memory,
+            memory.getAccount(accountName, MemoryBudget.Priority.LOAD));
+    collisionCount = metrics.getCounter("id_collisions_total");
+    metrics.setGauge("id_merges_running", mergePermits::getMergeCount);
   }
 
   @Override

@@ -35,7 +35,7 @@ class MemoryBudgetTest {
     fillAccount(jobs, MEGABYTE);
     fillAccount(requests, MEGABYTE);
 
-    assertThat(requests.getHeldBytes()).isGreaterThan(budget.getWorkLimitBytes() / 2);
+    assertThat(requests.getHeldBytes()).isGreaterThan(jobs.getHeldBytes() * 3 / 2);
   }
 
   @Test
@@ -43,6 +43,20 @@ class MemoryBudgetTest {
     requests.createReservation().resize(budget.getLimitBytes());
 
     assertThat(fillAccount(checkpoints, 20 * MEGABYTE)).hasSize(1);
+  }
+
+  @Test
+  void grantsOneWaitingLoadWhenMemoryIsExhausted() {
+    requests.createReservation().resize(budget.getLimitBytes());
+    Account loads = budget.getAccount("loads", Priority.LOAD);
+    List<Reservation> grants = new ArrayList<>();
+    loads.reserveAsync(MEGABYTE, Runnable::run, grants::add);
+    loads.reserveAsync(MEGABYTE, Runnable::run, grants::add);
+    assertThat(grants).hasSize(1);
+
+    grants.get(0).release();
+
+    assertThat(grants).hasSize(2);
   }
 
   @Test

@@ -21,7 +21,8 @@ class ForwardTableTest {
     Set<Long> forwardIds = new HashSet<>();
     for (int step = 0; step < 5_000; step++) {
       if (pending.isEmpty() || random.nextInt(100) < 53) {
-        var call = new Call(Request.getDefaultInstance(), 0, null, 0, Forward.getDefaultInstance());
+        var call =
+            new Call(Request.getDefaultInstance(), 0, 0, null, 0, Forward.getDefaultInstance());
         table.addCall(call);
         assertThat(forwardIds.add(call.forwardId)).isTrue();
         pending.add(call);

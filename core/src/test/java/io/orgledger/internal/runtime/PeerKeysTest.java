@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.network.Network;
 import io.orgledger.internal.proto.ClusterRecord;
@@ -79,7 +80,7 @@ class PeerKeysTest {
                         .onComplete(outcome::complete, e -> outcome.complete(e.getMessage())));
             return Promise.<Long>promise().future();
           };
-      new Transport(other.loop, initiator, null)
+      new Transport(other.loop, initiator, null, new MemoryBudget(320 << 20))
           .connect("127.0.0.1:" + replica.network.getPort(), new IgnoringListener());
 
       assertThat(outcome.get()).asString().startsWith("unknown peer key");
@@ -163,7 +164,9 @@ class PeerKeysTest {
       this.canWrite = canWrite;
       peers.add(this);
       keys = PeerKeys.publish(loop, this, ClusterRecord.getDefaultInstance());
-      network = TcpNetwork.bind(loop, "127.0.0.1:0", keys, null, new Metrics());
+      network =
+          TcpNetwork.bind(
+              loop, "127.0.0.1:0", keys, null, new Metrics(), new MemoryBudget(320 << 20));
       network.setListener(this);
     }
 

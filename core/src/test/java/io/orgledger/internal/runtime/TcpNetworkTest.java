@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import io.orgledger.api.TlsSettings;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.network.Network;
 import io.orgledger.internal.proto.ClusterRecord;
@@ -81,7 +82,8 @@ class TcpNetworkTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void deliversSmallAndLargeMessagesInOrder(boolean separateIoThreads) throws Exception {
+  void deliversSmallMessagesInOrderAndAheadOfQueuedLargeOnes(boolean separateIoThreads)
+      throws Exception {
     Peer sender = new Peer(bucket, null, separateIoThreads);
     Peer receiver = new Peer(bucket, null, separateIoThreads);
     List<PeerMessage> messages =
@@ -89,8 +91,9 @@ class TcpNetworkTest {
     for (int size = 0; size < 2_000; size++) {
       messages.add(createMessage(size));
     }
-    sender.sendMessages(receiver.address, messages);
+    sender.sendMessages(receiver.address, List.copyOf(messages));
 
+    messages.add(messages.remove(1));
     for (PeerMessage message : messages) {
       assertThat(receiver.events.take().equals(message)).isTrue();
     }
@@ -307,9 +310,14 @@ class TcpNetworkTest {
   }
 
   @Test
-  void dropsMessagesPastTheQueueLimit() throws Exception {
+  void dropsMessagesPastTheMemoryBudget() throws Exception {
     Peer sender = new Peer(bucket, null, false);
     Peer receiver = new Peer(bucket, null, false);
+    sender
+        .memory
+        .getAccount("other", MemoryBudget.Priority.REQUEST)
+        .createReservation()
+        .resize(sender.memory.getWorkLimitBytes());
     PeerMessage large = createMessage(17 << 20);
     sender.sendMessages(receiver.address, List.of(large, large, large));
     CompletableFuture<Long> droppedCount = new CompletableFuture<>();
@@ -321,6 +329,31 @@ class TcpNetworkTest {
     receiver.events.take();
     sender.sendMessages(receiver.address, List.of(createMessage(1)));
     assertThat(receiver.events.take()).isEqualTo(createMessage(1));
+  }
+
+  @Test
+  void readsALargeFrameOnlyOnceItsMemoryIsReserved() throws Exception {
+    Peer sender = new Peer(bucket, null, false);
+    Peer receiver = new Peer(bucket, null, false);
+    MemoryBudget.Account input =
+        receiver
+            .memory
+            .getAccount("peer_input", MemoryBudget.Priority.RECLAIM)
+            .getLargeItemAccount();
+    MemoryBudget.Reservation otherFrames = input.createReservation();
+    otherFrames.resize(receiver.memory.getWorkLimitBytes());
+    PeerMessage large = createMessage(4 << 20);
+    sender.sendMessages(receiver.address, List.of(large, large));
+    while (input.getRefusalCount() == 0) {
+      Thread.sleep(1);
+    }
+    assertThat(receiver.events).isEmpty();
+
+    otherFrames.release();
+
+    assertThat(receiver.events.take().equals(large)).isTrue();
+    assertThat(receiver.events.take().equals(large)).isTrue();
+    assertThat(input.getHeldBytes()).isZero();
   }
 
   @Test
@@ -349,7 +382,9 @@ class TcpNetworkTest {
     Peer other = new Peer(bucket, null, false);
 
     assertThatThrownBy(
-            () -> TcpNetwork.bind(other.loop, peer.address, other.keys, null, new Metrics()))
+            () ->
+                TcpNetwork.bind(
+                    other.loop, peer.address, other.keys, null, new Metrics(), other.memory))
         .hasMessageContaining("cannot listen on " + peer.address);
     assertThat(bucket).containsOnlyKeys(peer.keys.getIdentity().getObjectName());
     assertThatThrownBy(() -> Transport.parseAddress("address", "localhost"))
@@ -386,6 +421,7 @@ class TcpNetworkTest {
     final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
     final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
     final Metrics metrics = new Metrics();
+    final MemoryBudget memory = new MemoryBudget(320 << 20);
     final EventLoop loop;
     final PeerKeys keys;
     final TcpNetwork network;
@@ -399,7 +435,7 @@ class TcpNetworkTest {
               loop,
               new InMemoryObjectStore(objects, loop::executeUrgently, 1000),
               ClusterRecord.getDefaultInstance());
-      network = TcpNetwork.bind(loop, "127.0.0.1:0", keys, tls, metrics);
+      network = TcpNetwork.bind(loop, "127.0.0.1:0", keys, tls, metrics, memory);
       network.setListener(this);
       address = "127.0.0.1:" + network.getPort();
     }

@@ -1,19 +1,19 @@
 package io.orgledger.testkit.format;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.execution.Messages;
-import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;
-import io.orgledger.internal.state.StateSettings;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.ledger.entry.Entries;
 import io.orgledger.ledger.entry.Transactions;
+import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.proto.EntryOperation;
+import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.TransactionRequest;
 import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.cluster.ClusterSettings;
@@ -23,46 +23,31 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** What a replica retains for its callers stays within its limit on pending requests. */
+/** What a replica retains for its callers stays within its memory budget. */
 class MemoryBoundTest {
-  private static final int CAPACITY = 1000;
+  private static final int MEGABYTE = 1 << 20;
 
   private final GoldenBucket bucket = new GoldenBucket(1);
-  private final SimulatedReplica replica =
-      bucket.startReplica(
-          "a",
-          new ClusterSettings(
-              new EngineSettings(
-                  ClusterSettings.DEFAULT.engine().log(),
-                  new OwnershipSettings(
-                      SECONDS.toNanos(2),
-                      1500,
-                      1 << 20,
-                      64 << 20,
-                      CAPACITY,
-                      4 << 20,
-                      /* maxDirectlyReadLogs= */ 6,
-                      /* maxHeldKeys= */ Integer.MAX_VALUE,
-                      OwnershipSettings.DEFAULT_SCAN_PAUSE_NANOS_PER_KEY),
-                  StateSettings.DEFAULT),
-              ClusterSettings.DEFAULT.listInterval(),
-              Duration.ZERO));
+  private SimulatedReplica replica;
 
   @ParameterizedTest
-  @ValueSource(strings = {"held key", "new key"})
-  void refusesRequestsWhileTimedOutOnesStillWaitForTheStore(String key) {
+  @CsvSource({"held key, 2", "new key, 4"})
+  void refusesRequestsWhileTimedOutOnesStillWaitForTheStore(String key, int shareDivisor) {
+    replica = startReplica("a", 2 * MEGABYTE);
     bucket.submitStep(replica, "held key", 2);
     bucket.world.getStore().disconnectClient(replica.getAddress());
     Request write = Messages.encodeWrite(GoldenBucket.createWrite(key, 4));
     List<Response> responses = new ArrayList<>();
     for (int count = 0; count < 20; count++) {
-      responses.addAll(submitCopies(write, CAPACITY / 10));
+      responses.addAll(submitCopies(write, 100));
     }
 
+    // One key may hold half of the work limit, and cold keys a quarter, at 1 KB or more a request.
+    long maxCount = replica.getMemoryBudget().getWorkLimitBytes() / shareDivisor / 1024;
     assertThat(responses.stream().filter(response -> !isOverloaded(response)).count())
-        .isEqualTo(CAPACITY / 4 * 3);
+        .isBetween(maxCount * 8 / 10, maxCount);
 
     bucket.world.getStore().heal();
     bucket.world.waitUntil(() -> replica.getMetric("pending_requests") == 0, GoldenBucket.TIMEOUT);
@@ -72,11 +57,12 @@ class MemoryBoundTest {
 
   @Test
   void refusesReadsWhoseResultsExceedTheLimit() {
+    replica = startReplica("a", 8 * MEGABYTE);
     putEntry("org", 400_000);
 
     List<Response> responses = submitCopies(Messages.encodeQuery("org", Entries.GET, "large"), 100);
 
-    // One key may retain half of the capacity, which is 500 KB of results, and one more result.
+    // A result is reserved three times, and large ones may use half of the work limit of 5 MB.
     assertThat(responses)
         .filteredOn(response -> !isOverloaded(response))
         .hasSizeBetween(1, 2)
@@ -86,11 +72,12 @@ class MemoryBoundTest {
 
   @Test
   void loadsOnlyAFewLargeValuesAtATime() {
+    replica = startReplica("a", 128 * MEGABYTE);
     int valueCount = 12;
     for (int index = 0; index < valueCount; index++) {
       putEntry("org-" + index, 8_000_000);
+      bucket.world.runFor(Duration.ofSeconds(1));
     }
-    bucket.world.runFor(Duration.ofSeconds(5));
     int[] getCount = {0};
     bucket
         .world
@@ -114,12 +101,111 @@ class MemoryBoundTest {
     assertThat(getCount[0]).isEqualTo(valueCount);
   }
 
+  @Test
+  void savesSmallWritesWhileLargeWritesAndReadsAreRefused() {
+    replica = startReplica("a", 64 * MEGABYTE);
+    SimulatedReplica peer = startReplica("b", 64 * MEGABYTE);
+    bucket.world.runFor(Duration.ofSeconds(5));
+    List<Response> largeResponses = new ArrayList<>();
+    List<Response> smallResponses = new ArrayList<>();
+    Request largePut = createPut("large", "put", 900_000);
+    for (int step = 0; step < 10; step++) {
+      for (int index = 0; index < 30; index++) {
+        String org = "large-" + index;
+        GoldenBucket.startRequest(
+            replica,
+            largePut.toBuilder().setKey(org).setIdLow(step).build(),
+            GoldenBucket.TIMEOUT,
+            largeResponses::add);
+        GoldenBucket.startRequest(
+            replica,
+            Messages.encodeQuery(org, Entries.GET, "large"),
+            GoldenBucket.TIMEOUT,
+            largeResponses::add);
+      }
+      for (int index = 0; index < 20; index++) {
+        GoldenBucket.startRequest(
+            replica,
+            createPut("small-" + index, "put-" + step, 10),
+            GoldenBucket.TIMEOUT,
+            smallResponses::add);
+        bucket.world.runFor(Duration.ofMillis(5));
+        for (MemoryBudget memory : List.of(replica.getMemoryBudget(), peer.getMemoryBudget())) {
+          assertThat(memory.getReservedBytes()).isLessThanOrEqualTo(memory.getWorkLimitBytes());
+        }
+      }
+    }
+    bucket.world.runFor(GoldenBucket.TIMEOUT);
+
+    assertThat(smallResponses)
+        .hasSize(200)
+        .allMatch(response -> response.getStatus() == Status.STATUS_SAVED);
+    assertThat(largeResponses)
+        .extracting(Response::getStatus)
+        .contains(Status.STATUS_SAVED, Status.STATUS_READ, Status.STATUS_UNAVAILABLE)
+        .doesNotContain(Status.STATUS_UNKNOWN);
+    assertThat(replica.getMemoryBudget().getReservedBytes()).isZero();
+    assertThat(peer.getMemoryBudget().getReservedBytes()).isZero();
+  }
+
+  @Test
+  void paysOrRefusesEachOfManyLargeInvoices() {
+    replica = startReplica("a", 64 * MEGABYTE);
+    InvoiceRequest.Builder invoice = InvoiceRequest.newBuilder().setId("large").setCurrency("USD");
+    for (int index = 0; index < 240; index++) {
+      invoice.addLinesBuilder().setDescription("d".repeat(4000)).setAmount(1);
+    }
+    List<Request> payments = new ArrayList<>();
+    for (int index = 0; index < 30; index++) {
+      String org = "org-" + index;
+      bucket.submitRequest(
+          replica, GoldenLedger.createWrite(org, "create", Invoices.CREATE, invoice.build()));
+      bucket.world.runFor(Duration.ofSeconds(1));
+      payments.add(GoldenLedger.createWrite(org, "pay", Invoices.PAY, "large"));
+    }
+
+    int attemptCount = 0;
+    for (; !payments.isEmpty() && attemptCount < 30; attemptCount++) {
+      for (Request payment : List.copyOf(payments)) {
+        GoldenBucket.startRequest(
+            replica,
+            payment,
+            GoldenBucket.TIMEOUT,
+            response -> {
+              assertThat(replica.getMemoryBudget().getReservedBytes())
+                  .isLessThanOrEqualTo(replica.getMemoryBudget().getWorkLimitBytes());
+              if (!isOverloaded(response)) {
+                assertThat(response.getStatus()).isEqualTo(Status.STATUS_SAVED);
+                payments.remove(payment);
+              }
+            });
+      }
+      bucket.world.runFor(Duration.ofSeconds(3));
+    }
+
+    assertThat(payments).isEmpty();
+    assertThat(attemptCount).as("attempts until none is refused").isGreaterThan(1);
+  }
+
+  private SimulatedReplica startReplica(String name, long memoryBytes) {
+    EngineSettings defaults = ClusterSettings.DEFAULT.engine();
+    return bucket.startReplica(
+        name,
+        new ClusterSettings(
+            new EngineSettings(defaults.log(), defaults.ownership(), defaults.state(), memoryBytes),
+            ClusterSettings.DEFAULT.listInterval(),
+            Duration.ZERO));
+  }
+
   private void putEntry(String org, int byteCount) {
+    bucket.submitRequest(replica, createPut(org, "put", byteCount));
+  }
+
+  private static Request createPut(String org, String requestId, int byteCount) {
     EntryOperation put =
         EntryOperation.newBuilder().setName("large").setPutJson("1".repeat(byteCount)).build();
     TransactionRequest transaction = TransactionRequest.newBuilder().addOperations(put).build();
-    bucket.submitRequest(
-        replica, GoldenLedger.createWrite(org, "put", Transactions.APPLY, transaction));
+    return GoldenLedger.createWrite(org, requestId, Transactions.APPLY, transaction);
   }
 
   private List<Response> submitCopies(Request request, int count) {

@@ -36,7 +36,6 @@ public record ClusterSettings(
                   1500,
                   1 << 20,
                   1 << 20,
-                  1000,
                   4 << 20,
                   /* maxDirectlyReadLogs= */ 6,
                   /* maxHeldKeys= */ Integer.MAX_VALUE,

@@ -33,6 +33,7 @@ public final class SimulatedReplica {
   private final Metrics metrics = new Metrics();
   private final FalsifiedMembership membership;
   private final LogEngine engine;
+  private final MemoryBudget memory;
   private final Map<String, Long> heldRounds = new HashMap<>();
   private final List<Call> calls = new ArrayList<>();
   private Consumer<String> acquisitionListener = key -> {};
@@ -58,6 +59,7 @@ public final class SimulatedReplica {
     this.world = world;
     this.name = name;
     this.process = process;
+    memory = new MemoryBudget(settings.engine().memoryBytes());
     var factory = new EngineFactory(process, process.getStore(), process.getNetwork(), metrics);
     membership =
         new FalsifiedMembership(
@@ -70,7 +72,7 @@ public final class SimulatedReplica {
             () -> process::execute,
             ExecutionSettings.DEFAULT,
             settings.engine(),
-            new MemoryBudget(settings.engine().memoryBytes()));
+            memory);
     process.execute(
         () -> factory.getContainment().quarantine().start(/* processId= */ 1, () -> {}));
     process.execute(() -> engine.start(new Listener()));
@@ -86,6 +88,10 @@ public final class SimulatedReplica {
 
   public SimulatedProcess getProcess() {
     return process;
+  }
+
+  public MemoryBudget getMemoryBudget() {
+    return memory;
   }
 
   public LogEngine getEngine() {

@@ -3,6 +3,7 @@ package io.orgledger.testkit.simulation.swarm;
 import static io.orgledger.testkit.audit.Violation.check;
 
 import io.orgledger.api.ErrorCodes;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Response;
@@ -38,7 +39,7 @@ final class LivenessCheck {
   private static final Duration ERASURE_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
-  /** Stays below the smallest limit on pending requests that a run can draw. */
+  /** Fits the smallest memory budget that a run can draw. */
   private static final int BATCH_SIZE = 48;
 
   /** Ends the wait for a key that saves writes forever without finishing its jobs. */
@@ -100,6 +101,7 @@ final class LivenessCheck {
     GarbageCheck garbage = new GarbageCheck(cluster);
     waitUntilResolved(garbage::findLogGarbage, CLEANUP_TIMEOUT);
     waitUntilResolved(() -> garbage.findPageGarbage(keys), CLEANUP_TIMEOUT);
+    waitUntilResolved(this::findLeakedReservation, CLEANUP_TIMEOUT);
     // Last, since a checkpoint during such a read may fail it, and the caller then reads the store.
     checkReads(key -> cluster.submitNoTakeoverRead(sampleReplica(), key, WRITE_TIMEOUT));
   }
@@ -127,6 +129,18 @@ final class LivenessCheck {
       }
       world.runFor(POLL_INTERVAL);
     }
+  }
+
+  private @Nullable String findLeakedReservation() {
+    for (SimulatedReplica replica : cluster.getLiveReplicas()) {
+      for (MemoryBudget.Account account : replica.getMemoryBudget().getAccounts()) {
+        if (account.getHeldBytes() != 0) {
+          return "memory: idle %s reserves %d bytes in account %s"
+              .formatted(replica.getAddress(), account.getHeldBytes(), account.getName());
+        }
+      }
+    }
+    return null;
   }
 
   private @Nullable String findDuplicateName() {

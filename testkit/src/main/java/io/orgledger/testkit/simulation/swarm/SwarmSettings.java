@@ -49,7 +49,8 @@ final class SwarmSettings {
                 sampleLog(sampler),
                 sampleOwnership(
                     sampler, /* mayRefuseKeys= */ !Simulation.runsLedger(world.getSeed())),
-                sampleState(sampler));
+                sampleState(sampler),
+                /* memoryBytes= */ sampler.sampleMagnitude(6 << 20, 64 << 20));
     ClusterSettings settings =
         new ClusterSettings(
             engine,
@@ -97,7 +98,7 @@ final class SwarmSettings {
         /* checkpointBytes= */ sampler.sampleMagnitude(50, 50_000),
         /* maxLogBytes= */ sampler.sampleMagnitude(200, 1 << 20),
         /* maxMemoryBytes= */ sampler.sampleMagnitude(1000, 1 << 22),
-        /* maxPendingRequests= */ sampler.sampleMagnitude(100, 2000),
+
         /* maxOfferBytes= */ sampler.sampleElement(MAX_OFFER_SIZES),
         /* maxDirectlyReadLogs= */ sampler.sampleElement(List.of(0, 1, 6)),
         /* maxHeldKeys= */ mayRefuseKeys && sampler.sampleBoolean(0.2)

@@ -5,6 +5,7 @@ import static io.orgledger.testkit.simulation.cluster.Scenario.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.emulator.admin.LatencyModel;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.proto.Response.Status;
@@ -169,7 +170,7 @@ class RegressionScenarioTest {
   }
 
   @Test
-  void shrinksStatesAndPageCacheToMemoryScale() {
+  void shrinksStatesAndPageCacheWhileMemoryIsReserved() {
     long maxMemoryBytes = 8 << 20;
     Scenario scenario =
         new Scenario(createSettings(ClusterSettings.DEFAULT, maxMemoryBytes, Integer.MAX_VALUE));
@@ -181,10 +182,13 @@ class RegressionScenarioTest {
     assertThat(a.getMetric("state_memory_bytes")).isGreaterThan(expectedStateBytes);
     assertThat(a.getMetric("page_cache_bytes")).isGreaterThan(expectedCacheBytes);
 
-    a.getProcess().execute(() -> a.getEngine().setMemoryScale(0.01));
+    MemoryBudget memory = a.getMemoryBudget();
+    var reservation = memory.getAccount("test", MemoryBudget.Priority.REQUEST).createReservation();
+    reservation.resize(memory.getLimitBytes() - expectedStateBytes);
 
     scenario.waitUntil(() -> a.getMetric("state_memory_bytes") <= expectedStateBytes);
     assertThat(a.getMetric("page_cache_bytes")).isLessThanOrEqualTo(expectedCacheBytes);
+    reservation.release();
     scenario.saveWrite(a, scenario.createWrite("key-0"));
   }
 
@@ -213,7 +217,6 @@ class RegressionScenarioTest {
             limits.checkpointBytes(),
             limits.maxLogBytes(),
             maxMemoryBytes,
-            limits.maxPendingRequests(),
             limits.maxOfferBytes(),
             limits.maxDirectlyReadLogs(),
             maxHeldKeys,

@@ -1,0 +1,146 @@
+package io.orgledger.internal.key;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.orgledger.internal.base.Lifetime;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.routing.AdmissionController;
+import io.orgledger.internal.routing.Call;
+import io.orgledger.internal.routing.Refusals;
+import io.orgledger.internal.routing.Router;
+import io.orgledger.internal.state.PagePins;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares the protocol thread among the held keys. The calls of a key that has used more than its
+ * share, or whose last run was long, wait in that key's own queue. Those keys take turns, in slices
+ * between the thread's other events, so a flood or an expensive operation delays another key by
+ * about one run.
+ */
+final class FairScheduler {
+  /** A key's share of the thread is the reciprocal of this. */
+  private static final int SHARE_DIVISOR = 16;
+
+  /** What a key may use beyond its share, and the length of a slice on an otherwise idle thread. */
+  private static final long QUANTUM_NANOS = MILLISECONDS.toNanos(2);
+
+  /** A run over this much input or pages takes about a quantum. */
+  private static final int LONG_RUN_INPUT_BYTES = 512 << 10;
+
+  private static final long MAX_SLICE_NANOS = MILLISECONDS.toNanos(20);
+
+  /** After a long run, the other keys get this time for the several events that each needs. */
+  private static final long MAX_PAUSE_NANOS = MILLISECONDS.toNanos(10);
+
+  private final Scheduler scheduler;
+  private final Lifetime lifetime;
+  private final Router router;
+  private final Queue<HeldKey> waitingKeys = new ArrayDeque<>();
+
+  private @Nullable Call runningCall;
+  private boolean sliceScheduled;
+
+  FairScheduler(Scheduler scheduler, Lifetime lifetime, Router router) {
+    this.lifetime = lifetime;
+    this.scheduler = scheduler;
+    this.router = router;
+  }
+
+  /** Returns whether {@code call} may run now. Otherwise it is routed again later, or refused. */
+  boolean tryStartRun(HeldKey held, Call call, long nowNanos) {
+    Deque<Call> calls = held.waitingCalls;
+    if (call == runningCall || (calls == null && isWithinShare(held, call, nowNanos))) {
+      return true;
+    }
+    if (calls == null) {
+      calls = new ArrayDeque<>();
+      held.waitingCalls = calls;
+      waitingKeys.add(held);
+      scheduleSlice(nowNanos);
+    } else if (call.arrivalNanos - calls.element().arrivalNanos
+            > AdmissionController.MAX_LOW_PRIORITY_DELAY_NANOS
+        && nowNanos - held.waitStartNanos > AdmissionController.MAX_LOW_PRIORITY_DELAY_NANOS) {
+      router.refuseCall(call, Refusals.OVERLOADED);
+      return false;
+    }
+    held.waitStartNanos = calls.isEmpty() ? nowNanos : held.waitStartNanos;
+    if (call.pins == null) {
+      calls.addLast(call);
+    } else {
+      // It has waited here before its load, and holds memory.
+      call.pins.extendReservation();
+      calls.addFirst(call);
+    }
+    return false;
+  }
+
+  private static boolean isWithinShare(HeldKey held, Call call, long nowNanos) {
+    return !held.lastRunLong
+        && held.busyUntilNanos - nowNanos < SHARE_DIVISOR * QUANTUM_NANOS
+        && call.request.getInput().size() + (call.pins == null ? 0 : call.pins.getRequiredBytes())
+            < LONG_RUN_INPUT_BYTES;
+  }
+
+  /** Charges {@code held} for a run. The charge is capped, since a run may include a pause. */
+  void recordRun(HeldKey held, long startNanos, long endNanos) {
+    held.lastRunLong = endNanos - startNanos > QUANTUM_NANOS;
+    long debtNanos =
+        Math.max(0, held.busyUntilNanos - startNanos) + SHARE_DIVISOR * (endNanos - startNanos);
+    held.busyUntilNanos =
+        startNanos
+            + Math.min(
+                debtNanos,
+                endNanos - startNanos + AdmissionController.MAX_LOW_PRIORITY_DELAY_NANOS);
+  }
+
+  private void scheduleSlice(long nowNanos) {
+    if (!sliceScheduled && !waitingKeys.isEmpty()) {
+      sliceScheduled = true;
+      scheduler.execute(() -> runSlice(nowNanos));
+    }
+  }
+
+  /** Runs for as long as the other events did, so the waiting keys get half of a busy thread. */
+  private void runSlice(long scheduledNanos) {
+    long startNanos = scheduler.getNanos();
+    long sliceNanos =
+        Math.max(QUANTUM_NANOS, Math.min(MAX_SLICE_NANOS, startNanos - scheduledNanos));
+    long nowNanos = startNanos;
+    while (!waitingKeys.isEmpty() && nowNanos - startNanos < sliceNanos) {
+      HeldKey held = waitingKeys.remove();
+      Queue<Call> calls = requireNonNull(held.waitingCalls);
+      Call call = calls.remove();
+      if (calls.isEmpty()) {
+        held.waitingCalls = null;
+      } else {
+        waitingKeys.add(held);
+      }
+      runningCall = call;
+      PagePins pins = call.pins;
+      if (lifetime.isActive()) {
+        router.route(call);
+      }
+      if (pins != null) {
+        pins.releaseReservation();
+        call.dropUnreservedPins();
+      }
+      runningCall = null;
+      nowNanos = scheduler.getNanos();
+    }
+    long overrunNanos = nowNanos - startNanos - sliceNanos;
+    if (overrunNanos < QUANTUM_NANOS) {
+      finishSlice();
+    } else {
+      scheduler.schedule(Math.min(overrunNanos, MAX_PAUSE_NANOS), this::finishSlice);
+    }
+  }
+
+  private void finishSlice() {
+    sliceScheduled = false;
+    scheduleSlice(scheduler.getNanos());
+  }
+}

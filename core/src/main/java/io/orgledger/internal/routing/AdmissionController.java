@@ -1,0 +1,123 @@
+package io.orgledger.internal.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.base.QueueLimit;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.placement.View;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Decides whether a call may wait: for a peer, or for a key that is not loaded. Each of those
+ * queues has its own {@link QueueLimit}, so neither a slow peer nor a burst of cold keys causes
+ * refusals elsewhere. A call for a loaded key waits in neither.
+ */
+public final class AdmissionController {
+  /**
+   * For the protocol threads of this replica and its peers. With a commit, a write takes 300 ms.
+   */
+  public static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(150);
+
+  /** For the queues that delay no request of another loaded key. */
+  public static final long MAX_LOW_PRIORITY_DELAY_NANOS = SECONDS.toNanos(1);
+
+  private final Scheduler scheduler;
+  private final long maxColdCallCount;
+  private final QueueLimit coldKeys;
+  private final QueueLimit allPeers;
+  private final Map<Long, QueueLimit> peersByLogId = new HashMap<>();
+  private int changeCount;
+  private volatile boolean peersOverloaded;
+
+  AdmissionController(Scheduler scheduler, long maxColdCallCount) {
+    this.scheduler = scheduler;
+    this.maxColdCallCount = maxColdCallCount;
+    coldKeys = new QueueLimit(MAX_LOW_PRIORITY_DELAY_NANOS, scheduler.getNanos());
+    allPeers = new QueueLimit(MAX_DELAY_NANOS, scheduler.getNanos());
+  }
+
+  /** Returns whether most forwards would wait for longer than the maximum delay. Any thread. */
+  boolean arePeersOverloaded() {
+    return peersOverloaded;
+  }
+
+  boolean tryQueueForLoad(Call call) {
+    return (call.wasForwarded() || coldKeys.getRequestCount() < maxColdCallCount)
+        && tryQueueCall(call, coldKeys);
+  }
+
+  boolean tryQueueForPeer(Call call, long logId) {
+    QueueLimit peer = peersByLogId.get(logId);
+    if (peer == null) {
+      peer = new QueueLimit(MAX_DELAY_NANOS, scheduler.getNanos());
+      peersByLogId.put(logId, peer);
+    }
+    if (!tryQueueCall(call, peer)) {
+      return false;
+    }
+    allPeers.addRequests(1, call.heavy);
+    updateOverload();
+    return true;
+  }
+
+  /** The refusal of a resent write would make its outcome unknown, and shed no new load. */
+  private boolean tryQueueCall(Call call, QueueLimit queue) {
+    removeCall(call);
+    if (!call.wasForwarded() && !queue.admitsRequest(call.heavy, scheduler.getEventNanos())) {
+      return false;
+    }
+    queue.addRequests(1, call.heavy);
+    call.queue = queue;
+    return true;
+  }
+
+  /** Records the answer to a forward, which spent {@code serviceNanos} at the peer. */
+  void recordAnswer(Call call, long serviceNanos, long nowNanos) {
+    if (call.queue != null) {
+      long delayNanos = Math.max(0, nowNanos - call.sentNanos - serviceNanos);
+      call.queue.recordDepartures(1, delayNanos, serviceNanos, nowNanos);
+      allPeers.recordDepartures(1, delayNanos, serviceNanos, nowNanos);
+    }
+  }
+
+  /** Removes {@code call} from its queue, if it has one. */
+  void removeCall(Call call) {
+    QueueLimit queue = call.queue;
+    if (queue == null) {
+      return;
+    }
+    call.queue = null;
+    queue.removeRequests(1, call.heavy);
+    if (queue == coldKeys) {
+      long nowNanos = scheduler.getEventNanos();
+      queue.recordDepartures(1, nowNanos - call.arrivalNanos, 0, nowNanos);
+    } else {
+      allPeers.removeRequests(1, call.heavy);
+      updateOverload();
+    }
+  }
+
+  void onViewChanged(View view) {
+    peersByLogId.keySet().removeIf(logId -> !view.isLive(logId));
+  }
+
+  /** A peer counts with at most twice its capacity, so the slow ones must be the majority. */
+  private void updateOverload() {
+    if (++changeCount % (QueueLimit.MIN_LIMIT / 16) != 0) {
+      return;
+    }
+    long backlog = 0;
+    long nowNanos = scheduler.getEventNanos();
+    if (allPeers.isCongested(nowNanos)) {
+      for (QueueLimit peer : peersByLogId.values()) {
+        backlog += Math.min(peer.getLightBacklog(), (long) (2 * peer.getCapacity()));
+      }
+    }
+    boolean isOverloaded = backlog > Math.max(QueueLimit.MIN_LIMIT, allPeers.getCapacity());
+    if (peersOverloaded != isOverloaded) {
+      peersOverloaded = isOverloaded;
+    }
+  }
+}
