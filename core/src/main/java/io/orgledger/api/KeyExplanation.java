@@ -18,6 +18,8 @@ import java.util.List;
  * @param forwardTime the round trip of this one request from the asked replica to the holder
  * @param handoffs the key's recent takeovers, newest first
  * @param quarantine the operations that the holder does not run on this key
+ * @param problems what is stuck or slow for this key or its replica. If that keeps the holder from
+ *     answering, only this list and {@code forwardTime} have values
  */
 public record KeyExplanation(
     String holder,
@@ -31,4 +33,5 @@ public record KeyExplanation(
     Duration commitTime,
     Duration forwardTime,
     List<Handoff> handoffs,
-    List<Quarantine.Item> quarantine) {}
+    List<Quarantine.Item> quarantine,
+    List<String> problems) {}

@@ -282,6 +282,7 @@ public final class ReplicaBuilder {
             advertisedAddress,
             singleHost,
             tls,
+            settings.application(),
             NetworkedEnvironment.createClientAccess(settings.application(), apiToken, adminToken)));
   }
 

@@ -8,13 +8,15 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * One replica's counters and gauges, confined to the protocol thread. A series has a Prometheus
- * name without the product prefix, such as {@code seals_total{reason="suspected"}}.
+ * One replica's counters, gauges and problems, confined to the protocol thread. A series has a
+ * Prometheus name without the product prefix, such as {@code seals_total{reason="suspected"}}.
  */
 public final class Metrics {
   private final Map<String, Counter> counters = new TreeMap<>();
   private final Map<String, LongSupplier> gauges = new TreeMap<>();
   private Supplier<List<MemoryBudget.Account>> accounts = List::of;
+
+  private final ProblemRegistry problems = new ProblemRegistry();
 
   /** A value that only grows. */
   public static final class Counter {
@@ -43,6 +45,20 @@ public final class Metrics {
   public void setMemoryBudget(MemoryBudget memory) {
     setGauge("memory_limit_bytes", memory::getLimitBytes);
     accounts = memory::getAccounts;
+  }
+
+  public ProblemRegistry getProblems() {
+    return problems;
+  }
+
+  /** Adds the series of the problems, and starts to poll their sources. */
+  public void startProblemPolling(Scheduler scheduler) {
+    for (Problem.Kind kind : Problem.Kind.values()) {
+      String labels = "{kind=\"" + kind.getLabel() + "\"}";
+      setGauge("problems" + labels, () -> problems.getProblemCount(kind));
+      setGauge("problem_episodes_total" + labels, () -> problems.getEpisodeCount(kind));
+    }
+    problems.pollSources(scheduler);
   }
 
   public SortedMap<String, Long> getValues() {

@@ -71,6 +71,7 @@ final class Diagnostics {
         Duration.ofNanos(diagnostics.getCommitNanos()),
         roundTrip,
         convertHandoffs(diagnostics.getHandoffsList()),
-        diagnostics.getQuarantineList().stream().map(DirectQuarantine::convertEntry).toList());
+        diagnostics.getQuarantineList().stream().map(DirectQuarantine::convertEntry).toList(),
+        List.copyOf(diagnostics.getProblemsList()));
   }
 }

@@ -31,6 +31,7 @@ public final class EngineFactory {
     this.store = new StoreMonitor(store, scheduler);
     this.network = network;
     this.metrics = metrics;
+    metrics.getProblems().setSource("store", this.store::listProblems);
     containment = Containment.create(scheduler, store, metrics);
   }
 

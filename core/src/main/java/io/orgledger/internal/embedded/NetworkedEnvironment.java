@@ -32,6 +32,7 @@ public final class NetworkedEnvironment implements Environment {
   private final String listenAddress;
   private final SocketAddress advertised;
   private final @Nullable TlsSettings tls;
+  private final Application application;
   private final ClientAccess clientAccess;
 
   /** Validates the addresses; an advertised port of 0 stands for the port that gets bound. */
@@ -41,10 +42,12 @@ public final class NetworkedEnvironment implements Environment {
       @Nullable String advertisedAddress,
       boolean singleHost,
       @Nullable TlsSettings tls,
+      Application application,
       ClientAccess clientAccess) {
     this.location = location;
     this.listenAddress = listenAddress;
     this.tls = tls;
+    this.application = application;
     this.clientAccess = clientAccess;
     SocketAddress listening = Transport.parseAddress("listen address", listenAddress);
     advertised =
@@ -84,6 +87,7 @@ public final class NetworkedEnvironment implements Environment {
   @Override
   public Adapters openAdapters(EventLoop loop, Metrics metrics, MemoryBudget memory) {
     Bucket bucket = Bucket.open(loop, location, metrics);
+    ApplicationCheck.registerCommands(bucket, application);
     LOG.info("opened cluster {} in {}", bucket.getClusterId(), location);
     PeerKeys peerKeys = PeerKeys.publish(loop, bucket.getStore(), bucket.getRecord());
     TcpNetwork network = TcpNetwork.bind(loop, listenAddress, peerKeys, tls, metrics, memory);

@@ -72,6 +72,7 @@ public final class LogEngine implements Engine {
   private final OperationRunner.Deliveries deliveries;
   private final QuarantineTable quarantine;
   private final PagedStateStore stateStore;
+  private final WriteSizeLimit writeSizeLimit;
   private final RoundHistory history;
   private final KeyTable.Factory keyTables;
   private final KeyMover.Factory movers;
@@ -126,6 +127,8 @@ public final class LogEngine implements Engine {
             memory,
             "pinned_pages");
 
+    writeSizeLimit = new WriteSizeLimit(scheduler, metrics);
+    stateStore.setMaxWriteBytes(writeSizeLimit::getMaxWriteBytes);
     history =
         new RoundHistory(
             metrics,
@@ -163,6 +166,7 @@ public final class LogEngine implements Engine {
   @Override
   public void start(Listener newListener) {
     listener = newListener;
+    metrics.startProblemPolling(scheduler);
     membership.start(new MembershipHost());
   }
 
@@ -444,6 +448,14 @@ public final class LogEngine implements Engine {
     @Override
     public void onFenced() {
       handleFence();
+    }
+
+    @Override
+    public void onObjectTooLarge(int sizeBytes) {
+      writeSizeLimit.recordRefusal(sizeBytes);
+      // Routed again, such a write would end the log of each successor in turn.
+      router.failLargeWrites(writeSizeLimit.getMaxWriteBytes(), writeSizeLimit.describeRefusal());
+      membership.abandonLog(writeSizeLimit.describeRefusal());
     }
 
     @Override

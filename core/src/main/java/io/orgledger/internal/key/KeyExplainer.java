@@ -1,5 +1,6 @@
 package io.orgledger.internal.key;
 
+import io.orgledger.internal.base.ProblemRegistry;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
@@ -14,8 +15,14 @@ final class KeyExplainer {
   private final String replicaName;
   private final Supplier<View> view;
   private final QuarantineTable quarantine;
+  private final ProblemRegistry problems;
 
-  KeyExplainer(String replicaName, Supplier<View> view, QuarantineTable quarantine) {
+  KeyExplainer(
+      String replicaName,
+      Supplier<View> view,
+      QuarantineTable quarantine,
+      ProblemRegistry problems) {
+    this.problems = problems;
     this.quarantine = quarantine;
     this.replicaName = replicaName;
     this.view = view;
@@ -36,6 +43,7 @@ final class KeyExplainer {
     Member preferred = view.get().getPlacement().findPreferredOwner(Text.computeHash(key));
     diagnostics.setPreferredOwner(preferred == null ? "" : preferred.name());
     diagnostics.addAllQuarantine(quarantine.listEntries(key));
+    diagnostics.addAllProblems(problems.describeProblems(key));
     return Response.newBuilder()
         .setStatus(Response.Status.STATUS_READ)
         .setResult(diagnostics.build().toByteString());

@@ -90,7 +90,10 @@ public final class KeyTable {
     }
 
     public KeyTable createTable(LogWriter log, String replicaName, Supplier<View> view) {
-      return new KeyTable(this, log, new KeyExplainer(replicaName, view, runner.getQuarantine()));
+      return new KeyTable(
+          this,
+          log,
+          new KeyExplainer(replicaName, view, runner.getQuarantine(), metrics.getProblems()));
     }
   }
 
@@ -131,7 +134,7 @@ public final class KeyTable {
             corruption,
             factory.memory,
             metrics);
-    pausedKeys = new PausedKeys(scheduler, lifetime, backgroundStore, metrics);
+    pausedKeys = new PausedKeys(lifetime, backgroundStore, metrics);
     var fairScheduler = new FairScheduler(scheduler, lifetime, router);
     executor =
         new RequestExecutor(
@@ -249,7 +252,6 @@ public final class KeyTable {
   /** Starts the checkpoints, unloads and steps of erasures that are due. */
   public void runTick() {
     checkpointer.runTick();
-    pausedKeys.runTick();
     eraser.runTick();
   }
 

@@ -1,35 +1,28 @@
 package io.orgledger.internal.key;
 
-import static java.util.concurrent.TimeUnit.MINUTES;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Metrics;
-import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.base.Problem;
 import io.orgledger.internal.execution.OperationRunner;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.Consumer;
 
 /** Counts and logs the held keys whose timers and outbox entries are paused. */
 final class PausedKeys {
-  private static final Logger LOG = LoggerFactory.getLogger(PausedKeys.class);
-  private static final long LOG_INTERVAL_NANOS = MINUTES.toNanos(10);
-
-  private final Scheduler scheduler;
+  private final Lifetime lifetime;
   private final StoreClient store;
   private final Set<HeldKey> keys = new LinkedHashSet<>();
-  private long nextLogNanos;
 
-  PausedKeys(Scheduler scheduler, Lifetime lifetime, StoreClient store, Metrics metrics) {
-    this.scheduler = scheduler;
+  PausedKeys(Lifetime lifetime, StoreClient store, Metrics metrics) {
+    this.lifetime = lifetime;
     this.store = store;
-    nextLogNanos = scheduler.getNanos();
+    metrics.getProblems().setSource("paused keys", this::listProblems);
     metrics.setGauge("paused_keys", () -> lifetime.isActive() ? keys.size() : 0);
   }
 
@@ -39,7 +32,7 @@ final class PausedKeys {
   void addKey(HeldKey held, boolean imported) {
     updateKey(held);
     if (imported && isPaused(held)) {
-      store.deleteAll(List.of(ObjectNames.getPauseMarkerName(held.getKey())), () -> {});
+      store.deleteGarbage(List.of(ObjectNames.getPauseMarkerName(held.getKey())));
     }
   }
 
@@ -55,14 +48,14 @@ final class PausedKeys {
     keys.remove(held);
   }
 
-  void runTick() {
-    if (!keys.isEmpty() && scheduler.getNanos() - nextLogNanos >= 0) {
-      nextLogNanos = scheduler.getNanos() + LOG_INTERVAL_NANOS;
-      LOG.warn(
-          "{} held keys are paused, such as \"{}\": their timers and outbox entries wait for"
-              + " 'orgledger resume' or Pauses.RESUME",
-          keys.size(),
-          TextFormat.escapeBytes(ByteString.copyFromUtf8(keys.iterator().next().getKey())));
+  private void listProblems(Consumer<Problem> sink) {
+    if (lifetime.isActive() && !keys.isEmpty()) {
+      String key = keys.iterator().next().getKey();
+      String description =
+          ("%d held keys are paused, such as \"%s\": their timers and outbox entries wait for"
+                  + " 'orgledger resume' or Pauses.RESUME")
+              .formatted(keys.size(), TextFormat.escapeBytes(ByteString.copyFromUtf8(key)));
+      sink.accept(new Problem(Problem.Kind.PAUSED_KEYS, key, description));
     }
   }
 

@@ -90,6 +90,9 @@ public final class LogWriter {
 
     /** The root was deleted, damaged or written by something other than the protocol. */
     void onRootCorrupt(String reason);
+
+    /** The store has refused the size of a root or a spill, without which the log cannot go on. */
+    void onObjectTooLarge(int sizeBytes);
   }
 
   public LogWriter(
@@ -108,6 +111,7 @@ public final class LogWriter {
     savedRoot = StoredRoot.ofAbsent(logId);
     confirmedNanos = scheduler.getNanos();
     store = stores.createClient(Priority.COMMIT, lifetime);
+    store.setTooLargeHandler(listener::onObjectTooLarge);
     register = new RootRegister(store);
     pacer = new CommitPacer(settings, scheduler.getNanos());
     hedging = new HedgePolicy(settings.hedgeFraction());

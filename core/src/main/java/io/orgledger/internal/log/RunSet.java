@@ -141,7 +141,7 @@ final class RunSet {
       scheduler.schedule(
           DELETION_DELAY_NANOS,
           () -> {
-            backgroundStore.deleteAll(List.copyOf(pendingDeletions), () -> {});
+            backgroundStore.deleteGarbage(List.copyOf(pendingDeletions));
             pendingDeletions.clear();
           });
     }

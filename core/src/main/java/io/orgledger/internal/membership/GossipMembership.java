@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import io.orgledger.internal.base.Backoff;
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Problem;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.ScopedScheduler;
 import io.orgledger.internal.network.Network;
@@ -20,6 +21,8 @@ import io.orgledger.internal.store.StoreMonitor;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -163,6 +166,7 @@ public final class GossipMembership implements Membership {
             sealer,
             message -> getHost().onMessage(message.getSender().getLogId(), message.getOwnership()));
     table.addListener((member, source) -> onMemberChanged(member));
+    metrics.getProblems().setSource("health", this::listProblems);
     metrics.setGauge("live_members", () -> table.getRing().size());
   }
 
@@ -247,6 +251,13 @@ public final class GossipMembership implements Membership {
   }
 
   @Override
+  public void abandonLog(String cause) {
+    if (phase instanceof Serving) {
+      sealOwnLog(LogSealer.Reason.UNHEALTHY, cause, 0);
+    }
+  }
+
+  @Override
   public void finishJoin() {
     if (localMember.getMember().state() == Member.State.JOINING) {
       recordState(localMember.getMember().logId(), Member.State.JOINED);
@@ -274,6 +285,18 @@ public final class GossipMembership implements Membership {
   public void leave(Runnable onLeft) {
     draining = true;
     stopAfterSeal(LogSealer.Reason.LEFT, onLeft);
+  }
+
+  private void listProblems(Consumer<Problem> sink) {
+    BiConsumer<Problem.Kind, @Nullable String> addProblem =
+        (kind, cause) -> {
+          if (cause != null && lifetime.isActive()) {
+            sink.accept(new Problem(kind, null, "replica " + settings.name() + ": " + cause));
+          }
+        };
+    addProblem.accept(Problem.Kind.UNHEALTHY, findFault());
+    addProblem.accept(Problem.Kind.IMPAIRED, health.findSharedSymptom());
+    addProblem.accept(Problem.Kind.SLOW_THREAD, symptoms.describeSlowThread());
   }
 
   /** Before its first log the replica cannot be answered, so it must forward nothing. */
@@ -487,7 +510,8 @@ public final class GossipMembership implements Membership {
     if (peer != null) {
       links.send(
           links.getLink(peer),
-          PeerMessage.newBuilder().setSealRequest(SealRequest.getDefaultInstance()));
+          PeerMessage.newBuilder()
+              .setSealRequest(SealRequest.newBuilder().setLogId(localMember.getMember().logId())));
     }
   }
 

@@ -37,6 +37,9 @@ final class HealthCheck {
   /** A fault ends, and a replica is a reference again, this long after its last evidence. */
   private static final int RECOVERY_TICKS = 20;
 
+  /** This many trials in a row without a result take about 5 s. */
+  private static final int LASTING_SYMPTOM_TRIAL_COUNT = 8;
+
   private static final class Trial {
     final int shardIndex;
     final long startTick;
@@ -66,6 +69,8 @@ final class HealthCheck {
   private @Nullable Member reference;
   private int score;
   private @Nullable String fault;
+  private String lastSymptom = "";
+  private int undecidedTrialCount;
   private int faultShardIndex;
   private long lastTrialTick = NEVER;
   private long lastLossTick = NEVER;
@@ -95,6 +100,15 @@ final class HealthCheck {
   /** Returns why a peer would do better, or null if none would. */
   @Nullable String getFault() {
     return fault;
+  }
+
+  /** Returns a lasting symptom that no peer is known to lack, or null. */
+  @Nullable String findSharedSymptom() {
+    return fault == null
+            && undecidedTrialCount >= LASTING_SYMPTOM_TRIAL_COUNT
+            && clock.getTicksSince(lastImpairmentTick) <= RECOVERY_TICKS
+        ? lastSymptom + ", and no peer does better"
+        : null;
   }
 
   /** Returns the peer that won the latest trial, or null. */
@@ -154,10 +168,13 @@ final class HealthCheck {
     long timeoutTicks =
         TRIAL_TICKS * (1 + current.answerTick - current.startTick) + stalls.getStallMarginTicks();
     if (symptom == null) {
+      undecidedTrialCount = 0;
       endTrials();
     } else if (current.answerTick == NEVER || reference == null) {
       if (elapsedTicks >= TRIAL_TICKS) {
         lastImpairmentTick = clock.getTick();
+        lastSymptom = symptom;
+        undecidedTrialCount++;
         endTrials();
         if (!current.asksPeers) {
           startTrial(current.shardIndex, /* asksPeers= */ true);

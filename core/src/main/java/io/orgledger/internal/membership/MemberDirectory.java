@@ -128,7 +128,7 @@ final class MemberDirectory {
   /** Deletes the member object; if its name is not known, a later listing does. */
   void deleteMember(Member member) {
     if (!member.name().isEmpty()) {
-      storeClient.deleteAll(List.of(MemberCodec.getObjectName(member)), () -> {});
+      storeClient.deleteGarbage(List.of(MemberCodec.getObjectName(member)));
     }
   }
 
@@ -162,7 +162,7 @@ final class MemberDirectory {
               LOGGER.error("ignoring a member object: {}", e.getMessage());
             }
           }
-          storeClient.deleteAll(retiredNames, () -> {});
+          storeClient.deleteGarbage(retiredNames);
           confirmRetirements(unlistedLogIds.iterator());
           onListed.run();
         });

@@ -59,6 +59,11 @@ public interface Membership {
   /** Reports that this replica's own log is sealed; it rejoins with a new log unless draining. */
   void reportFenced();
 
+  /**
+   * Seals this replica's log, which cannot continue, and rejoins with a new one unless draining.
+   */
+  void abandonLog(String cause);
+
   /** Marks this replica as JOINED if it is JOINING, once its keys have arrived. */
   void finishJoin();
 

@@ -109,7 +109,7 @@ final class MessageReceiver implements Network.Listener {
       case UPDATES -> gossip.onUpdates(sender, message.getUpdates());
       case PROBE_REQUEST -> health.onProbeRequest(sender, message.getProbeRequest());
       case PROBE_RESULT -> health.onProbeResult(sender, message.getProbeResult());
-      case SEAL_REQUEST -> sealer.sealOnRequest(sender.logId());
+      case SEAL_REQUEST -> sealer.sealOnRequest(message.getSealRequest().getLogId());
       // A later release may add bodies, which this one ignores.
       case BODY_NOT_SET -> {}
     }

@@ -26,6 +26,9 @@ final class Symptoms {
 
   private static final long MIN_PAUSED_NANOS = PAUSE_WINDOW_NANOS / 4;
 
+  /** Averages over about 5 s. */
+  private static final double LATE_TICK_WEIGHT = 0.02;
+
   private record Pause(long endNanos, long durationNanos) {}
 
   private static final class ShardState {
@@ -48,6 +51,8 @@ final class Symptoms {
   private final List<ShardState> shards = new ArrayList<>();
   private final Queue<Pause> pauses = new ArrayDeque<>();
   private long totalPausedNanos;
+  private long lastTickNanos;
+  private double lateTickShare;
   private long stalledTickCount;
   private int nextShardIndex;
 
@@ -64,6 +69,7 @@ final class Symptoms {
     this.commitStallNanos = commitStallNanos;
     overdueNanos = clock.suspicionTicks * clock.tickNanos;
     totalPausedNanos = scheduler.getPausedNanos();
+    lastTickNanos = scheduler.getNanos();
     for (int index = 0; index < store.getShardCount(); index++) {
       shards.add(new ShardState());
     }
@@ -73,6 +79,9 @@ final class Symptoms {
     long nowNanos = scheduler.getNanos();
     long pausedNanos = scheduler.getPausedNanos() - totalPausedNanos;
     totalPausedNanos += pausedNanos;
+    boolean isLate = nowNanos - lastTickNanos - pausedNanos >= 2 * clock.tickNanos;
+    lateTickShare += LATE_TICK_WEIGHT * ((isLate ? 1 : 0) - lateTickShare);
+    lastTickNanos = nowNanos;
     if (pausedNanos > 0) {
       pauses.add(new Pause(nowNanos, pausedNanos));
     }
@@ -153,6 +162,14 @@ final class Symptoms {
         ? null
         : "its process was paused %d times for %d ms in all"
             .formatted(pauses.size(), NANOSECONDS.toMillis(pausedNanos));
+  }
+
+  /** Returns null unless most timers are late. Load may cause that, so it starts no trial. */
+  @Nullable String describeSlowThread() {
+    return lateTickShare < 0.5
+        ? null
+        : "most timers of its protocol thread are over %d ms late: it is overloaded, or gets too little CPU"
+            .formatted(NANOSECONDS.toMillis(clock.tickNanos));
   }
 
   boolean hasRecentPause() {

@@ -44,6 +44,10 @@ public final class Refusals {
             + " bytes of its key; read less at a time, or raise -Xmx");
   }
 
+  static Response createTooLarge(String reason) {
+    return createUnavailable(ErrorCodes.LIMIT_EXCEEDED, reason);
+  }
+
   public static Response createCorrupt(String reason) {
     return createUnavailable(ErrorCodes.CORRUPT_STATE, reason);
   }

@@ -45,6 +45,7 @@ public final class Router {
   private final ForwardTable forwardedCalls = new ForwardTable();
   private final CallResponder responder;
   private final CallSweeper sweeper;
+  private final StuckExplanations stuckExplanations;
   private final Metrics.Counter forwardCount;
   private final Metrics.Counter forwardNanos;
   private final Metrics.Counter overloadCount;
@@ -76,6 +77,7 @@ public final class Router {
     cutOffCount = metrics.getCounter(CallSweeper.CUT_OFF_COUNTER);
     responder = new CallResponder(scheduler, admission, pending, forwardedCalls, outbox);
 
+    stuckExplanations = new StuckExplanations(scheduler, metrics.getProblems(), responder);
     sweeper =
         new CallSweeper(scheduler, membership, pending, responder, outbox, this::route, metrics);
     metrics.setGauge("pending_requests", pending::getCount);
@@ -156,6 +158,17 @@ public final class Router {
     calls.forEach(this::delayCall);
   }
 
+  /** Answers the pending writes to held keys whose input exceeds {@code maxInputBytes}. */
+  public void failLargeWrites(long maxInputBytes, String reason) {
+    pending
+        .selectCalls(
+            call ->
+                call.location == Location.LOCAL
+                    && call.isWrite()
+                    && call.request.getInput().size() > maxInputBytes)
+        .forEach(call -> completeCall(call, Refusals.createTooLarge(reason)));
+  }
+
   public int getPendingCount() {
     return pending.getCount();
   }
@@ -206,6 +219,7 @@ public final class Router {
       hasAdmittedCall = true;
       lastAdmissionNanos = scheduler.getEventNanos();
       sweeper.watchDeadline(call);
+      stuckExplanations.watchCall(call);
       arrivedCalls.add(call);
       if (arrivedCalls.size() == CpuCache.GROUP_SIZE) {
         routeArrivedCalls();
@@ -272,6 +286,9 @@ public final class Router {
 
   /** Returns a peer's call to it, and retries a local one shortly. */
   private void postponeCall(Call call) {
+    if (stuckExplanations.tryAnswer(call)) {
+      return;
+    }
     if (call.callback == null) {
       responder.finishCall(call, Refusals.NO_OWNER, true);
     } else {

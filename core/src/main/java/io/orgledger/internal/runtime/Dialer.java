@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives one {@link Connection} an authenticated socket, from the first address of its host that
@@ -51,28 +52,47 @@ final class Dialer {
     this.clusterCheck = clusterCheck;
   }
 
-  void connect(String address) {
+  /**
+   * Starts the attempts. {@code knownIpAddress} stands in for a host name that does not resolve, as
+   * that of a replica often does only while it is ready.
+   */
+  void connect(String address, @Nullable InetAddress knownIpAddress) {
     connection.getClosedFuture().onSuccess(unused -> closeSockets("connection closed"));
     context
         .succeededFuture(address)
         .map(text -> Transport.parseAddress("address", text))
-        .compose(this::resolveAddresses)
-        .onSuccess(unused -> startAttempt(0))
+        .compose(parsed -> findAddresses(parsed, knownIpAddress))
+        .onSuccess(
+            found -> {
+              addresses.addAll(found);
+              // Spreads clients over the replicas of a seed name.
+              Collections.shuffle(addresses);
+              startAttempt(0);
+            })
         .onFailure(e -> connection.reportClosed(CloseCause.UNREACHABLE, Futures.describeError(e)));
   }
 
-  private Future<?> resolveAddresses(SocketAddress address) {
+  private Future<List<SocketAddress>> findAddresses(
+      SocketAddress address, @Nullable InetAddress knownIpAddress) {
+    Future<List<SocketAddress>> resolved = resolveAddresses(address);
+    return knownIpAddress == null
+        ? resolved
+        : resolved
+            .timeout(ATTEMPT_DELAY_MILLIS, MILLISECONDS)
+            .otherwise(List.of(withIpAddress(address, knownIpAddress)));
+  }
+
+  private Future<List<SocketAddress>> resolveAddresses(SocketAddress address) {
     return context
         .owner()
         .nameResolver()
         .resolveAll(address.host())
+        .expecting(resolved -> !resolved.isEmpty())
         .map(
-            resolved -> {
-              resolved.forEach(entry -> addresses.add(withIpAddress(address, entry.getAddress())));
-              // Spreads clients over the replicas of a seed name.
-              Collections.shuffle(addresses);
-              return addresses.get(0);
-            });
+            resolved ->
+                resolved.stream()
+                    .map(entry -> withIpAddress(address, entry.getAddress()))
+                    .toList());
   }
 
   /** Keeps the host as it was given, since TLS verifies that name. */

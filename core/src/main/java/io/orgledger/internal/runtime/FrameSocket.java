@@ -7,6 +7,7 @@ import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.socket.DuplexChannel;
+import io.netty.util.NetUtil;
 import io.orgledger.internal.base.MemoryBudget;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -14,6 +15,7 @@ import io.vertx.core.internal.net.NetSocketInternal;
 import io.vertx.core.net.NetSocket;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
@@ -50,6 +52,7 @@ final class FrameSocket {
   private static final int DECODED_BATCH_FACTOR = 5;
 
   private final NetSocketInternal socket;
+  private final InetAddress remoteIpAddress;
   private final Promise<String> closeReason = Promise.promise();
   private final ByteBuffer header = ByteBuffer.allocate(Integer.BYTES);
   private final ByteBuffer trailer = ByteBuffer.allocate(Integer.BYTES);
@@ -79,10 +82,17 @@ final class FrameSocket {
 
   FrameSocket(NetSocket socket) {
     this.socket = (NetSocketInternal) socket;
+    remoteIpAddress =
+        NetUtil.createInetAddressFromIpAddressString(socket.remoteAddress().hostAddress());
     this.socket.messageHandler(message -> readBytes((ByteBuf) message));
     socket.exceptionHandler(error -> close(Futures.describeError(error)));
     socket.closeHandler(unused -> closeReason.tryComplete("closed by the other side"));
     closeReason.future().onSuccess(reason -> discardFrame());
+  }
+
+  /** Returns the IP address of the other side. */
+  InetAddress getRemoteIpAddress() {
+    return remoteIpAddress;
   }
 
   /** Returns a future that completes with the reason when the socket closes. */

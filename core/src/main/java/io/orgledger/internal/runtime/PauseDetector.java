@@ -5,20 +5,24 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /**
- * Measures the time in which the whole process did not run, as under SIGSTOP, swapping or a frozen
- * virtual machine. A thread of its own sleeps, and sees how late it wakes. Neither a busy protocol
- * thread nor garbage collection counts, since load causes those.
+ * Measures the time in which the whole process did not run, as under SIGSTOP, swapping, a frozen
+ * virtual machine or full garbage collections. A thread of its own sleeps, and sees how late it
+ * wakes. Neither a busy protocol thread nor a young collection counts, since load causes those.
  */
 final class PauseDetector {
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
   /** Exceeds the wait for a busy core, and the 100 ms period of a container's CPU quota. */
   private static final long MIN_PAUSE_NANOS = MILLISECONDS.toNanos(120);
+
+  private static final Set<String> YOUNG_COLLECTOR_NAMES =
+      Set.of("G1 Young Generation", "PS Scavenge", "Copy");
 
   private final AtomicLong pausedNanos = new AtomicLong();
 
@@ -34,10 +38,9 @@ final class PauseDetector {
   }
 
   private void measurePauses(BooleanSupplier isStopped) {
-    // The cycles of ZGC and Shenandoah run beside the application; other beans have their pauses.
     List<GarbageCollectorMXBean> collectors =
         ManagementFactory.getGarbageCollectorMXBeans().stream()
-            .filter(collector -> !collector.getName().endsWith("Cycles"))
+            .filter(collector -> YOUNG_COLLECTOR_NAMES.contains(collector.getName()))
             .toList();
     long previousNanos = getNanosOutsideCollections(collectors);
     while (!isStopped.getAsBoolean()) {

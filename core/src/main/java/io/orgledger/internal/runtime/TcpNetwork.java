@@ -15,6 +15,7 @@ import io.vertx.core.net.NetServerOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.SocketAddress;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
@@ -40,6 +41,10 @@ public final class TcpNetwork implements Network, AutoCloseable {
   private final boolean isLoopback;
   private final Map<String, Connection<PeerMessage>> connectionsByAddress = new HashMap<>();
   private final Map<Long, PeerListener> listenersByLogId = new HashMap<>();
+
+  /** The accepted connections, by the address that their peer advertises. */
+  private final Map<String, PeerListener> acceptedByAddress = new HashMap<>();
+
   private final WarningLog warningLog = new WarningLog(TcpNetwork.class);
   private final Metrics.Counter sentCounter;
   private final Metrics.Counter sentByteCounter;
@@ -147,7 +152,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
             : null;
     if (latest == null) {
       return connectionsByAddress.computeIfAbsent(
-          address, unused -> new PeerListener(address).connection);
+          address, unused -> new PeerListener(address, null).connection);
     }
     if (latest.address == null) {
       latest.address = address;
@@ -198,7 +203,8 @@ public final class TcpNetwork implements Network, AutoCloseable {
   }
 
   private void acceptPeer(FrameSocket socket) {
-    new PeerListener(null).connection.attachSocket(socket, Connection.MAX_FRAME_BYTES);
+    new PeerListener(null, socket.getRemoteIpAddress())
+        .connection.attachSocket(socket, Connection.MAX_FRAME_BYTES);
   }
 
   private final class PeerListener implements Connection.Listener<PeerMessage> {
@@ -207,15 +213,22 @@ public final class TcpNetwork implements Network, AutoCloseable {
     /** Null for an accepted connection until it carries something that this replica sent. */
     private @Nullable String address;
 
+    /** Null unless the connection was accepted. */
+    private final @Nullable InetAddress sourceIpAddress;
+
+    private @Nullable String senderAddress;
     private long senderLogId;
 
     /** Connects to {@code address}, or awaits an accepted socket if it is null. */
-    PeerListener(@Nullable String address) {
+    PeerListener(@Nullable String address, @Nullable InetAddress sourceIpAddress) {
       this.address = address;
+      this.sourceIpAddress = sourceIpAddress;
+      PeerListener accepted = acceptedByAddress.get(address);
       connection =
           address == null
               ? transport.createInboundConnection(/* isFromClient= */ false, unused -> this)
-              : transport.connect(address, this);
+              : transport.connect(
+                  address, accepted == null ? null : accepted.sourceIpAddress, this);
     }
 
     @Override
@@ -230,6 +243,10 @@ public final class TcpNetwork implements Network, AutoCloseable {
 
     @Override
     public void onMessage(PeerMessage message) {
+      if (senderAddress == null && sourceIpAddress != null && !message.getRelayed()) {
+        senderAddress = message.getSender().getAddress();
+        acceptedByAddress.put(senderAddress, this);
+      }
       if (message.hasOwnership() && !message.getRelayed()) {
         listenersByLogId.remove(senderLogId, this);
         senderLogId = message.getSender().getLogId();
@@ -244,6 +261,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
     @Override
     public void onClosed(CloseCause cause, String reason) {
       listenersByLogId.remove(senderLogId, this);
+      acceptedByAddress.remove(senderAddress, this);
       if (address == null) {
         return;
       }

@@ -13,6 +13,7 @@ import io.vertx.core.net.NetClientOptions;
 import io.vertx.core.net.NetSocket;
 import io.vertx.core.net.PemTrustOptions;
 import io.vertx.core.net.SocketAddress;
+import java.net.InetAddress;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -87,12 +88,18 @@ public final class Transport {
 
   /** Starts to connect. The connection queues messages until it is authenticated. */
   public <T> Connection<T> connect(String address, Connection.Listener<T> listener) {
+    return connect(address, null, listener);
+  }
+
+  /** Uses {@code knownIpAddress} if the host of {@code address} does not resolve. */
+  <T> Connection<T> connect(
+      String address, @Nullable InetAddress knownIpAddress, Connection.Listener<T> listener) {
     Connection<T> connection = new Connection<>(loop, peerAccounts, unused -> listener);
     context.runOnContext(
         unused -> {
           addConnection(connection);
           new Dialer(context, connection, this::openSocket, initiator, this::checkClusterId)
-              .connect(address);
+              .connect(address, knownIpAddress);
         });
     return connection;
   }

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's page I/O and cache. */
@@ -34,6 +35,7 @@ final class PageStore {
   private final Metrics.Counter writeCount;
   private final Metrics.Counter writtenBytes;
   private final Metrics.Counter deleteCount;
+  private LongSupplier maxWriteBytes = () -> Long.MAX_VALUE;
 
   /** The loads in flight at one priority, each with the callbacks that wait for it. */
   private record Loader(
@@ -264,10 +266,19 @@ final class PageStore {
   /** The {@code body} of a page object, in which {@code address} decodes to {@code contents}. */
   record NewPage(PageAddress address, Page contents, ByteString body) {}
 
+  long getMaxWriteBytes() {
+    return maxWriteBytes.getAsLong();
+  }
+
+  void setMaxWriteBytes(LongSupplier maxWriteBytes) {
+    this.maxWriteBytes = maxWriteBytes;
+  }
+
   /** Deletes pages that no head references or ever will. */
   void delete(List<PageAddress> addresses) {
     addresses.forEach(cache::remove);
-    deleteObjects(addresses.stream().map(PageAddress::getObjectName).toList(), () -> {});
+    deleteCount.add(addresses.size());
+    background.client().deleteGarbage(addresses.stream().map(PageAddress::getObjectName).toList());
   }
 
   void deleteObjects(List<String> names, Runnable onDeleted) {

@@ -356,7 +356,8 @@ final class PagedKeyState implements KeyState {
   @Override
   public @Nullable String findLimitViolation(
       List<Mutation> mutations, ByteString result, PagePins pins) {
-    return limits.findViolation(getVisibleRoot(beginRead(pins)), mutations, result, pins);
+    return limits.findViolation(
+        getVisibleRoot(beginRead(pins)), mutations, result, pins, pages.getMaxWriteBytes());
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
 import java.util.Iterator;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Keeps states in immutable pages of the object store. */
 public final class PagedStateStore implements StateStore {
@@ -68,6 +69,11 @@ public final class PagedStateStore implements StateStore {
             memory.getAccount(accountName, MemoryBudget.Priority.LOAD));
     collisionCount = metrics.getCounter("id_collisions_total");
     metrics.setGauge("id_merges_running", mergePermits::getMergeCount);
+  }
+
+  /** Sets the source of a limit on each write, in addition to the fixed ones. */
+  public void setMaxWriteBytes(LongSupplier maxWriteBytes) {
+    pages.setMaxWriteBytes(maxWriteBytes);
   }
 
   @Override

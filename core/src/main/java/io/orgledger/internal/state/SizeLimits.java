@@ -26,7 +26,7 @@ final class SizeLimits {
   }
 
   @Nullable String findViolation(
-      Node root, List<Mutation> mutations, ByteString result, PagePins pins) {
+      Node root, List<Mutation> mutations, ByteString result, PagePins pins, long maxWriteBytes) {
     if (result.size() > StateSettings.MAX_RESULT_BYTES) {
       return describe("the result", result.size(), StateSettings.MAX_RESULT_BYTES);
     }
@@ -47,6 +47,10 @@ final class SizeLimits {
         }
         addedBytes += nameBytes + value.size();
       }
+    }
+    if (addedBytes + result.size() > maxWriteBytes) {
+      return describe("the write", addedBytes + result.size(), maxWriteBytes)
+          + " that applies since the store has refused an object as too large";
     }
     if (!mutations.isEmpty() && mutations.get(0) == Mutation.CLEAR) {
       return findTotalViolation(addedBytes);

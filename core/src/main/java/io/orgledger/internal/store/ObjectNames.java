@@ -9,6 +9,7 @@ import java.util.HexFormat;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The names of all objects, relative to the store prefix. Users' text appears only as base64url,
@@ -60,6 +61,16 @@ public final class ObjectNames {
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       return false;
     }
+  }
+
+  /** Returns the key of a head or page, or null for any other name. */
+  static @Nullable String findKey(String name) {
+    int endIndex = name.lastIndexOf('/');
+    String headName =
+        name.startsWith(PAGE_PREFIX) && endIndex > PAGE_PREFIX.length()
+            ? HEAD_PREFIX + name.substring(PAGE_PREFIX.length(), endIndex)
+            : name;
+    return isHeadName(headName) ? parseHeadName(headName) : null;
   }
 
   public static String getPauseMarkerName(String key) {

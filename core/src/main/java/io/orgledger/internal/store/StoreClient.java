@@ -8,15 +8,18 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.store.ObjectStore.Accepted;
 import io.orgledger.internal.store.ObjectStore.Deleted;
 import io.orgledger.internal.store.ObjectStore.Failed;
+import io.orgledger.internal.store.ObjectStore.FailureKind;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.ObjectStore.Listed;
 import io.orgledger.internal.store.ObjectStore.PutCondition;
+import io.orgledger.internal.store.ObjectStore.PutResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,11 +29,17 @@ import org.jspecify.annotations.Nullable;
 public final class StoreClient {
   private static final Backoff RETRY_NANOS =
       new Backoff(MILLISECONDS.toNanos(10), MILLISECONDS.toNanos(500));
+
+  /** Leaves time for promise 5 after credentials or permissions are repaired. */
+  private static final Backoff OPERATOR_RETRY_NANOS =
+      new Backoff(MILLISECONDS.toNanos(200), MILLISECONDS.toNanos(3000));
+
   private static final int MAX_DELETE_COUNT = 1000;
 
   private final ObjectStore store;
   private final Scheduler scheduler;
   private final BooleanSupplier isActive;
+  private IntConsumer tooLargeHandler = sizeBytes -> {};
   private final AttemptBudget.Source budgets;
 
   /** The outcome of {@link #compareAndSwap}. */
@@ -69,6 +78,11 @@ public final class StoreClient {
     return store.getClockMillis();
   }
 
+  /** Passes the size of each put that the store refuses as too large to {@code handler}. */
+  public void setTooLargeHandler(IntConsumer handler) {
+    tooLargeHandler = handler;
+  }
+
   /** Reads an object; the result is never {@link Failed}. */
   public void get(GetRequest request, Consumer<GetResult> callback) {
     get(request, 0, callback);
@@ -82,7 +96,10 @@ public final class StoreClient {
               budgets.getBudget(request.name()).recordResult(result);
               if (result instanceof Failed) {
                 retryLater(
-                    request.name(), failureCount, () -> get(request, failureCount + 1, callback));
+                    request.name(),
+                    result,
+                    failureCount,
+                    () -> get(request, failureCount + 1, callback));
               } else {
                 callback.accept(result);
               }
@@ -120,8 +137,10 @@ public final class StoreClient {
               if (result instanceof Accepted) {
                 callback.accept(true);
               } else {
+                reportIfTooLarge(result, body);
                 retryLater(
                     name,
+                    result,
                     failureCount,
                     () -> putUnless(isAbandoned, name, body, failureCount + 1, callback));
               }
@@ -183,6 +202,7 @@ public final class StoreClient {
               } else {
                 retryLater(
                     prefix,
+                    result,
                     failureCount,
                     () -> listPage(prefix, token, failureCount + 1, callback));
               }
@@ -190,10 +210,16 @@ public final class StoreClient {
   }
 
   public void deleteAll(List<String> names, Runnable onDeleted) {
-    deleteBatches(names, 0, onDeleted);
+    deleteBatches(names, 0, /* isRequired= */ true, onDeleted);
   }
 
-  private void deleteBatches(List<String> names, int failureCount, Runnable onDeleted) {
+  /** Deletes objects that nothing waits for. After a permanent error they are left to fsck. */
+  public void deleteGarbage(List<String> names) {
+    deleteBatches(names, 0, /* isRequired= */ false, () -> {});
+  }
+
+  private void deleteBatches(
+      List<String> names, int failureCount, boolean isRequired, Runnable onDeleted) {
     if (names.isEmpty()) {
       scheduler.execute(onDeleted);
       return;
@@ -205,14 +231,25 @@ public final class StoreClient {
             result -> {
               budgets.getBudget(names.get(0)).recordResult(result);
               if (result instanceof Deleted) {
-                deleteBatches(names.subList(count, names.size()), 0, onDeleted);
-              } else {
+                deleteBatches(names.subList(count, names.size()), 0, isRequired, onDeleted);
+              } else if (isRequired || !needsOperator(result)) {
                 retryLater(
                     names.get(0),
+                    result,
                     failureCount,
-                    () -> deleteBatches(names, failureCount + 1, onDeleted));
+                    () -> deleteBatches(names, failureCount + 1, isRequired, onDeleted));
               }
             }));
+  }
+
+  private static boolean needsOperator(Object result) {
+    return result instanceof Failed failure && failure.kind().needsOperator();
+  }
+
+  private void reportIfTooLarge(PutResult result, ByteString body) {
+    if (result instanceof Failed failure && failure.kind() == FailureKind.TOO_LARGE) {
+      tooLargeHandler.accept(body.size());
+    }
   }
 
   private <T> Consumer<T> bindToLifetime(Consumer<T> callback) {
@@ -224,11 +261,11 @@ public final class StoreClient {
   }
 
   /** Without a token, a retry waits for the longest backoff. */
-  private void retryLater(String name, int failureCount, Runnable attempt) {
+  private void retryLater(String name, Object result, int failureCount, Runnable attempt) {
     boolean isPrompt = budgets.getBudget(name).tryAcquireRetry();
-
+    Backoff backoff = needsOperator(result) ? OPERATOR_RETRY_NANOS : RETRY_NANOS;
     scheduler.schedule(
-        RETRY_NANOS.sampleDelay(isPrompt ? failureCount : Integer.MAX_VALUE, scheduler.getRandom()),
+        backoff.sampleDelay(isPrompt ? failureCount : Integer.MAX_VALUE, scheduler.getRandom()),
         () -> {
           if (isActive.getAsBoolean()) {
             attempt.run();
@@ -315,7 +352,8 @@ public final class StoreClient {
             if (result instanceof Accepted accepted) {
               finish(new Swapped(accepted.etag()));
             } else if (result instanceof Failed) {
-              retryAttempt();
+              reportIfTooLarge(result, body);
+              retryAttempt(result);
             } else {
               // The rejection may have been caused by another attempt of this swap.
               get(GetRequest.of(name), this::compareStoredBody);
@@ -323,9 +361,9 @@ public final class StoreClient {
           });
     }
 
-    private void retryAttempt() {
+    private void retryAttempt(Object result) {
       if (pendingAttemptCount == 0 || failureCount == 0) {
-        retryLater(name, failureCount++, this::sendPut);
+        retryLater(name, result, failureCount++, this::sendPut);
       }
     }
 
@@ -334,7 +372,7 @@ public final class StoreClient {
       if (current != null && current.body().equals(body)) {
         finish(new Swapped(current.etag()));
       } else if (current == null ? expectedEtag == null : current.etag().equals(expectedEtag)) {
-        retryAttempt();
+        retryAttempt(result);
       } else {
         finish(new Superseded(current));
       }

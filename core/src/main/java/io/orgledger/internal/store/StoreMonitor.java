@@ -1,6 +1,7 @@
 package io.orgledger.internal.store;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.Problem;
 import io.orgledger.internal.base.Scheduler;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -75,6 +76,11 @@ public final class StoreMonitor implements ObjectStore {
    */
   public @Nullable String findPutFailure(String name, long sinceNanos) {
     return failingRequests.findPutFailure(name, sinceNanos);
+  }
+
+  /** Passes the operations that keep failing to {@code sink}. */
+  public void listProblems(Consumer<Problem> sink) {
+    failingRequests.listProblems(sink);
   }
 
   @Override

@@ -44,6 +44,9 @@ public final class ClusterJson {
         .putJson("commit_ms", formatMillis(explanation.commitTime()));
     putHandoffs(json, explanation.handoffs());
     putQuarantine(json, explanation.quarantine(), /* withStacks= */ false);
+    json.beginArray("problems");
+    explanation.problems().forEach(json::addText);
+    json.endArray();
   }
 
   /** Puts {@code items}, where an empty key stands for all keys. */

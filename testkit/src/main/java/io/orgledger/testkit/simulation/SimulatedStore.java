@@ -46,6 +46,8 @@ public final class SimulatedStore {
   private static final Failed TIMEOUT = new Failed(FailureKind.TRANSIENT, "timeout");
   private static final Failed RESET = new Failed(FailureKind.TRANSIENT, "connection reset");
   private static final Failed CONFLICT = new Failed(FailureKind.CONFLICT, "status 409");
+  private static final Failed FORBIDDEN = new Failed(FailureKind.PERMANENT, "status 403");
+  private static final Failed TOO_LARGE = new Failed(FailureKind.TOO_LARGE, "status 413");
   private static final Failed THROTTLED = new Failed(FailureKind.THROTTLED, "status 503");
 
   private final SimulatedWorld world;
@@ -259,6 +261,8 @@ public final class SimulatedStore {
       case NONE -> world.schedule(applyNanos, () -> call.applyAndRespond(returnNanos));
       case FAIL -> call.scheduleFailure(totalNanos, CONFLICT);
       case THROTTLE -> call.scheduleFailure(applyNanos, THROTTLED);
+      case FORBID -> call.scheduleFailure(applyNanos, FORBIDDEN);
+      case REFUSE_SIZE -> call.scheduleFailure(applyNanos, TOO_LARGE);
       case TIME_OUT -> call.scheduleFailure(timeoutNanos, TIMEOUT);
       case DROP_RESPONSE -> {
         world.schedule(applyNanos, call::applyRequest);

@@ -16,5 +16,9 @@ public enum StoreFault {
   /** The client sees a failure, and the request is applied some time after that. */
   LAND_LATE,
   /** The request or its response takes much longer than usual. */
-  DELAY
+  DELAY,
+  /** A 403, which no retry changes. */
+  FORBID,
+  /** A 413, which no retry changes. */
+  REFUSE_SIZE
 }

@@ -17,9 +17,9 @@ final class StoreProxy implements AutoCloseable {
   private final Vertx vertx = Vertx.vertx();
   private final HttpClient client = vertx.createHttpClient();
   private final URI target;
-  private final long maxBodyBytes;
   private final UnaryOperator<String> etagMapper;
   private final int port;
+  private volatile long maxBodyBytes;
 
   StoreProxy(URI target, long maxBodyBytes, UnaryOperator<String> etagMapper) {
     this.target = target;
@@ -32,6 +32,10 @@ final class StoreProxy implements AutoCloseable {
             .listen(0, "127.0.0.1")
             .await()
             .actualPort();
+  }
+
+  void setMaxBodyBytes(long maxBodyBytes) {
+    this.maxBodyBytes = maxBodyBytes;
   }
 
   URI getEndpoint() {

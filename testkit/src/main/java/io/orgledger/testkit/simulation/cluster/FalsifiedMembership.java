@@ -60,6 +60,11 @@ final class FalsifiedMembership implements Membership {
   }
 
   @Override
+  public void abandonLog(String cause) {
+    delegate.abandonLog(cause);
+  }
+
+  @Override
   public boolean isCutOff() {
     return delegate.isCutOff();
   }

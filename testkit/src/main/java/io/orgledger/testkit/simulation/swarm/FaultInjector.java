@@ -16,6 +16,7 @@ import io.orgledger.testkit.simulation.cluster.ViewFilter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -262,8 +263,7 @@ final class FaultInjector {
   }
 
   private StoreFault sampleStoreFault() {
-    List<StoreFault> all = List.of(StoreFault.values());
-    return sampler.sampleElement(all.subList(1, all.size()));
+    return sampler.sampleElement(List.copyOf(EnumSet.range(StoreFault.FAIL, StoreFault.DELAY)));
   }
 
   private void injectStoreFaults(double totalProbability, List<StoreFault> kinds) {

@@ -1,0 +1,65 @@
+package io.orgledger.internal.embedded;
+
+import io.orgledger.api.Application;
+import io.orgledger.api.Command;
+import io.orgledger.api.Pauses;
+import io.orgledger.internal.runtime.Bucket;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps another application out of a cluster, where it would own keys whose requests it cannot run.
+ * The cluster records the command names of every replica that has started. Two releases of one
+ * application share a name or an alias.
+ */
+final class ApplicationCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(ApplicationCheck.class);
+  private static final int MAX_LISTED_NAME_COUNT = 8;
+
+  private ApplicationCheck() {}
+
+  /** Records the commands of {@code application}, or throws if it has none of the recorded ones. */
+  static void registerCommands(Bucket bucket, Application application) {
+    Set<String> names = new TreeSet<>();
+    for (Command<?, ?> command : application.getCommands()) {
+      names.add(command.getName());
+      names.addAll(command.getAliases());
+    }
+    // Every replica has this command.
+    names.remove(Pauses.RESUME.getName());
+    names.removeAll(Pauses.RESUME.getAliases());
+    bucket.updateRecord(
+        record -> {
+          Set<String> recorded = new TreeSet<>(record.getCommandNamesList());
+          if (!recorded.isEmpty() && Collections.disjoint(recorded, names)) {
+            String message =
+                ("cluster %s belongs to another application, with commands such as %s, and this"
+                        + " replica has only others (%s): give each application its own store"
+                        + " prefix, or keep one earlier command registered")
+                    .formatted(bucket.getClusterId(), listFirst(recorded), listFirst(names));
+            throw new UncheckedIOException(message, new IOException(message));
+          }
+          recorded.addAll(names);
+          record.clearCommandNames().addAllCommandNames(recorded);
+        });
+    Set<String> missing = new TreeSet<>(bucket.getRecord().getCommandNamesList());
+    missing.removeAll(names);
+    if (!missing.isEmpty()) {
+      LOG.warn(
+          "this replica lacks {} commands that other releases have registered, such as {}",
+          missing.size(),
+          listFirst(missing));
+    }
+  }
+
+  private static List<String> listFirst(Collection<String> names) {
+    return names.stream().limit(MAX_LISTED_NAME_COUNT).toList();
+  }
+}
