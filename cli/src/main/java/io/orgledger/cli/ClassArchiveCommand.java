@@ -1,5 +1,13 @@
 package io.orgledger.cli;
 
+import java.time.Instant;
+import io.orgledger.api.RequestId;
+import io.orgledger.client.OrgledgerClient;
+import io.orgledger.ledger.job.Jobs;
+import io.orgledger.ledger.proto.Job;
+import io.orgledger.ledger.proto.JobDefinition;
+import io.orgledger.ledger.proto.InvoiceRequest;
+import io.orgledger.ledger.proto.UnitPrice;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.emulator.Emulator;
 import io.orgledger.emulator.EmulatorOptions;
@@ -31,7 +39,7 @@ import picocli.CommandLine.Spec;
 
 /**
  * The training run of the class data archive: loads what a replica needs to start, take over keys,
- * forward and write. The launcher adds the JVM option that dumps these classes at exit.
+ * forward, write and bill. The launcher adds the JVM option that dumps these classes at exit.
  */
 @Command(
     name = "create-class-archive",
@@ -64,14 +72,34 @@ final class ClassArchiveCommand implements Callable<Integer> {
             .build(),
         KEYS,
         new KeySizes(KeySizes.Distribution.MIXED, 0.5),
-        new KeyHistory(REQUEST_ID_COUNT, 0, 0),
+        new KeyHistory(REQUEST_ID_COUNT, /* meterCount= */ 1, /* unbilledDays= */ 2),
         progress -> {});
     writeEveryKey(createHttpTransports(startReplica("a", endpoint, "127.0.0.1:0")));
     String peerAddress = "127.0.0.1:" + FreePorts.findPort();
     // The second replica takes over half of the keys during these writes.
     writeEveryKey(createHttpTransports(startReplica("b", endpoint, peerAddress)));
     long savedCount = writeEveryKey(ClientTransport.createFactory(List.of(peerAddress), null));
+    runInvoiceJob(peerAddress);
     return savedCount > 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  /** Otherwise every replica would parse these classes on its protocol thread at month end. */
+  private static void runInvoiceJob(String peerAddress) {
+    InvoiceRequest.Builder invoice =
+        InvoiceRequest.newBuilder()
+            .setCurrency("USD")
+            .setUsageBeforeMillis(0)
+            .addUnitPrices(UnitPrice.newBuilder().setMeter(KeyHistory.METER_PREFIX + 0).setPrice("1"));
+    Instant now = Instant.now();
+    JobDefinition job =
+        JobDefinition.newBuilder().setId("job").setRunAtMillis(now.toEpochMilli()).setInvoice(invoice).build();
+    String key = KeySpace.getKey(0);
+    try (OrgledgerClient client = OrgledgerClient.newBuilder().addSeed(peerAddress).build()) {
+      Job stored = client.submit(key, RequestId.random(), Jobs.PUT, job).join().value();
+      while (stored != null && stored.getRunCount() == 0 && Instant.now().isBefore(now.plus(TIMEOUT))) {
+        stored = client.query(key, Jobs.GET, job.getId()).join().value();
+      }
+    }
   }
 
   private static Transport.Factory createHttpTransports(URI url) {

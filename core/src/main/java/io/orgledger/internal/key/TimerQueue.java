@@ -51,7 +51,7 @@ final class TimerQueue {
   private static final int MAX_DUE_KEYS = 128;
 
   /** The backlog's share of a turn. It grows only to drain within {@link #BACKLOG_NANOS}. */
-  private static final int MIN_BACKLOG_FIRINGS_PER_TURN = 3;
+  private static final int MIN_BACKLOG_FIRINGS_PER_TURN = 2;
 
   private static final int MAX_BACKLOG_FIRINGS_PER_TURN = 16;
   private static final long BACKLOG_NANOS = SECONDS.toNanos(30);
