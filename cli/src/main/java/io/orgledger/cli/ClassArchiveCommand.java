@@ -1,17 +1,16 @@
 package io.orgledger.cli;
 
-import java.time.Instant;
 import io.orgledger.api.RequestId;
-import io.orgledger.client.OrgledgerClient;
-import io.orgledger.ledger.job.Jobs;
-import io.orgledger.ledger.proto.Job;
-import io.orgledger.ledger.proto.JobDefinition;
-import io.orgledger.ledger.proto.InvoiceRequest;
-import io.orgledger.ledger.proto.UnitPrice;
 import io.orgledger.api.StoreLocation;
+import io.orgledger.client.OrgledgerClient;
 import io.orgledger.emulator.Emulator;
 import io.orgledger.emulator.EmulatorOptions;
 import io.orgledger.harness.FreePorts;
+import io.orgledger.ledger.job.Jobs;
+import io.orgledger.ledger.proto.InvoiceRequest;
+import io.orgledger.ledger.proto.Job;
+import io.orgledger.ledger.proto.JobDefinition;
+import io.orgledger.ledger.proto.UnitPrice;
 import io.orgledger.testkit.bench.KeyHistory;
 import io.orgledger.testkit.bench.KeySizes;
 import io.orgledger.testkit.bench.Preloader;
@@ -27,6 +26,7 @@ import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -89,14 +89,21 @@ final class ClassArchiveCommand implements Callable<Integer> {
         InvoiceRequest.newBuilder()
             .setCurrency("USD")
             .setUsageBeforeMillis(0)
-            .addUnitPrices(UnitPrice.newBuilder().setMeter(KeyHistory.METER_PREFIX + 0).setPrice("1"));
+            .addUnitPrices(
+                UnitPrice.newBuilder().setMeter(KeyHistory.METER_PREFIX + 0).setPrice("1"));
     Instant now = Instant.now();
     JobDefinition job =
-        JobDefinition.newBuilder().setId("job").setRunAtMillis(now.toEpochMilli()).setInvoice(invoice).build();
+        JobDefinition.newBuilder()
+            .setId("job")
+            .setRunAtMillis(now.toEpochMilli())
+            .setInvoice(invoice)
+            .build();
     String key = KeySpace.getKey(0);
     try (OrgledgerClient client = OrgledgerClient.newBuilder().addSeed(peerAddress).build()) {
       Job stored = client.submit(key, RequestId.random(), Jobs.PUT, job).join().value();
-      while (stored != null && stored.getRunCount() == 0 && Instant.now().isBefore(now.plus(TIMEOUT))) {
+      while (stored != null
+          && stored.getRunCount() == 0
+          && Instant.now().isBefore(now.plus(TIMEOUT))) {
         stored = client.query(key, Jobs.GET, job.getId()).join().value();
       }
     }

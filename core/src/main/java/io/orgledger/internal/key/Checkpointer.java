@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Folds saved writes into heads (safety rule 6): by age, by size, for an erasure, and so that a
@@ -71,9 +72,18 @@ final class Checkpointer {
     metrics.setGauge("log_bytes", backlog::getLogBytes);
   }
 
-  /** Returns whether timers must wait for checkpoints, which they do before small writes. */
-  boolean isLogFull(KeyState state) {
-    return !backlog.admitsWrite(state.getLogBytes(), settings.checkpointBytes() / 16);
+  /**
+   * Returns whether timers must wait for checkpoints and unloads, which they do before small
+   * writes. {@code state} is null if it is not loaded.
+   */
+  boolean isBehind(@Nullable KeyState state) {
+    long keyLogBytes = state == null ? 0 : state.getLogBytes();
+    return evictor.isMemoryFull()
+        || !backlog.admitsWrite(keyLogBytes, settings.checkpointBytes() / 16);
+  }
+
+  boolean admitsFiring(long keyLogBytes, long writeBytes) {
+    return backlog.admitsFiring(keyLogBytes, writeBytes);
   }
 
   void removeKey(HeldKey held) {

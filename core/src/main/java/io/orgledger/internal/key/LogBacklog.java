@@ -42,8 +42,7 @@ final class LogBacklog {
 
   /** Returns whether a key with {@code keyLogBytes} may log {@code writeBytes} more. */
   boolean admitsWrite(long keyLogBytes, long writeBytes) {
-    // Bounds the time of a recovery, whatever the heap.
-    long maxDueBytes = Math.max(settings.maxLogBytes(), 2 * MAX_KEY_LOG_BYTES);
+    long maxDueBytes = getMaxDueBytes();
     long dueBytes = getDueBytes();
     if (keyLogBytes > MAX_KEY_LOG_BYTES
         || dueBytes + MemoryBudget.getHeadroomBytes(writeBytes, maxDueBytes) > maxDueBytes) {
@@ -56,6 +55,18 @@ final class LogBacklog {
     // The write may replace logged bytes, so setLogBytes reserves the exact amount.
     reservation.removeBytes(isAvailable ? COPY_COUNT * writeBytes : 0);
     return isAvailable;
+  }
+
+  /** Like {@link #admitsWrite}, for a timer, which leaves three times the headroom of a request. */
+  boolean admitsFiring(long keyLogBytes, long writeBytes) {
+    long headroomBytes = 3 * MemoryBudget.getHeadroomBytes(writeBytes, getMaxDueBytes());
+    return getDueBytes() + headroomBytes <= getMaxDueBytes()
+        && admitsWrite(keyLogBytes, writeBytes);
+  }
+
+  /** Bounds the time of a recovery, whatever the heap. */
+  private long getMaxDueBytes() {
+    return Math.max(settings.maxLogBytes(), 2 * MAX_KEY_LOG_BYTES);
   }
 
   void setLogBytes(HeldKey held, long keyLogBytes) {

@@ -16,6 +16,7 @@ import io.orgledger.internal.execution.OperationRunner.Outcome;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.PagePins;
+import io.orgledger.internal.state.WriteRefusedException;
 import io.orgledger.internal.store.ObjectNames;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -261,7 +262,7 @@ final class TimerQueue {
         memory.release();
         break;
       }
-      fireTimer(held, new PagePins(), memory);
+      fireTimer(held, new PagePins(checkpointer::admitsFiring), memory);
       count++;
     }
     return count;
@@ -325,16 +326,18 @@ final class TimerQueue {
     long dueMillis = getDueMillis(held);
     if (dueMillis == 0 || dueMillis > getWallMillis()) {
       updateKey(held);
+    } else if (checkpointer.isBehind(state)) {
+      suspendKey(held, RETRY_MILLIS);
     } else if (state == null) {
       suspendedKeys.add(held);
       loader.loadState(
           held, () -> finishLoad(held, pins, memory, held.getListing().getState() != null));
       return;
-    } else if (checkpointer.isLogFull(state)) {
-      suspendKey(held, RETRY_MILLIS);
     } else {
-      Outcome outcome = runner.fireTimer(held.getKey(), held.getRound(), state, pins);
-      if (outcome instanceof Completed completed) {
+      Outcome outcome = tryRunFiring(held, state, pins);
+      if (outcome == null) {
+        suspendKey(held, RETRY_MILLIS);
+      } else if (outcome instanceof Completed completed) {
         completeFiring(held, completed);
       } else if (outcome instanceof OperationRunner.AwaitsSlot awaitsSlot) {
         keysAwaitingSlot.put(held.getKey(), held);
@@ -348,6 +351,15 @@ final class TimerQueue {
       }
     }
     memory.release();
+  }
+
+  /** Returns null if the write is too large for the log's backlog now. */
+  private @Nullable Outcome tryRunFiring(HeldKey held, KeyState state, PagePins pins) {
+    try {
+      return runner.fireTimer(held.getKey(), held.getRound(), state, pins);
+    } catch (WriteRefusedException e) {
+      return null;
+    }
   }
 
   private void completeFiring(HeldKey held, Completed completed) {
