@@ -123,7 +123,7 @@ public final class LogWriter {
             store,
             stores.createClient(Priority.BACKGROUND, lifetime),
             memory,
-            metrics,
+            hedging::isCongested, metrics,
             writes -> {
               storedDeferredWrites.addAll(writes);
               // The timer may have been set to wait for this spill.
@@ -234,7 +234,7 @@ public final class LogWriter {
   /** Starts the next commit without a pause, and hedges it and the running one at once. */
   public void commitImmediately() {
     nextCommitUrgent = true;
-    if (rootSwap != null) {
+    if (rootSwap != null && !hedging.isCongested()) {
       rootSwap.sendAttempt();
     }
     cancelTimer();
@@ -286,10 +286,14 @@ public final class LogWriter {
       long nowNanos = scheduler.getNanos();
       long delayNanos =
           Math.max(
-              nextCommitUrgent ? 0 : pacer.getDelayNanos(pendingWrites.size(), nowNanos),
+              nextCommitUrgent ? 0 : getPacingDelayNanos(nowNanos),
               pacer.getSpillDelayNanos(runSet.getSpillingBytes(), nowNanos));
       timer = scheduler.schedule(delayNanos, this::startRequest);
     }
+  }
+
+  private long getPacingDelayNanos(long nowNanos) {
+    return Math.max(pacer.getDelayNanos(pendingWrites.size(), nowNanos), pacer.getLastStartNanos() + store.getMinPutIntervalNanos(rootName) - nowNanos);
   }
 
   private void cancelTimer() {
@@ -352,10 +356,8 @@ public final class LogWriter {
               committing = false;
               runCallbacks(callbacks, pacer.getLastStartNanos());
             });
-    if (nextCommitUrgent) {
-      nextCommitUrgent = false;
-      rootSwap.sendAttempt();
-    }
+    if (nextCommitUrgent && !hedging.isCongested()) { rootSwap.sendAttempt(); }
+ nextCommitUrgent = false;
     runSet.startMaintenance();
   }
 

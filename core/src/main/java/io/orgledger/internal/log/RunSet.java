@@ -1,5 +1,6 @@
 package io.orgledger.internal.log;
 
+import java.util.function.BooleanSupplier;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.MemoryBudget;
@@ -48,7 +49,11 @@ final class RunSet {
   private final StoreClient backgroundStore;
   private final Consumer<List<DeferredWrites>> onSpilled;
   private final MemoryBudget.Account account;
-  private final Metrics.Counter spillCount;
+  
+/** On a saturated link, runs are rewritten as seldom as young ones. */
+private final BooleanSupplier isCongested;
+
+private final Metrics.Counter spillCount;
   private final Metrics.Counter mergeCount;
   private final List<Run> runs = new ArrayList<>();
   private final List<Batch> batches = new ArrayList<>();
@@ -77,8 +82,7 @@ final class RunSet {
       youngUntilNanos = nowNanos + sizeBytes * YOUNG_NANOS_PER_BYTE;
     }
 
-    boolean isDueForMerge(long newerBytes, long nowNanos) {
-      return nowNanos - youngUntilNanos < 0
+    boolean isDueForMerge(long newerBytes, long nowNanos, boolean isCongested) { return isCongested || nowNanos - youngUntilNanos < 0
           ? YOUNG_SIZE_FACTOR * sizeBytes <= newerBytes
           : sizeBytes <= SIZE_RATIO * newerBytes;
     }
@@ -91,14 +95,14 @@ final class RunSet {
       StoreClient spillStore,
       StoreClient backgroundStore,
       MemoryBudget memory,
-      Metrics metrics,
+      BooleanSupplier isCongested, Metrics metrics,
       Consumer<List<DeferredWrites>> onSpilled) {
     this.logId = logId;
     this.scheduler = scheduler;
     this.settings = settings;
     this.spillStore = spillStore;
     this.backgroundStore = backgroundStore;
-    this.onSpilled = onSpilled;
+    this.onSpilled = onSpilled; this.isCongested = isCongested;
     account = memory.getAccount("log_runs", MemoryBudget.Priority.RECLAIM);
     account.releaseAll();
     nextMergeNanos = scheduler.getNanos();
@@ -224,7 +228,7 @@ final class RunSet {
     for (int first = 0; first < end - 1 && totalBytes > settings.maxAbsorbedBytes(); first++) {
       Run oldest = runs.get(first);
       totalBytes -= oldest.sizeBytes;
-      if (oldest.isDueForMerge(totalBytes, nowNanos)) {
+      if (oldest.isDueForMerge(totalBytes, nowNanos, isCongested.getAsBoolean())) {
         mergeRuns(first, end);
         return;
       }
@@ -242,7 +246,7 @@ final class RunSet {
   private int findFirstAbsorbedRun() {
     int first = runs.size();
     long totalBytes = batchBytes;
-    while (first > 0) {
+    while (first > 0 && !isCongested.getAsBoolean()) {
       Run older = runs.get(first - 1);
       if (older.beingReplaced
           || older.sizeBytes > SIZE_RATIO * totalBytes
