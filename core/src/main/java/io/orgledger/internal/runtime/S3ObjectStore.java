@@ -1,5 +1,6 @@
 package io.orgledger.internal.runtime;
 
+import io.vertx.core.net.OpenSSLEngineOptions;
 import com.google.protobuf.ByteString;
 import io.netty.util.NetUtil;
 import io.orgledger.api.StoreLocation;
@@ -42,8 +43,8 @@ final class S3ObjectStore implements ObjectStore {
   private static final long OBJECT_TIMEOUT_MILLIS = 3_000;
   private static final long BATCH_TIMEOUT_MILLIS = 10_000;
 
-  /** Shorter than servers' idle timeouts, so that a request does not race the server's close. */
-  private static final int KEEP_ALIVE_SECONDS = 15;
+  /** Shorter than S3's idle timeout of 5 s, so that a request does not race the close. */
+  private static final int KEEP_ALIVE_SECONDS = 4;
 
   private final EventLoop loop;
   private final Shard shard;
@@ -77,7 +78,9 @@ final class S3ObjectStore implements ObjectStore {
             .setConnectTimeout(CONNECT_TIMEOUT_MILLIS)
             .setKeepAliveTimeout(KEEP_ALIVE_SECONDS)
             .setMaxChunkSize(1 << 16);
-    Path trustedCertificates = location.getTrustedCertificates();
+    // The JDK's TLS needs 3 times the CPU for new connections, and without C2 15 times for data.
+ if (bucketRequest.protocol().equals("https") && OpenSSLEngineOptions.isAvailable()) { options.setSslEngineOptions(new OpenSSLEngineOptions()); }
+ Path trustedCertificates = location.getTrustedCertificates();
     if (trustedCertificates != null) {
       options.setTrustOptions(new PemTrustOptions().addCertPath(trustedCertificates.toString()));
     }
