@@ -56,6 +56,8 @@ to 30 keys, the faulty one included, and none of those writes failed. One run ea
 | A timer that fills the heap with small objects; with arrays of 100 KB | 1; 1 | 1; 1 | 1.4; 1.6 |
 | An innocent timer under SIGSTOP for 3.9 s: not quarantined | 1 | 1 | 1.8 |
 
+The protocol thread took 2,407 to 2,630 ns of CPU for a write in `InMemoryCluster`, against 2,424 to 2,587 ns before, in four concurrent pairs of runs.
+
 ## Wrong guess
 
 Guarding the holder's runs seemed enough. `queryWithoutTakeover` falls back to the caller's store reader, which runs the query on the caller's

@@ -37,6 +37,8 @@ loopback addresses. The first address failed for 12 s. One run each, on a busy m
 | Answers 500 | Sealed, and still not ready at the end; 86 requests to it; slowest write 1.5 s | No seal; 1 request; 0.11 s |
 | Silent | Sealed; 10 requests; 1.53 s | No seal; 3 requests; 0.16 s |
 
+A later run had all three replicas on that name, at 1,000 writes/s. Neither fault caused a seal, and the slowest write took 0.17 s with 500s and 0.18 s with silence.
+
 Webhooks use the first option, with 5 s: the outbox retries for hours, and no write waits for it.
 
 The tests use several loopback addresses. None of this has run against S3 itself.

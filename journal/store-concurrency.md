@@ -49,3 +49,27 @@ is known.
 
 The first test used GETs, and halving kept 86% of the allowed rate at 10% of 503s. With their shorter latency
 the growth in 100 ms makes up for one halving, so the collapse needs puts or a slower store.
+
+## Meeting the bounds from the first second
+
+The design above passed its test only with 20 s of settling and a bound of 1.5 attempts, in place of 1.4. With seeds 2 and 3 it was worse still: 24% of the allowed
+rate in the first 20 s at 20% of random 503s. It had three faults:
+
+- A replica without a baseline sampled in the windows but did not slow down in them, so a saturating fleet measured itself.
+- A step of 1 at a limit of 5 is mostly noise, which the minimum reflects upward.
+- The first window could be 4 s away.
+
+| Cumulative change; first 20 s, three to six seeds | Share of the allowed rate at 20% to 50% | Attempts per put, saturated |
+| --- | --- | --- |
+| None | 0.24 to 0.77 | 1.18 to 1.62 |
+| Steps in proportion to a low limit | 0.18 to 0.69 | 1.18 to 1.55 |
+| Every replica with a limit below 32 probes for 100 ms each second | 0.60 to 0.91 | 1.18 to 1.51 |
+| The same below 128, because limits are uneven | 0.59 to 0.95 | 1.18 to 2.29: the first window met limits that were still falling |
+| Large steps while more is throttled than any baseline explains | 0.73 to 0.95 | 1.18 to 1.38, but only 93% of the store's rate |
+| Windows of 70 ms every 500 ms (chosen) | 0.69 to 0.96 | 1.18 to 1.46 |
+
+The test's seed now meets 0.8 and 1.4 with no settling. Of 60 cases over six seeds, four miss in the first 20 s (0.79, 0.78, 0.69 and 1.46), and none in the
+second. The constants were selected on those same seeds.
+
+On real processes, one of three replicas was killed with 5,000 keys. The p99 of the first second was 0.59 s without 503s, 0.66 s with 10% and 0.84 s with 30%,
+against 0.96 s before. That is one run each on a busy machine, and no write failed.
