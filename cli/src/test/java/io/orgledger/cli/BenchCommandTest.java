@@ -56,7 +56,11 @@ final class BenchCommandTest {
 
   @Test
   void reachesEmulatorOverTlsWithS3Limits() throws IOException {
-    CommandResult result = runCommand("bench --replicas 1 --keys 5 --key-size-scale 0.1 --rate 20 --warm-up 0 --duration 1" + " --s3-limits --data-dir " + directory);
+    CommandResult result =
+        runCommand(
+            "bench --replicas 1 --keys 5 --key-size-scale 0.1 --rate 20 --warm-up 0 --duration 1"
+                + " --s3-limits --data-dir "
+                + directory);
 
     assertThat(result.exitCode()).as(result.toString()).isZero();
     assertThat(directory.resolve("logs/replica-0.log")).content().contains("https://127.0.0.1:");

@@ -270,9 +270,12 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
     boolean wasStarted = started.isDone();
     stop(exception);
     // Closing the port lets the peers seal this replica's log without waiting for a timeout.
- if (loop.isProtocolThread()) { loop.close(); } else {
- // The handler must not wait for the blocked protocol thread.
- Callbacks.createPool().execute(loop::close); }
+    if (loop.isProtocolThread()) {
+      loop.close();
+    } else {
+      // The handler must not wait for the blocked protocol thread.
+      Callbacks.createPool().execute(loop::close);
+    }
     if (wasStarted) {
       LOG.error("replica {} stopped: {}", settings.name(), reason, cause);
       Consumer<OrgledgerException> handler = settings.fatalErrorHandler();

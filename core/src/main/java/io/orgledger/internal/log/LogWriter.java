@@ -123,7 +123,8 @@ public final class LogWriter {
             store,
             stores.createClient(Priority.BACKGROUND, lifetime),
             memory,
-            hedging::isCongested, metrics,
+            hedging::isCongested,
+            metrics,
             writes -> {
               storedDeferredWrites.addAll(writes);
               // The timer may have been set to wait for this spill.
@@ -293,7 +294,9 @@ public final class LogWriter {
   }
 
   private long getPacingDelayNanos(long nowNanos) {
-    return Math.max(pacer.getDelayNanos(pendingWrites.size(), nowNanos), pacer.getLastStartNanos() + store.getMinPutIntervalNanos(rootName) - nowNanos);
+    return Math.max(
+        pacer.getDelayNanos(pendingWrites.size(), nowNanos),
+        pacer.getLastStartNanos() + store.getMinPutIntervalNanos(rootName) - nowNanos);
   }
 
   private void cancelTimer() {
@@ -356,8 +359,10 @@ public final class LogWriter {
               committing = false;
               runCallbacks(callbacks, pacer.getLastStartNanos());
             });
-    if (nextCommitUrgent && !hedging.isCongested()) { rootSwap.sendAttempt(); }
- nextCommitUrgent = false;
+    if (nextCommitUrgent && !hedging.isCongested()) {
+      rootSwap.sendAttempt();
+    }
+    nextCommitUrgent = false;
     runSet.startMaintenance();
   }
 

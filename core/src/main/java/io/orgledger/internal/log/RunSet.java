@@ -1,6 +1,5 @@
 package io.orgledger.internal.log;
 
-import java.util.function.BooleanSupplier;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.MemoryBudget;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -49,11 +49,11 @@ final class RunSet {
   private final StoreClient backgroundStore;
   private final Consumer<List<DeferredWrites>> onSpilled;
   private final MemoryBudget.Account account;
-  
-/** On a saturated link, runs are rewritten as seldom as young ones. */
-private final BooleanSupplier isCongested;
 
-private final Metrics.Counter spillCount;
+  /** On a saturated link, runs are rewritten as seldom as young ones. */
+  private final BooleanSupplier isCongested;
+
+  private final Metrics.Counter spillCount;
   private final Metrics.Counter mergeCount;
   private final List<Run> runs = new ArrayList<>();
   private final List<Batch> batches = new ArrayList<>();
@@ -82,7 +82,8 @@ private final Metrics.Counter spillCount;
       youngUntilNanos = nowNanos + sizeBytes * YOUNG_NANOS_PER_BYTE;
     }
 
-    boolean isDueForMerge(long newerBytes, long nowNanos, boolean isCongested) { return isCongested || nowNanos - youngUntilNanos < 0
+    boolean isDueForMerge(long newerBytes, long nowNanos, boolean isCongested) {
+      return isCongested || nowNanos - youngUntilNanos < 0
           ? YOUNG_SIZE_FACTOR * sizeBytes <= newerBytes
           : sizeBytes <= SIZE_RATIO * newerBytes;
     }
@@ -95,14 +96,16 @@ private final Metrics.Counter spillCount;
       StoreClient spillStore,
       StoreClient backgroundStore,
       MemoryBudget memory,
-      BooleanSupplier isCongested, Metrics metrics,
+      BooleanSupplier isCongested,
+      Metrics metrics,
       Consumer<List<DeferredWrites>> onSpilled) {
     this.logId = logId;
     this.scheduler = scheduler;
     this.settings = settings;
     this.spillStore = spillStore;
     this.backgroundStore = backgroundStore;
-    this.onSpilled = onSpilled; this.isCongested = isCongested;
+    this.onSpilled = onSpilled;
+    this.isCongested = isCongested;
     account = memory.getAccount("log_runs", MemoryBudget.Priority.RECLAIM);
     account.releaseAll();
     nextMergeNanos = scheduler.getNanos();

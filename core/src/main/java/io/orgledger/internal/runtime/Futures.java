@@ -53,14 +53,16 @@ final class Futures {
     thread.start();
   }
 
-  /** Includes the cause, since Vert.x reports every failed TLS handshake with the same message. */
+  /** Includes the causes, since Vert.x reports every failed TLS handshake with the same message. */
   static String describeError(Throwable error) {
     String message =
         Objects.requireNonNullElse(error.getMessage(), error.getClass().getSimpleName());
-    String causeMessage = error.getCause() == null ? null : error.getCause().getMessage();
-    return causeMessage == null || message.contains(causeMessage)
-        ? message
-        : message + ": " + causeMessage;
+    for (Throwable cause = error.getCause(); cause != null; cause = cause.getCause()) {
+      if (cause.getMessage() != null && !message.contains(cause.getMessage())) {
+        message += ": " + cause.getMessage();
+      }
+    }
+    return message;
   }
 
   static UncheckedIOException newFailure(String message) {

@@ -1,6 +1,5 @@
 package io.orgledger.internal.runtime;
 
-import io.vertx.core.net.OpenSSLEngineOptions;
 import com.google.protobuf.ByteString;
 import io.netty.util.NetUtil;
 import io.orgledger.api.StoreLocation;
@@ -14,6 +13,7 @@ import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.internal.ContextInternal;
+import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemTrustOptions;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -79,8 +79,10 @@ final class S3ObjectStore implements ObjectStore {
             .setKeepAliveTimeout(KEEP_ALIVE_SECONDS)
             .setMaxChunkSize(1 << 16);
     // The JDK's TLS needs 3 times the CPU for new connections, and without C2 15 times for data.
- if (bucketRequest.protocol().equals("https") && OpenSSLEngineOptions.isAvailable()) { options.setSslEngineOptions(new OpenSSLEngineOptions()); }
- Path trustedCertificates = location.getTrustedCertificates();
+    if (bucketRequest.protocol().equals("https") && OpenSSLEngineOptions.isAvailable()) {
+      options.setSslEngineOptions(new OpenSSLEngineOptions());
+    }
+    Path trustedCertificates = location.getTrustedCertificates();
     if (trustedCertificates != null) {
       options.setTrustOptions(new PemTrustOptions().addCertPath(trustedCertificates.toString()));
     }

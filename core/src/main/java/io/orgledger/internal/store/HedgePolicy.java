@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HedgePolicy {
   private static final double QUANTILE_STEP = 0.1;
- private static final double AVERAGE_WEIGHT = 0.25;
+  private static final double AVERAGE_WEIGHT = 0.25;
   private static final double MIN_DELAY_NANOS = MILLISECONDS.toNanos(10);
   private static final double MAX_DELAY_NANOS = MILLISECONDS.toNanos(5000);
 
@@ -29,7 +29,7 @@ public final class HedgePolicy {
   private final double fraction;
   private double delayNanos = MILLISECONDS.toNanos(60);
   private double averageNanos;
-private int pendingCount;
+  private int pendingCount;
   private @Nullable Long lastImmediateHedgeNanos;
 
   /** Creates a policy that hedges {@code fraction} of the puts; 0 turns hedging off. */
@@ -39,18 +39,26 @@ private int pendingCount;
 
   /** Returns the hedge delay of a put that starts now, or 0 for none. */
   public long startPut() {
-    if (++pendingCount > MAX_HEDGED_PUTS || fraction == 0) { return 0; }
- return (long) (isCongested() ? CONGESTED_DELAY_FACTOR * getLatencyBoundNanos() : delayNanos); }
+    if (++pendingCount > MAX_HEDGED_PUTS || fraction == 0) {
+      return 0;
+    }
+    return (long) (isCongested() ? CONGESTED_DELAY_FACTOR * getLatencyBoundNanos() : delayNanos);
+  }
 
- public boolean isCongested() { return getLatencyBoundNanos() > CONGESTED_DELAY_NANOS; }
+  public boolean isCongested() {
+    return getLatencyBoundNanos() > CONGESTED_DELAY_NANOS;
+  }
 
- /** The average rises within two puts, and the quantile falls slowly. */
- private double getLatencyBoundNanos() { return Math.max(delayNanos, 2 * averageNanos); }
+  /** The average rises within two puts, and the quantile falls slowly. */
+  private double getLatencyBoundNanos() {
+    return Math.max(delayNanos, 2 * averageNanos);
+  }
 
   /** Returns whether an operation that a request waits for may be hedged at once. */
   public boolean tryHedgeImmediately(long nowNanos) {
     if (fraction == 0
-        || isCongested() || (lastImmediateHedgeNanos != null
+        || isCongested()
+        || (lastImmediateHedgeNanos != null
             && nowNanos - lastImmediateHedgeNanos < MIN_IMMEDIATE_HEDGE_INTERVAL_NANOS)) {
       return false;
     }
@@ -64,7 +72,7 @@ private int pendingCount;
 
   public void finishPut(long latencyNanos) {
     pendingCount--;
- averageNanos += AVERAGE_WEIGHT * (latencyNanos - averageNanos);
+    averageNanos += AVERAGE_WEIGHT * (latencyNanos - averageNanos);
     delayNanos *= 1 + QUANTILE_STEP * ((isSlow(latencyNanos) ? 1 : 0) - fraction);
     delayNanos = Math.max(MIN_DELAY_NANOS, Math.min(MAX_DELAY_NANOS, delayNanos));
   }
