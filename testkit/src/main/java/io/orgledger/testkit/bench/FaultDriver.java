@@ -41,6 +41,12 @@ final class FaultDriver {
       case STEADY -> {}
       case ROLLING_RESTART, ROLLING_REPLACE -> deployUntil(period.getEndNanos());
       case KILL, KILL_THIRD -> killReplicas(plan.faultyCount());
+      case KILL_IN_MOVES -> createFleetChanges().killInMoves();
+      case COLD_START -> createFleetChanges().startCold();
+      case REPLACE_QUARTER -> {
+        createFleetChanges().replaceQuarter();
+        timeline.faults().add(new Fault("replace-quarter", startNanos, EpochClock.getNanos()));
+      }
       case PAUSE -> pauseReplica();
       case POWER_LOSS -> simulatePowerLoss();
       case PARTITION -> partitionNetwork(Partition.FULL);
@@ -61,7 +67,10 @@ final class FaultDriver {
   }
 
   private void killReplicas(int count) {
-    List<ServerProcess> victims = getCluster().getReplicas().subList(0, count);
+    killReplicas(getCluster().getReplicas().subList(0, count));
+  }
+
+  private void killReplicas(List<ServerProcess> victims) {
     victims.forEach(victim -> monitor.scrapeReplica(victim.getUrl()));
     long killNanos = EpochClock.getNanos();
     victims.forEach(ServerProcess::sendKill);
@@ -127,6 +136,11 @@ final class FaultDriver {
     var deploy = new RollingDeploy(deployment, getCluster(), monitor, progress);
     timeline.events().addAll(deploy.replaceUntil(plan.scenario(), plan.duration(), endNanos));
     timeline.faults().add(new Fault("deploy", startNanos, EpochClock.getNanos()));
+  }
+
+  private FleetChanges createFleetChanges() {
+    var deploy = new RollingDeploy(deployment, getCluster(), monitor, progress);
+    return new FleetChanges(getCluster(), deploy, this::killReplicas);
   }
 
   private LocalCluster getCluster() {

@@ -81,16 +81,18 @@ final class RollingDeploy {
     return newReplica;
   }
 
-  private void drainReplica(ServerProcess replica) throws IOException, InterruptedException {
+  /** Returns the time from SIGTERM to the exit. */
+  Duration drainReplica(ServerProcess replica) throws IOException, InterruptedException {
     monitor.scrapeReplica(replica.getUrl());
     deployment.removeReplicaUrl(replica.getUrl());
     recordEvent(Kind.TERM, replica.getName());
-    long drainMillis = replica.terminate().toMillis();
+    Duration drainTime = replica.terminate();
     recordEvent(Kind.EXIT, replica.getName());
-    progress.accept(replica.getName() + " exited " + drainMillis + " ms after SIGTERM");
+    progress.accept(replica.getName() + " exited " + drainTime.toMillis() + " ms after SIGTERM");
+ return drainTime;
   }
 
-  private ServerProcess startReplica(String name) throws IOException, InterruptedException {
+  ServerProcess startReplica(String name) throws IOException, InterruptedException {
     recordEvent(Kind.START, name);
     ServerProcess replica = cluster.startReplica(name);
     long startMillis = cluster.waitUntilReady(replica).toMillis();

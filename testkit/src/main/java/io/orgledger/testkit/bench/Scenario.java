@@ -12,6 +12,12 @@ public enum Scenario {
   ROLLING_REPLACE(4),
   KILL(0),
   KILL_THIRD(0),
+  /** Kills each side of a drain and of a join, while their keys move. */
+  KILL_IN_MOVES(0),
+  /** Drains a quarter of the replicas at once, while as many start. */
+  REPLACE_QUARTER(0),
+  /** Kills all replicas, and starts as many under new names. */
+  COLD_START(0),
   PAUSE(30),
   /** Stops one replica for good. Its connections stay silent, unreset, for the fault duration. */
   POWER_LOSS(10),
@@ -60,9 +66,11 @@ public enum Scenario {
   public int getMinimumReplicaCount() {
     return switch (this) {
       case STEADY, OVERLOAD, KILL_STORE -> 0;
-      case ROLLING_REPLACE -> 1;
+      case ROLLING_REPLACE, COLD_START -> 1;
       case ROLLING_RESTART, KILL, KILL_THIRD, PAUSE, POWER_LOSS -> 2;
       case KILL_AND_PAUSE, PARTITION, PARTITION_PEERS, PARTITION_STORE, PARTITION_SPLIT -> 3;
+ case REPLACE_QUARTER -> 4;
+ case KILL_IN_MOVES -> 5;
     };
   }
 
