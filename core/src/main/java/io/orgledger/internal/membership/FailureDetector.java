@@ -115,6 +115,13 @@ final class FailureDetector {
   }
 
   void onTick() {
+    for (Member neighbor : overlay.getNeighbors()) {
+      // A member in a run of dead ones refuses before it becomes a neighbor.
+      RootWatch watch = watches.get(neighbor.logId());
+      if (links.getLink(neighbor).refused && (watch == null || !watch.hasRefusalWait)) {
+        onRefused(neighbor.logId());
+      }
+    }
     Set<Link> suspects = new LinkedHashSet<>();
     monitorRingSide(suspects, /* ascending= */ true);
     monitorRingSide(suspects, /* ascending= */ false);
@@ -144,6 +151,7 @@ final class FailureDetector {
     }
     Link link = links.getLink(overlay.getNeighbors().get(rank));
     RootWatch watch = startWatch(link);
+    watch.hasRefusalWait = true;
     watch.readRoot();
     links.searchRelays(link);
     long ackCount = links.getAckCount();

@@ -26,6 +26,9 @@ final class RootWatch {
   /** The suspect was pinging this replica as its neighbor, so it commits without a challenge. */
   final boolean isMutual;
 
+  /** The short wait that follows a refused connection has started. */
+  boolean hasRefusalWait;
+
   private final TickClock clock;
   private final LogSealer sealer;
   private final LivenessChallenge challenge;

@@ -13,6 +13,7 @@ import io.orgledger.testkit.membership.Seeds.SeededTest;
 import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.StoreRequest.Method;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 
@@ -28,6 +29,24 @@ class FailureDetectionTest {
     assertThat(millis).isLessThan(700);
     fleet.runForMillis(500);
     assertThat(fleet.getSealCount("refused")).isPositive().isEqualTo(fleet.getSealCount());
+  }
+
+  @SeededTest
+  void sealsKilledReplicaThatRefusedBeforeItBecameNeighbor(long seed) {
+    Fleet fleet = Fleet.start(seed, 20);
+    List<FakeReplica> killed =
+        fleet.getRunningReplicas().stream()
+            .sorted(Comparator.comparingLong(FakeReplica::getLogId))
+            .limit(5)
+            .toList();
+    killed.forEach(replica -> replica.process.crash());
+    // All four neighbors of the middle one are dead.
+    long logId = killed.get(2).getLogId();
+    fleet
+        .getRunningReplicas()
+        .forEach(replica -> replica.membership.send(logId, OwnershipMessage.getDefaultInstance()));
+
+    assertThat(fleet.waitUntilSealed(logId, fleet.getRunningReplicas())).isLessThan(1500);
   }
 
   @SeededTest
