@@ -160,15 +160,12 @@ public final class KeyMover implements LocalKeys {
             metrics);
     recoverer =
         new Recoverer(
-            scheduler,
             placement,
             logId ->
                 new LogRecovery(
                     logId,
                     scheduler,
-                    transfers,
                     placement,
-                    reader::areOffersAwaited,
                     logReaders.getReader(logId),
                     retirer,
                     outbox,

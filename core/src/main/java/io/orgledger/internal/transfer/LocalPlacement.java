@@ -39,15 +39,6 @@ final class LocalPlacement {
     return member != null && member.state() == Member.State.JOINING;
   }
 
-  /** Returns the number of members that come before this one as the recoverer of {@code logId}. */
-  int getRecovererRank(long logId) {
-    // A standby would otherwise share the work of the member that it outranks.
-    Member current = getView().findMember(getLogId());
-    return current != null && getView().getCandidates().contains(current)
-        ? getView().getPlacement().getRank(logId, self.name())
-        : Integer.MAX_VALUE;
-  }
-
   void startDrain() {
     draining = true;
   }

@@ -2,7 +2,6 @@ package io.orgledger.internal.transfer;
 
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Backoff;
@@ -20,14 +19,11 @@ import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.routing.PeerOutbox;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,21 +44,14 @@ final class LogRecovery {
   private static final long MAX_BATCH_BYTES = 8 << 20;
 
   /**
-   * These bound the length of one event. On a saturated replica each event waits for the whole
-   * backlog, and all successors wait with it, so a usual log must need few events.
+   * Bounds the length of one event. On a saturated replica each event waits for the whole backlog,
+   * and all successors wait with it, so a usual log must need few events.
    */
-  private static final int SLICE_KEY_COUNT = 8192;
-
-  private static final int SLICE_SUCCESSOR_COUNT = 64;
-
-  /** The deadline of one successor's offers, after those of the previous successor. */
-  private static final long SUCCESSOR_DELAY_NANOS = MILLISECONDS.toNanos(25);
+  private static final int SLICE_KEY_COUNT = 1024;
 
   private final long logId;
   private final Scheduler scheduler;
-  private final TransferScheduler transfers;
   private final LocalPlacement placement;
-  private final BooleanSupplier areOffersAwaited;
   private final LogReader reader;
   private final LogRetirer retirer;
   private final PeerOutbox outbox;
@@ -82,7 +71,6 @@ final class LogRecovery {
   private Phase phase = Phase.UNLISTED;
   private @Nullable LogImage image;
   private View offeredView = View.EMPTY;
-  private int unacknowledgedCount;
 
   private enum Phase {
     UNLISTED,
@@ -95,7 +83,6 @@ final class LogRecovery {
   private static final class Entry {
     final KeyListing listing;
     final long keyHash;
-
     boolean outstanding;
 
     /** The receiver of the outstanding offer; 0 if the view had none. */
@@ -106,7 +93,6 @@ final class LogRecovery {
 
     Entry(KeyListing listing) {
       this.listing = listing;
-
       keyHash = Text.computeHash(listing.key());
     }
   }
@@ -114,9 +100,7 @@ final class LogRecovery {
   LogRecovery(
       long logId,
       Scheduler scheduler,
-      TransferScheduler transfers,
       LocalPlacement placement,
-      BooleanSupplier areOffersAwaited,
       LogReader reader,
       LogRetirer retirer,
       PeerOutbox outbox,
@@ -125,9 +109,7 @@ final class LogRecovery {
       Runnable onStepDone) {
     this.logId = logId;
     this.scheduler = scheduler;
-    this.transfers = transfers;
     this.placement = placement;
-    this.areOffersAwaited = areOffersAwaited;
     this.reader = reader;
     this.retirer = retirer;
     this.outbox = outbox;
@@ -146,7 +128,7 @@ final class LogRecovery {
    */
   int proceed(int freeCount) {
     if (phase == Phase.UNLISTED) {
-      readLog(List.of(), records -> listSlice(records.image(), records.image().getKeys(), 0));
+      readLog(List.of(), records -> listKeys(records.image()));
     } else if (phase == Phase.OFFERING && entriesByKey.isEmpty()) {
       retireLog(requireNonNull(image));
     } else if (phase == Phase.OFFERING) {
@@ -161,7 +143,6 @@ final class LogRecovery {
     if (entry != null && round > entry.listing.round()) {
       entriesByKey.remove(key);
       waitingEntries.remove(entry);
-      unacknowledgedCount--;
     }
   }
 
@@ -188,18 +169,26 @@ final class LogRecovery {
     return new RecordQuery(listing.key(), listing.round(), 0);
   }
 
-  private void listSlice(LogImage sealed, List<String> keys, int start) {
-    int end = Math.min(keys.size(), start + SLICE_KEY_COUNT);
-    for (KeyListing listing : sealed.getListings(keys.subList(start, end))) {
-      Entry entry = new Entry(listing);
-      entriesByKey.put(listing.key(), entry);
-      waitingEntries.add(entry);
-      unacknowledgedCount++;
-    }
-    if (end < keys.size()) {
-      scheduler.execute(() -> listSlice(sealed, keys, end));
+  private void listKeys(LogImage sealed) {
+    image = sealed;
+    finishStepInSlices(
+        sealed.getKeys(),
+        keys -> {
+          for (KeyListing listing : sealed.getListings(keys)) {
+            Entry entry = new Entry(listing);
+            entriesByKey.put(listing.key(), entry);
+            waitingEntries.add(entry);
+          }
+        });
+  }
+
+  private <T> void finishStepInSlices(List<T> items, Consumer<List<T>> sliceHandler) {
+    int sliceSize = Math.min(items.size(), SLICE_KEY_COUNT);
+    sliceHandler.accept(items.subList(0, sliceSize));
+    if (sliceSize < items.size()) {
+      scheduler.execute(
+          () -> finishStepInSlices(items.subList(sliceSize, items.size()), sliceHandler));
     } else {
-      image = sealed;
       phase = Phase.OFFERING;
       onStepDone.run();
     }
@@ -254,41 +243,13 @@ final class LogRecovery {
     if (records.image().getRoot().getState() == LogState.LOG_STATE_RETIRED) {
       retireLog(records.image());
     } else {
-      Map<Long, List<Entry>> groups =
-          batch.stream()
-              .collect(
-                  Collectors.groupingBy(
-                      entry -> placement.findTargetLogId(entry.keyHash),
-                      LinkedHashMap::new,
-                      Collectors.toList()));
-      sendNextSlice(groups.values().iterator(), records);
-    }
-  }
-
-  /** Paces the offers that nothing waits for, since hundreds of handshakes saturate a core. */
-  private void sendNextSlice(Iterator<List<Entry>> groups, LogReader.Records records) {
-    if (!groups.hasNext()) {
-      phase = Phase.OFFERING;
-      onStepDone.run();
-      return;
-    }
-    boolean isAwaited = areOffersAwaited.getAsBoolean();
-    List<Entry> slice = new ArrayList<>();
-    for (int count = isAwaited ? SLICE_SUCCESSOR_COUNT : 1;
-        count > 0 && groups.hasNext();
-        count--) {
-      slice.addAll(groups.next());
-    }
-    TransferScheduler.Task task =
-        () -> {
-          slice.forEach(entry -> sendOffer(entry, records.getDeltas(entry.listing.key())));
-          sendNextSlice(groups, records);
-          return 1;
-        };
-    if (isAwaited || slice.stream().anyMatch(this::isUrgent)) {
-      scheduler.execute(task::start);
-    } else {
-      transfers.submitWithDeadline(SUCCESSOR_DELAY_NANOS, task);
+      // Each successor then gets its offers in one message.
+      batch.forEach(entry -> entry.successorLogId = placement.findTargetLogId(entry.keyHash));
+      batch.sort(Comparator.comparingLong(entry -> entry.successorLogId));
+      finishStepInSlices(
+          batch,
+          slice ->
+              slice.forEach(entry -> sendOffer(entry, records.getDeltas(entry.listing.key()))));
     }
   }
 
@@ -321,10 +282,10 @@ final class LogRecovery {
 
   private void retireLog(LogImage ended) {
     checkInvariant(
-        unacknowledgedCount == 0 || ended.getRoot().getState() == LogState.LOG_STATE_RETIRED,
+        entriesByKey.isEmpty() || ended.getRoot().getState() == LogState.LOG_STATE_RETIRED,
         "rule 9: log %016x is retired with %d keys that no other log lists",
         logId,
-        unacknowledgedCount);
+        entriesByKey.size());
     phase = Phase.RETIRING;
     retirer.retireLog(ended);
   }

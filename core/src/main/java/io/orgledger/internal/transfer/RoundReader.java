@@ -10,6 +10,7 @@ import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.StoreClient;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -44,14 +45,10 @@ final class RoundReader {
     store.get(GetRequest.of(ObjectNames.getHeadName(key)), callback);
   }
 
-  /** Returns whether more logs are sealed than a successor reads itself. */
-  boolean areOffersAwaited() {
-    return membership.getView().getSealedLogIds().size() > maxDirectlyReadLogs;
-  }
-
   private boolean expectsOffers(long logId) {
-    return areOffersAwaited()
-        && membership.getView().getSealedLogIds().contains(logId)
+    Set<Long> sealedLogIds = membership.getView().getSealedLogIds();
+    return sealedLogIds.size() > maxDirectlyReadLogs
+        && sealedLogIds.contains(logId)
         && !logReaders.hasImage(logId);
   }
 

@@ -170,6 +170,7 @@ final class Takeover {
   private void waitForSlot() {
     transitionTo(State.QUEUED);
     transfers.submitForRequest(
+        activityNanos,
         createStartTask(() -> !offers.isEmpty() || !calls.stream().allMatch(Call::isAnswered)));
   }
 

@@ -39,17 +39,19 @@ final class TransferScheduler {
     int start();
   }
 
-  private record TimedTask(long nanos, long sequence, Task task) {}
+  private record TimedTask(long nanos, long sequence, Task task) implements Comparable<TimedTask> {
+    @Override
+    public int compareTo(TimedTask other) {
+      return nanos == other.nanos
+          ? Long.compare(sequence, other.sequence)
+          : Long.signum(nanos - other.nanos);
+    }
+  }
 
   private final Scheduler scheduler;
   private final CpuPacer pacer;
-  private final Queue<TimedTask> requestTasks = new ArrayDeque<>();
-  private final Queue<TimedTask> deadlineTasks =
-      new PriorityQueue<>(
-          (left, right) ->
-              left.nanos == right.nanos
-                  ? Long.compare(left.sequence, right.sequence)
-                  : Long.signum(left.nanos - right.nanos));
+  private final Queue<TimedTask> requestTasks = new PriorityQueue<>();
+  private final Queue<TimedTask> deadlineTasks = new PriorityQueue<>();
   private final Queue<Task> backgroundTasks = new ArrayDeque<>();
   private long nextSequence;
   private int usedSlotCount;
@@ -63,8 +65,9 @@ final class TransferScheduler {
     metrics.setGauge("takeover_wait_millis", this::getRequestWaitMillis);
   }
 
-  void submitForRequest(Task task) {
-    requestTasks.add(new TimedTask(scheduler.getNanos(), 0, task));
+  /** A task whose request has waited since {@code arrivalNanos} precedes those of later ones. */
+  void submitForRequest(long arrivalNanos, Task task) {
+    requestTasks.add(new TimedTask(arrivalNanos, nextSequence++, task));
     scheduleDispatch();
   }
 

@@ -27,7 +27,7 @@ class TransferSchedulerTest {
     transfers.submitInBackground(createTask("background"));
     transfers.submitWithDeadline(ofSeconds(9).toNanos(), createTask("late"));
     transfers.submitWithDeadline(0, createTask("due"));
-    transfers.submitForRequest(createTask("request"));
+    transfers.submitForRequest(scheduler.getNanos(), createTask("request"));
     scheduler.runFor(ofSeconds(1));
     assertThat(startedTasks).isEmpty();
 
@@ -43,7 +43,7 @@ class TransferSchedulerTest {
     for (int index = 0; index < 1000; index++) {
       transfers.submitWithDeadline(ofMillis(500).toNanos(), () -> moveKeys(1));
     }
-    transfers.submitForRequest(createTask("request"));
+    transfers.submitForRequest(scheduler.getNanos(), createTask("request"));
     scheduler.runFor(ofMillis(0));
     assertThat(startedTasks).containsExactly("request");
 
@@ -56,7 +56,7 @@ class TransferSchedulerTest {
   @Test
   void runsOtherEventsBetweenStartsOfManyRequests() {
     for (int index = 0; index < 100; index++) {
-      transfers.submitForRequest(() -> moveKeys(1));
+      transfers.submitForRequest(scheduler.getNanos(), () -> moveKeys(1));
     }
     List<Integer> observedCounts = new ArrayList<>();
     scheduler.execute(() -> observedCounts.add(movedKeyCount));
