@@ -14,7 +14,6 @@ import io.orgledger.api.WriteResult;
 import io.orgledger.client.internal.Call;
 import io.orgledger.client.internal.ClientEngine;
 import io.orgledger.internal.execution.Messages;
-import io.orgledger.internal.placement.FleetThresholds;
 import io.orgledger.internal.runtime.Callbacks;
 import io.orgledger.internal.runtime.EventLoop;
 import io.orgledger.internal.runtime.ResultCallbacks;
@@ -70,12 +69,7 @@ public final class OrgledgerClient implements AutoCloseable {
     Transport transport = new Transport(loop, ByteString.copyFromUtf8(builder.token), builder.tls);
     engine =
         new ClientEngine(
-            loop,
-            transport::connect,
-            builder.seeds,
-            FleetThresholds.DEFAULT,
-            builder.maxPendingBytes,
-            resultCallbacks);
+            loop, transport::connect, builder.seeds, builder.maxPendingBytes, resultCallbacks);
   }
 
   /** Returns a builder with the default settings. */

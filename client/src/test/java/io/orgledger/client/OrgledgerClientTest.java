@@ -17,7 +17,6 @@ import io.orgledger.api.WriteResult;
 import io.orgledger.api.WriteResult.Status;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.execution.Messages;
-import io.orgledger.internal.placement.FleetThresholds;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.PrefetchHint;
@@ -188,7 +187,7 @@ class OrgledgerClientTest {
 
   @Test
   void bypassesASilentReplicaOfALargeFleetThroughFewReplicas() throws Exception {
-    OrgledgerClient client = startCluster(FleetThresholds.LARGE_FLEET_SIZE + 1);
+    OrgledgerClient client = startCluster(65);
     ScriptedReplica owner = replicas.get(0);
     Semaphore resumed = new Semaphore(0);
     owner.loop.execute(resumed::acquireUninterruptibly);
@@ -212,7 +211,7 @@ class OrgledgerClientTest {
 
   @Test
   void hintsTheSuccessorOfASilentReplicaInALargeFleet() throws Exception {
-    OrgledgerClient client = startCluster(FleetThresholds.LARGE_FLEET_SIZE + 1);
+    OrgledgerClient client = startCluster(65);
     ScriptedReplica owner = replicas.get(0);
     String key = findKey(owner);
     Member successor =

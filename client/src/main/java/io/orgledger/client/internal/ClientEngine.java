@@ -1,7 +1,6 @@
 package io.orgledger.client.internal;
 
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.placement.FleetThresholds;
 import io.orgledger.internal.runtime.ResultCallbacks;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,11 +18,10 @@ public final class ClientEngine {
       Scheduler loop,
       Connector connector,
       List<String> seeds,
-      FleetThresholds thresholds,
       long maxPendingBytes,
       ResultCallbacks callbacks) {
     calls = new CallTable(loop, maxPendingBytes, callbacks);
-    router = new Router(loop, connector, calls, seeds, thresholds);
+    router = new Router(loop, connector, calls, seeds);
     loop.execute(router::runTick);
   }
 

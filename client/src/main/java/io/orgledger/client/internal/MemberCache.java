@@ -3,7 +3,6 @@ package io.orgledger.client.internal;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
 
-import io.orgledger.internal.placement.FleetThresholds;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
 import java.util.HashMap;
@@ -22,13 +21,7 @@ final class MemberCache {
 
   private final Map<Long, Entry> entriesByLogId = new HashMap<>();
 
-  private final FleetThresholds thresholds;
-
   private record Entry(Member member, long listedNanos) {}
-
-  MemberCache(FleetThresholds thresholds) {
-    this.thresholds = thresholds;
-  }
 
   /**
    * Returns the merged view. A live member that is not in {@code members} stays only if it {@code
@@ -52,6 +45,6 @@ final class MemberCache {
       entriesByLogId.put(member.logId(), new Entry(later, nowNanos));
     }
     entriesByLogId.values().removeIf(entry -> nowNanos - entry.listedNanos() > RETENTION_NANOS);
-    return new View(entriesByLogId.values().stream().map(Entry::member).toList(), thresholds);
+    return new View(entriesByLogId.values().stream().map(Entry::member).toList());
   }
 }

@@ -1,5 +1,6 @@
 package io.orgledger.client.internal;
 
+import io.orgledger.internal.network.Linger;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -57,13 +58,7 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
   /** Lets the replica's "not applied" arrive before the deadline makes the result unknown. */
   private static final long RESPONSE_MARGIN_NANOS = MILLISECONDS.toNanos(100);
 
-  /**
-   * A saturated replica of a large fleet spends most of its CPU on packets of one request each. So
-   * in a mass recovery, and after a silence, requests wait this long to share a frame
-   * (journal/slow-replica.md).
-   */
-  private static final long LINGER_NANOS = MILLISECONDS.toNanos(200);
-
+  /** A replica counts as saturated for this long after a silence. */
   private static final int LINGER_TICK_COUNT = 100;
 
   /** A replica that is not sealed by then is probably silent only towards this client. */
@@ -334,8 +329,10 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
     if (batch == null) {
       batch = ClientFrame.newBuilder();
       View view = router.getView();
-      if (view.isInMassRecovery() || (view.isLarge() && lingerTickCount > 0)) {
-        loop.schedule(LINGER_NANOS, this::sendBatch);
+      // The lost fraction of a fleet loads the survivors, so that fraction of the linger applies.
+      int memberCount = lingerTickCount > 0 ? view.getCandidates().size() : view.getSealedLogIds().size();
+      if (memberCount > 0) {
+        loop.schedule(Linger.computeNanos(memberCount), this::sendBatch);
       } else {
         loop.execute(this::sendBatch);
       }

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.base.Backoff;
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.placement.FleetThresholds;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.PrefetchHint;
@@ -22,9 +21,8 @@ import org.jspecify.annotations.Nullable;
  * Chooses the replica for each attempt, and retries failed attempts. Event loop only.
  *
  * <p>A first attempt goes to {@link View#findRoute}. Otherwise the choice is the rendezvous winner
- * among the members that answer. If the preferred owner is silent, that is the key's next owner,
- * whose own forward then starts the failure detection. Any replica accepts any request, so a wrong
- * choice costs a hop and nothing else.
+ * among the members that answer. Any replica accepts any request, so a wrong choice costs a hop and
+ * nothing else.
  */
 final class Router {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(50);
@@ -45,7 +43,7 @@ final class Router {
   private final Connector connector;
   private final CallTable calls;
   private final List<String> seeds;
-  private final MemberCache memberCache;
+  private final MemberCache memberCache = new MemberCache();
 
   private final Map<String, ReplicaLink> linksByAddress = new HashMap<>();
   private Set<String> liveAddresses = Set.of();
@@ -63,17 +61,11 @@ final class Router {
 
   private String lastProblem = "";
 
-  Router(
-      Scheduler loop,
-      Connector connector,
-      CallTable calls,
-      List<String> seeds,
-      FleetThresholds thresholds) {
+  Router(Scheduler loop, Connector connector, CallTable calls, List<String> seeds) {
     this.loop = loop;
     this.connector = connector;
     this.calls = calls;
     this.seeds = List.copyOf(seeds);
-    memberCache = new MemberCache(thresholds);
   }
 
   void dispatchCalls(List<Call> newCalls) {
@@ -96,7 +88,7 @@ final class Router {
 
   /** A call that bypasses a silent owner does not reach the successor, which could read ahead. */
   private void hintSuccessor(Call call) {
-    if (call.hinted || !view.isLarge() || !hasSuspects()) {
+    if (call.hinted || !hasSuspects()) {
       return;
     }
     Member owner = requireNonNull(view.getPlacement().findPreferredOwner(call.keyHash));
@@ -254,10 +246,7 @@ final class Router {
     if (route != null && !isSuspect(route.address())) {
       return getLink(route.address());
     }
-    // Every second failure tries a random replica, since the owner may be the one that is cut off.
-    boolean useOwner = call.failureCount == 0 || call.failureCount % 2 == 1;
-    Member member =
-        getRoutingView().getPlacement().findPreferredOwner(selectRoutingHash(call, useOwner));
+    Member member = selectAlternative(call);
     if (member != null) {
       return getLink(member.address());
     }
@@ -271,19 +260,23 @@ final class Router {
   }
 
   /**
-   * Returns the hash whose winner gets the attempt. In a large fleet, attempts that bypass a slow
-   * owner pass through a few fixed replicas: if all replicas forwarded to it and probed it, it
-   * would never recover (journal/scale.md).
+   * Attempts that bypass a slow owner pass through the few members that follow it by name: if all
+   * replicas forwarded to it and probed it, it would never recover (journal/scale.md).
    */
-  private long selectRoutingHash(Call call, boolean useOwner) {
-    if (view.isLarge() && (!useOwner || hasSuspects())) {
-      Member owner = requireNonNull(view.getPlacement().findPreferredOwner(call.keyHash));
-      ReplicaLink link = linksByAddress.get(owner.address());
-      if (!useOwner || (link != null && link.isSilent())) {
-        return owner.logId() + Math.floorMod(call.keyHash + call.failureCount, BYPASS_COUNT);
-      }
+  private @Nullable Member selectAlternative(Call call) {
+    Member owner = view.findTarget(call.keyHash);
+    List<Member> answering = getRoutingView().getCandidates();
+    if (owner == null || answering.isEmpty()) {
+      return null;
     }
-    return useOwner ? call.keyHash : loop.getRandom().nextLong();
+    ReplicaLink link = linksByAddress.get(owner.address());
+    // Every second failure bypasses the owner too, since it may be the one that is cut off.
+    boolean useOwner = call.failureCount == 0 || call.failureCount % 2 == 1;
+    if (useOwner && (link == null || !link.isSilent())) {
+      return getRoutingView().findTarget(call.keyHash);
+    }
+    int offset = 1 + Math.floorMod(call.keyHash + call.failureCount / 2, BYPASS_COUNT);
+    return answering.get((view.getCandidates().indexOf(owner) + offset) % answering.size());
   }
 
   private View getRoutingView() {

@@ -8,7 +8,6 @@ import io.orgledger.api.Codec;
 import io.orgledger.api.Query;
 import io.orgledger.client.ScriptedReplica;
 import io.orgledger.internal.execution.Messages;
-import io.orgledger.internal.placement.FleetThresholds;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.runtime.ClientAccess;
@@ -34,7 +33,8 @@ class ReplicaLinkLingerTest {
   private static final Query<String, String> READ =
       Query.of("read", 1, Codec.STRING, Codec.STRING, (view, input) -> input);
   private static final Duration LINGER = Duration.ofMillis(200);
-  private static final int MASS_RECOVERY_SEALED_COUNT = 8;
+  private static final int MASS_RECOVERY_SEALED_COUNT = 100;
+ private static final int JOINED_COUNT = 200;
   private static final int PING_TICK_COUNT = 4;
   private static final int SILENCE_TICK_COUNT = 11;
   private static final int NEW_SILENCE_TICK_COUNT = 30;
@@ -54,8 +54,7 @@ class ReplicaLinkLingerTest {
           loop,
           transport::connect,
           new CallTable(loop, 1 << 20, new ResultCallbacks()),
-          List.of(),
-          FleetThresholds.DEFAULT);
+          List.of());
   private ReplicaLink link;
 
   @AfterEach
@@ -148,7 +147,7 @@ class ReplicaLinkLingerTest {
     String address = replica.member.address();
     replica.view =
         new View(
-            IntStream.rangeClosed(1, FleetThresholds.LARGE_FLEET_SIZE + 1 + sealedCount)
+            IntStream.rangeClosed(1, JOINED_COUNT + sealedCount)
                 .mapToObj(
                     id ->
                         new Member(
@@ -159,7 +158,7 @@ class ReplicaLinkLingerTest {
                             id <= sealedCount ? Member.State.SEALED : Member.State.JOINED))
                 .toList());
     link = callOnLoop(() -> new ReplicaLink(address, loop, transport::connect, router));
-    waitUntil(() -> router.getView().isLarge());
+    waitUntil(() -> !router.getView().getMembers().isEmpty());
   }
 
   /** The replica's answer cannot be received before the ticks have run. */

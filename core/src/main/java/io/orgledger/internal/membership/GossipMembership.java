@@ -118,14 +118,7 @@ public final class GossipMembership implements Membership {
     overlay = new Overlay(localMember, table);
     links =
         new PeerLinks(
-            clock,
-            localMember,
-            table,
-            settings.thresholds(),
-            metrics,
-            network,
-            this::notifyMessageLoss,
-            this::onRefused);
+            clock, localMember, table, metrics, network, this::notifyMessageLoss, this::onRefused);
     gossip = new Gossip(scheduler, clock, localMember, table, metrics, overlay, links);
     sealer = new LogSealer(storeClient, table, settings, metrics, this::onLogSealed);
     directory = new MemberDirectory(scheduler, storeClient, table, settings, sealer, this::fail);
@@ -474,8 +467,8 @@ public final class GossipMembership implements Membership {
       return;
     }
     serving.heartbeat().endTick();
-    if (localMember.getMember().state() == Member.State.STANDBY && viewLoaded) {
-      serving.standby().connectToMembers();
+    if (viewLoaded) {
+      serving.standby().connectToMembers(localMember.getMember().state());
     }
     advanceOwnState();
   }

@@ -3,7 +3,6 @@ package io.orgledger.internal.membership;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.orgledger.internal.placement.FleetThresholds;
 import java.util.List;
 
 /**
@@ -26,8 +25,7 @@ public record MembershipSettings(
     long sealWaitNanos,
     long listIntervalNanos,
     long standbyNanos,
-    long maxViewDelayNanos,
-    FleetThresholds thresholds) {
+    long maxViewDelayNanos) {
   public static final long DEFAULT_STANDBY_NANOS = SECONDS.toNanos(4);
 
   public MembershipSettings {
@@ -62,8 +60,7 @@ public record MembershipSettings(
         MILLISECONDS.toNanos(800),
         SECONDS.toNanos(60),
         DEFAULT_STANDBY_NANOS,
-        0,
-        FleetThresholds.DEFAULT);
+        0);
   }
 
   public MembershipSettings withDelays(long standbyNanos, long viewDelayNanos) {
@@ -75,7 +72,6 @@ public record MembershipSettings(
         sealWaitNanos,
         listIntervalNanos,
         standbyNanos,
-        viewDelayNanos,
-        thresholds);
+        viewDelayNanos);
   }
 }

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.network.Network;
-import io.orgledger.internal.placement.FleetThresholds;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Ack;
 import io.orgledger.internal.proto.OwnershipMessage;
@@ -56,7 +55,6 @@ final class PeerLinks {
   private final TickClock clock;
   private final LocalMember localMember;
   private final MemberTable table;
-  private final FleetThresholds thresholds;
   private final Network network;
   private final LongConsumer onMessagesLost;
   private final LongConsumer onRefused;
@@ -81,7 +79,6 @@ final class PeerLinks {
       TickClock clock,
       LocalMember localMember,
       MemberTable table,
-      FleetThresholds thresholds,
       Metrics metrics,
       Network network,
       LongConsumer onMessagesLost,
@@ -89,7 +86,6 @@ final class PeerLinks {
     this.clock = clock;
     this.localMember = localMember;
     this.table = table;
-    this.thresholds = thresholds;
     this.network = network;
     this.onMessagesLost = onMessagesLost;
     this.onRefused = onRefused;
@@ -207,8 +203,8 @@ final class PeerLinks {
       }
     } else if (silentTicks >= RELAY_SEARCH_TICKS
         && clock.getTicksSince(link.lastRelaySearchTick) >= retryTicks) {
-      boolean hasManyProbers = !isNeighbor && thresholds.isLargeFleet(table.getRing().size());
-      searchRelays(link, hasManyProbers ? 1 : RELAYS_PER_SEARCH);
+      // Every member may probe the same slow one, but it has only four neighbors.
+      searchRelays(link, isNeighbor ? RELAYS_PER_SEARCH : 1);
     }
   }
 

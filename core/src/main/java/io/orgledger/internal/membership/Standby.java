@@ -81,9 +81,13 @@ final class Standby {
     return balance >= 0;
   }
 
-  /** Opens this tick's share of the connections. */
-  void connectToMembers() {
-    for (int count = 0; count < pingsPerTick && !unconnectedLogIds.isEmpty(); count++) {
+  /**
+   * Opens this tick's share of the connections. A log that has skipped its standby opens them on
+   * every second tick, since the survivors of a crash have no CPU to spare for handshakes.
+   */
+  void connectToMembers(Member.State state) {
+    long pingCount = state == Member.State.STANDBY ? pingsPerTick : clock.getTick() % 2;
+    for (int count = 0; count < pingCount && !unconnectedLogIds.isEmpty(); count++) {
       Member member = table.getRing().get(unconnectedLogIds.remove());
       if (member != null) {
         links.pingOnce(links.getLink(member), /* reportsPartition= */ false);

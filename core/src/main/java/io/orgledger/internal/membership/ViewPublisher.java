@@ -44,7 +44,7 @@ final class ViewPublisher {
 
   View getView() {
     if (view == null) {
-      view = new View(members.values(), settings.thresholds());
+      view = new View(members.values());
     }
     return view;
   }

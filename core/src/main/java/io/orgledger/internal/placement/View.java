@@ -26,16 +26,10 @@ public final class View {
   private final Placement placement;
   private final Placement routes;
   private final Placement joined;
-  private final FleetThresholds thresholds;
   private final Set<Long> sealedLogIds = new TreeSet<>();
   private final long fingerprint;
 
   public View(Collection<Member> members) {
-    this(members, FleetThresholds.DEFAULT);
-  }
-
-  public View(Collection<Member> members, FleetThresholds thresholds) {
-    this.thresholds = thresholds;
     this.members = members.stream().sorted(MEMBER_ORDER).toList();
     members.forEach(member -> membersByLogId.put(member.logId(), member));
     Placement targets = placeOn(Member.State.JOINING, Member.State.JOINED);
@@ -52,7 +46,7 @@ public final class View {
     members.stream()
         .filter(member -> member.state() == Member.State.SEALED)
         .forEach(member -> sealedLogIds.add(member.logId()));
-    fingerprint = sumLogIds(placement) + 31 * sumLogIds(routes) + (isInMassRecovery() ? 1 : 0);
+    fingerprint = sumLogIds(placement) + 31 * sumLogIds(routes) + sealedLogIds.size();
   }
 
   private Placement placeOn(Member.State first, Member.State second) {
@@ -102,14 +96,7 @@ public final class View {
     return next != null ? next : findTarget(keyHash);
   }
 
-  public FleetThresholds getThresholds() {
-    return thresholds;
-  }
-
-  /**
-   * Returns a value that is equal for two views with the same targets and routes, unless only one
-   * of them is in a mass recovery.
-   */
+  /** Returns a value that is equal for views with equal targets, routes and sealed counts. */
   public long getFingerprint() {
     return fingerprint;
   }
@@ -130,21 +117,6 @@ public final class View {
   /** Returns the placement on {@link #getCandidates}. */
   public Placement getPlacement() {
     return placement;
-  }
-
-  public static boolean isLargeFleet(int memberCount) {
-    return FleetThresholds.DEFAULT.isLargeFleet(memberCount);
-  }
-
-  /** Returns whether the candidates are a large fleet. */
-  public boolean isLarge() {
-    return thresholds.isLargeFleet(getCandidates().size());
-  }
-
-  /** Returns whether a large fleet has so many sealed logs that their keys may saturate it. */
-  public boolean isInMassRecovery() {
-    return isLarge()
-        && sealedLogIds.size() * thresholds.membersPerSealedLog() > getCandidates().size();
   }
 
   /** Returns the logs that are sealed and not retired, in ascending order. */

@@ -1,5 +1,6 @@
 package io.orgledger.internal.routing;
 
+import io.orgledger.internal.network.Linger;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.base.Backoff;
@@ -114,9 +115,8 @@ final class CallSweeper {
         }
       }
     }
-    if (membership.getView().isLarge()) {
-      unresponsiveLogIds.forEach(outbox::reportSlowPeer);
-    }
+    long lingerNanos = Linger.computeNanos(membership.getView().getCandidates().size());
+    unresponsiveLogIds.forEach(logId -> outbox.reportSlowPeer(logId, lingerNanos));
     unresponsiveLogIds.removeAll(answeringLogIds);
     answeringLogIds.clear();
     unresponsiveLogIds.forEach(membership::reportUnresponsive);

@@ -18,8 +18,6 @@ public final class PeerOutbox {
   /** An upper estimate of an item's size without its variable-length payload. */
   private static final int ITEM_BYTES = 128;
 
-  private static final long SLOW_PEER_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
   private final Scheduler scheduler;
   private final BiConsumer<Long, OwnershipMessage> sender;
   private final Map<Long, Draft> drafts = new LinkedHashMap<>();
@@ -56,10 +54,10 @@ public final class PeerOutbox {
     return draft.message;
   }
 
-  /** Delays the messages to {@code logId} by up to one linger period from now. */
-  void reportSlowPeer(long logId) {
+  /** Delays the messages to {@code logId} by up to {@code lingerNanos} from now. */
+  void reportSlowPeer(long logId, long lingerNanos) {
     if (lingeringDrafts.putIfAbsent(logId, new Draft()) == null) {
-      scheduler.schedule(SLOW_PEER_LINGER_NANOS, () -> endLinger(logId));
+      scheduler.schedule(lingerNanos, () -> endLinger(logId));
     }
   }
 

@@ -14,7 +14,14 @@ public record FaultPlan(Scenario scenario, Duration delay, Duration duration, in
   public Duration getEndOffset() {
     return switch (scenario) {
       case STEADY -> Duration.ZERO;
-      case ROLLING_RESTART, ROLLING_REPLACE, KILL, KILL_THIRD, KILL_IN_MOVES, REPLACE_QUARTER, COLD_START -> delay;
+      case ROLLING_RESTART,
+          ROLLING_REPLACE,
+          KILL,
+          KILL_THIRD,
+          KILL_IN_MOVES,
+          REPLACE_QUARTER,
+          COLD_START ->
+          delay;
       case PAUSE,
           POWER_LOSS,
           PARTITION,

@@ -89,7 +89,7 @@ final class RollingDeploy {
     Duration drainTime = replica.terminate();
     recordEvent(Kind.EXIT, replica.getName());
     progress.accept(replica.getName() + " exited " + drainTime.toMillis() + " ms after SIGTERM");
- return drainTime;
+    return drainTime;
   }
 
   ServerProcess startReplica(String name) throws IOException, InterruptedException {

@@ -69,8 +69,8 @@ public enum Scenario {
       case ROLLING_REPLACE, COLD_START -> 1;
       case ROLLING_RESTART, KILL, KILL_THIRD, PAUSE, POWER_LOSS -> 2;
       case KILL_AND_PAUSE, PARTITION, PARTITION_PEERS, PARTITION_STORE, PARTITION_SPLIT -> 3;
- case REPLACE_QUARTER -> 4;
- case KILL_IN_MOVES -> 5;
+      case REPLACE_QUARTER -> 4;
+      case KILL_IN_MOVES -> 5;
     };
   }
 

@@ -3,7 +3,6 @@ package io.orgledger.testkit.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.orgledger.internal.placement.FleetThresholds;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -22,9 +21,7 @@ final class ClientTransportTest {
     var settings =
         new LoadSettings(new KeySpace(1, 0, 1), "meter", 4, 1, Duration.ZERO, keyIndex -> null);
     try (var server = new ServerSocket(0, 16, InetAddress.getLoopbackAddress())) {
-      List<String> seeds =
-          Collections.nCopies(
-              FleetThresholds.LARGE_FLEET_SIZE + 1, "127.0.0.1:" + server.getLocalPort());
+      List<String> seeds = Collections.nCopies(65, "127.0.0.1:" + server.getLocalPort());
       Transport.Factory transports = ClientTransport.createFactory(seeds, null);
       try (var generator = new LoadGenerator(settings, transports, AttemptListener.NONE);
           Socket connection = server.accept()) {

@@ -7,17 +7,12 @@ import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.log.LogSettings;
 import io.orgledger.internal.membership.MembershipSettings;
-import io.orgledger.internal.placement.FleetThresholds;
 import io.orgledger.internal.state.StateSettings;
 import java.time.Duration;
 
 /** The settings that all replicas of a simulated cluster share. */
 public record ClusterSettings(
-    EngineSettings engine,
-    Duration listInterval,
-    Duration maxViewDelay,
-    Duration standby,
-    FleetThresholds thresholds) {
+    EngineSettings engine, Duration listInterval, Duration maxViewDelay, Duration standby) {
   /** The production defaults for a heap of 512 MB. */
   public static final ClusterSettings DEFAULT =
       new ClusterSettings(
@@ -46,11 +41,11 @@ public record ClusterSettings(
 
   /** Creates settings without a standby, so that a scripted replica gets its keys at once. */
   public ClusterSettings(EngineSettings engine, Duration listInterval, Duration maxViewDelay) {
-    this(engine, listInterval, maxViewDelay, Duration.ZERO, FleetThresholds.DEFAULT);
+    this(engine, listInterval, maxViewDelay, Duration.ZERO);
   }
 
   public ClusterSettings withMaxViewDelay(Duration delay) {
-    return new ClusterSettings(engine, listInterval, delay, standby, thresholds);
+    return new ClusterSettings(engine, listInterval, delay, standby);
   }
 
   public ClusterSettings withDefaultStandby() {
@@ -58,8 +53,7 @@ public record ClusterSettings(
         engine,
         listInterval,
         maxViewDelay,
-        Duration.ofNanos(MembershipSettings.DEFAULT_STANDBY_NANOS),
-        thresholds);
+        Duration.ofNanos(MembershipSettings.DEFAULT_STANDBY_NANOS));
   }
 
   MembershipSettings createMembershipSettings(String name, String address) {
@@ -72,7 +66,6 @@ public record ClusterSettings(
         defaults.sealWaitNanos(),
         listInterval.toNanos(),
         standby.toNanos(),
-        maxViewDelay.toNanos(),
-        thresholds);
+        maxViewDelay.toNanos());
   }
 }

@@ -54,7 +54,7 @@ final class FalsifiedMembership implements Membership {
           members.add(shown);
         }
       }
-      falsifiedView = new View(members, view.getThresholds());
+      falsifiedView = new View(members);
     }
     return falsifiedView;
   }

@@ -1,7 +1,6 @@
 package io.orgledger.testkit.simulation.cluster;
 
 import io.orgledger.client.internal.ClientEngine;
-import io.orgledger.internal.placement.FleetThresholds;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.runtime.ResultCallbacks;
@@ -21,11 +20,7 @@ public final class SimulatedClient {
   private final SimulatedProcess process;
   private final ClientEngine engine;
 
-  public SimulatedClient(
-      SimulatedWorld world,
-      SimulatedProcess process,
-      String seedAddress,
-      FleetThresholds thresholds) {
+  public SimulatedClient(SimulatedWorld world, SimulatedProcess process, String seedAddress) {
     this.world = world;
     this.process = process;
     engine =
@@ -33,7 +28,6 @@ public final class SimulatedClient {
             process,
             (target, listener) -> world.getClientPorts().connect(process, target, listener),
             List.of(seedAddress),
-            thresholds,
             MAX_PENDING_BYTES,
             new ResultCallbacks());
   }

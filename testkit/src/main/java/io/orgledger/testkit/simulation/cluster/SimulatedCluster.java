@@ -122,9 +122,7 @@ public final class SimulatedCluster {
    * Sends {@code share} of the later requests through the Java client, whichever replica they name.
    */
   public void startJavaClient(String seedAddress, double share) {
-    javaClient =
-        new SimulatedClient(
-            world, world.startProcess(JAVA_CLIENT_ADDRESS), seedAddress, settings.thresholds());
+    javaClient = new SimulatedClient(world, world.startProcess(JAVA_CLIENT_ADDRESS), seedAddress);
     javaClientShare = share;
   }
 

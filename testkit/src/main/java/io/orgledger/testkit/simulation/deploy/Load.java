@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Text;
-import io.orgledger.internal.placement.FleetThresholds;
 import io.orgledger.internal.placement.Placement;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.store.ObjectNames;
@@ -87,9 +86,7 @@ final class Load {
     for (int index = 0; index < settings.getClientCount(); index++) {
       SimulatedProcess process = world.startProcess("client-" + index);
       process.setMachine(Machine.UNLIMITED);
-      clients.add(
-          new SimulatedClient(
-              world, process, ClientPorts.LOAD_BALANCER_ADDRESS, FleetThresholds.DEFAULT));
+      clients.add(new SimulatedClient(world, process, ClientPorts.LOAD_BALANCER_ADDRESS));
     }
     nextWriteNanos = world.getNanos();
     runTick();

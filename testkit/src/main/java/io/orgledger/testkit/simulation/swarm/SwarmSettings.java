@@ -5,7 +5,6 @@ import io.orgledger.emulator.admin.LatencyModel.Lognormal;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.log.LogSettings;
-import io.orgledger.internal.placement.FleetThresholds;
 import io.orgledger.internal.state.StateSettings;
 import io.orgledger.testkit.simulation.ClientPorts;
 import io.orgledger.testkit.simulation.Machine;
@@ -60,8 +59,7 @@ final class SwarmSettings {
             sampler.sampleBoolean(0.7) ? Duration.ZERO : sampler.sampleMillis(100, 5000),
             /* standby= */ sampler.sampleBoolean(0.3)
                 ? Duration.ZERO
-                : sampler.sampleMillis(200, 4000),
-            sampler.sampleBoolean(0.6) ? FleetThresholds.DEFAULT : sampleThresholds(sampler));
+                : sampler.sampleMillis(200, 4000));
     world.traceEvent(() -> settings + " " + latency);
     SimulatedCluster cluster = new SimulatedCluster(world, settings);
     if (sampler.sampleBoolean(0.25)) {
@@ -73,13 +71,6 @@ final class SwarmSettings {
           ClientPorts.LOAD_BALANCER_ADDRESS, sampler.sampleElement(List.of(0.3, 0.9)));
     }
     return cluster;
-  }
-
-  /** Most clusters then are large fleets, and some become one or cease to be one during the run. */
-  private static FleetThresholds sampleThresholds(Sampler sampler) {
-    return new FleetThresholds(
-        /* largeFleetSize= */ sampler.random().nextInt(4),
-        /* membersPerSealedLog= */ sampler.sampleElement(List.of(1, 4, 16)));
   }
 
   private static LogSettings sampleLog(Sampler sampler) {

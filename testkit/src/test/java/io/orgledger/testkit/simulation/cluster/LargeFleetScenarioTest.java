@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The rules that apply only above {@link FleetThresholds#LARGE_FLEET_SIZE} replicas. */
+/** A fleet in which two replicas exchange few keys, and many can fail at once. */
 class LargeFleetScenarioTest {
   private static final int REPLICA_COUNT = 74;
   private static final int CRASH_COUNT = 7;
