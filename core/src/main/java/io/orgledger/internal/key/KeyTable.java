@@ -265,10 +265,6 @@ public final class KeyTable {
     return evictor.findRoundRefusal(hadHolder);
   }
 
-  public boolean wasMemoryRecentlyFull() {
-    return evictor.isMemoryFull();
-  }
-
   /** Returns the request counts of the busiest keys in their current rounds, highest first. */
   public Map<String, Long> getBusiestKeys() {
     Map<String, Long> counts = new LinkedHashMap<>();

@@ -273,12 +273,10 @@ public final class KeyMover implements LocalKeys {
 
   @Override
   public void resolveHolder(Call call) {
-
     if (call.isNoTakeoverRead()) {
       keys.readWithoutTakeover(call);
-
-    } else if (!takeovers.tryAddCall(call)) {
-      router.refuseCall(call, Refusals.MEMORY_FULL);
+    } else {
+      takeovers.addCall(call);
     }
   }
 

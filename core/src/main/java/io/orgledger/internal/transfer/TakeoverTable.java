@@ -82,15 +82,8 @@ final class TakeoverTable implements Takeover.Host {
     prefetchHitCount = metrics.getCounter("takeover_prefetch_hits_total");
   }
 
-  /** Returns false, and ignores {@code call}, if its takeover would only be refused in the end. */
-  boolean tryAddCall(Call call) {
-    if (transfers.hasRequestBacklog()
-        && keys.wasMemoryRecentlyFull()
-        && !takeovers.containsKey(call.getKey())) {
-      return false;
-    }
+  void addCall(Call call) {
     getOrCreateTakeover(call.getKey()).addCall(call);
-    return true;
   }
 
   /** Takes {@code call} if this log will hold its key unless a head put is rejected. */

@@ -95,11 +95,6 @@ final class TransferScheduler {
     scheduleDispatch();
   }
 
-  /** Returns whether enough requests wait to refill every slot. */
-  boolean hasRequestBacklog() {
-    return requestTasks.size() >= SLOT_COUNT;
-  }
-
   private long getRequestWaitMillis() {
     TimedTask oldest = requestTasks.peek();
     return oldest == null ? 0 : NANOSECONDS.toMillis(scheduler.getNanos() - oldest.nanos());
