@@ -1,12 +1,12 @@
 package io.orgledger.client.internal;
 
-import io.orgledger.internal.network.Linger;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.execution.Messages;
+import io.orgledger.internal.network.Linger;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.ClientFrame;
 import io.orgledger.internal.proto.PrefetchHint;
@@ -330,7 +330,8 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
       batch = ClientFrame.newBuilder();
       View view = router.getView();
       // The lost fraction of a fleet loads the survivors, so that fraction of the linger applies.
-      int memberCount = lingerTickCount > 0 ? view.getCandidates().size() : view.getSealedLogIds().size();
+      int memberCount =
+          lingerTickCount > 0 ? view.getCandidates().size() : view.getSealedLogIds().size();
       if (memberCount > 0) {
         loop.schedule(Linger.computeNanos(memberCount), this::sendBatch);
       } else {

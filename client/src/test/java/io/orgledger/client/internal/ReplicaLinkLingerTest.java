@@ -34,7 +34,7 @@ class ReplicaLinkLingerTest {
       Query.of("read", 1, Codec.STRING, Codec.STRING, (view, input) -> input);
   private static final Duration LINGER = Duration.ofMillis(200);
   private static final int MASS_RECOVERY_SEALED_COUNT = 100;
- private static final int JOINED_COUNT = 200;
+  private static final int JOINED_COUNT = 200;
   private static final int PING_TICK_COUNT = 4;
   private static final int SILENCE_TICK_COUNT = 11;
   private static final int NEW_SILENCE_TICK_COUNT = 30;
@@ -51,10 +51,7 @@ class ReplicaLinkLingerTest {
   private final Transport transport = new Transport(loop, ByteString.EMPTY, null);
   private final Router router =
       new Router(
-          loop,
-          transport::connect,
-          new CallTable(loop, 1 << 20, new ResultCallbacks()),
-          List.of());
+          loop, transport::connect, new CallTable(loop, 1 << 20, new ResultCallbacks()), List.of());
   private ReplicaLink link;
 
   @AfterEach

@@ -8,8 +8,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * (journal/crash-takeover.md).
  */
 public final class Linger {
-  private static final long NANOS_PER_MEMBER = MILLISECONDS.toNanos(2);
-  private static final long MAX_NANOS = MILLISECONDS.toNanos(200);
+  private static final long NANOS_PER_MEMBER = MILLISECONDS.toNanos(3);
+  private static final long MAX_NANOS = MILLISECONDS.toNanos(250);
 
   private Linger() {}
 

@@ -1,12 +1,12 @@
 package io.orgledger.internal.routing;
 
-import io.orgledger.internal.network.Linger;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.base.Backoff;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.membership.Membership;
+import io.orgledger.internal.network.Linger;
 import io.orgledger.internal.routing.Call.Location;
 import java.util.HashSet;
 import java.util.LinkedHashSet;

@@ -5,7 +5,6 @@ import io.orgledger.internal.proto.OwnershipMessage;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 
 /**

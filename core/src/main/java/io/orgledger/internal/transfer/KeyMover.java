@@ -23,7 +23,6 @@ import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.routing.Call;
 import io.orgledger.internal.routing.LocalKeys;
 import io.orgledger.internal.routing.PeerOutbox;
-import io.orgledger.internal.routing.Refusals;
 import io.orgledger.internal.routing.Router;
 import io.orgledger.internal.state.StateStore;
 import io.orgledger.internal.store.StoreScheduler;
