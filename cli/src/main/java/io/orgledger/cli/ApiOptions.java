@@ -1,8 +1,11 @@
 package io.orgledger.cli;
 
+import io.orgledger.internal.base.Urls;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
 import java.net.URI;
+import java.net.URL;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,8 +53,7 @@ final class ApiOptions {
   ReplicaApi openApi() throws IOException, GeneralSecurityException {
     Flags.checkUsage(
         spec,
-        url.getHost() != null
-            && ("http".equals(url.getScheme()) || "https".equals(url.getScheme())),
+        Urls.isHttpUrl(url),
         "--url must be http://HOST:PORT or https://HOST:PORT, got " + url);
     // The HTTP client's own error for such a header would print the token.
     Flags.checkUsage(
@@ -67,8 +69,18 @@ final class ApiOptions {
     }
     return new ReplicaApi(
         http.build(),
-        url.toString().replaceAll("/+$", ""),
+        resolveUrl().replaceAll("/+$", ""),
         apiToken == null ? null : apiToken.strip());
+  }
+
+  /** The JDK's client refuses a host name with an underscore, so it gets that name's address. */
+  private String resolveUrl() throws IOException {
+    if (url.getHost() != null) {
+      return url.toString();
+    }
+    URL parsed = Urls.toUrl(url);
+    String address = InetAddress.getByName(parsed.getHost()).getHostAddress();
+    return new URL(parsed.getProtocol(), address, parsed.getPort(), parsed.getFile()).toString();
   }
 
   private static SSLContext createTlsContext(Path pemFile)

@@ -1,6 +1,7 @@
 package io.orgledger.api;
 
 import io.orgledger.internal.base.Text;
+import io.orgledger.internal.base.Urls;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -114,7 +115,7 @@ public final class StoreLocation {
   public boolean isLoopback() {
     return shards.stream()
         .map(Shard::endpoint)
-        .allMatch(uri -> uri != null && LOOPBACK_HOST.matcher(uri.getHost()).matches());
+        .allMatch(uri -> uri != null && LOOPBACK_HOST.matcher(Urls.toUrl(uri).getHost()).matches());
   }
 
   @Override
@@ -160,13 +161,10 @@ public final class StoreLocation {
      */
     public Builder addEndpoint(String endpoint) {
       URI uri = URI.create(endpoint.strip().replaceFirst("/$", ""));
-      if (uri.getRawUserInfo() != null) {
+      if (Urls.hasCredentials(uri)) {
         throw new IllegalArgumentException("endpoint must not contain credentials");
       }
-      if (!("http".equals(uri.getScheme()) || "https".equals(uri.getScheme()))
-          || uri.getHost() == null
-          || !uri.getRawPath().isEmpty()
-          || uri.getRawQuery() != null) {
+      if (!Urls.isHttpUrl(uri) || !uri.getRawPath().isEmpty() || uri.getRawQuery() != null) {
         throw new IllegalArgumentException(
             "endpoint must be http://HOST[:PORT] or https://HOST[:PORT], got " + endpoint);
       }

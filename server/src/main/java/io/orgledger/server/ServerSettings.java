@@ -47,6 +47,9 @@ public record ServerSettings(
 
   /** Refuses settings that would expose the API without authentication. */
   public ServerSettings {
+    // No header can carry the line feed at the end of a token's file.
+    apiToken = apiToken == null ? null : apiToken.strip();
+    adminToken = adminToken == null ? null : adminToken.strip();
     if (address.isUnresolved()) {
       throw new IllegalArgumentException("--http host " + address.getHostString() + " is unknown");
     }

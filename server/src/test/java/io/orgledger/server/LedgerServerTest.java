@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.api.InMemoryCluster;
+import io.orgledger.api.StoreLocation;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.ledger.Ledger;
 import io.orgledger.server.webhook.WebhookSender;
@@ -57,6 +58,28 @@ class LedgerServerTest {
                   .asInt())
           .isZero();
     }
+  }
+
+  @Test
+  void ignoresTheLineEndingOfAConfiguredToken() {
+    try (LedgerServer server =
+        startServer(new ServerSettings(FREE_PORT, "api\n", "admin\r\n", null, null, 1))) {
+      ApiClient api = new ApiClient(server);
+      api.sendRequest("POST", "/v1/events", events, API_TOKEN).expectStatus(200);
+      api.sendRequest("DELETE", "/v1/orgs/a", "", ADMIN_TOKEN).expectStatus(200);
+    }
+  }
+
+  @Test
+  void acceptsAHostWithAnUnderscoreButNotWithCredentials() {
+    List<String> secrets = List.of(MockProvider.SECRET);
+    new WebhookSender(URI.create("http://billing_api:8080/hook"), secrets).close();
+    StoreLocation.newBuilder().addEndpoint("http://billing_store:9000");
+
+    assertThatThrownBy(() -> new WebhookSender(URI.create("http://a:b@billing_api/"), secrets))
+        .hasMessageContaining("without a user name");
+    assertThatThrownBy(() -> StoreLocation.newBuilder().addEndpoint("http://a:b@billing_store"))
+        .hasMessage("endpoint must not contain credentials");
   }
 
   @Test

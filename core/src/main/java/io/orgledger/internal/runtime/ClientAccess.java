@@ -30,14 +30,15 @@ public final class ClientAccess {
       @Nullable String apiToken,
       @Nullable String adminToken,
       Function<Request, Level> requiredLevel) {
-    if ("".equals(apiToken) || "".equals(adminToken)) {
+    // A token from a file or a Kubernetes secret often ends with a line feed.
+    this.apiToken = apiToken == null ? null : apiToken.strip();
+    this.adminToken = adminToken == null ? null : adminToken.strip();
+    if ("".equals(this.apiToken) || "".equals(this.adminToken)) {
       throw new IllegalArgumentException("apiToken and adminToken must not be empty");
     }
-    if (adminToken != null && adminToken.equals(apiToken)) {
+    if (this.adminToken != null && this.adminToken.equals(this.apiToken)) {
       throw new IllegalArgumentException("adminToken must differ from apiToken");
     }
-    this.apiToken = apiToken;
-    this.adminToken = adminToken;
     this.requiredLevel = requiredLevel;
   }
 }

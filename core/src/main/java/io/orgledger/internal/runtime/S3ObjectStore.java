@@ -5,6 +5,7 @@ import io.netty.util.NetUtil;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.api.StoreLocation.Shard;
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Urls;
 import io.orgledger.internal.runtime.S3Exchange.Reply;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
@@ -18,6 +19,7 @@ import io.vertx.core.net.PemTrustOptions;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.URL;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -107,16 +109,17 @@ final class S3ObjectStore implements ObjectStore {
       String domain = PartitionMetadata.of(Region.of(region)).dnsSuffix();
       endpoint = URI.create("https://s3." + region + "." + domain);
     }
+    URL server = Urls.toUrl(endpoint);
     boolean isIpAddress =
-        NetUtil.isValidIpV4Address(endpoint.getHost())
-            || NetUtil.isValidIpV6Address(endpoint.getHost());
+        NetUtil.isValidIpV4Address(server.getHost())
+            || NetUtil.isValidIpV6Address(server.getHost());
     // A wildcard certificate does not match a bucket name that contains a dot.
     boolean bucketInPath = pathStyle || isIpAddress || shard.bucket().contains(".");
     return SdkHttpRequest.builder()
         .method(SdkHttpMethod.GET)
         .protocol(endpoint.getScheme())
-        .host(bucketInPath ? endpoint.getHost() : shard.bucket() + "." + endpoint.getHost())
-        .port(endpoint.getPort())
+        .host(bucketInPath ? server.getHost() : shard.bucket() + "." + server.getHost())
+        .port(server.getPort())
         .encodedPath(bucketInPath ? "/" + shard.bucket() : "/")
         .build();
   }

@@ -2,6 +2,7 @@ package io.orgledger.server.webhook;
 
 import io.orgledger.api.Empty;
 import io.orgledger.api.Outbox.Delivery;
+import io.orgledger.internal.base.Urls;
 import io.orgledger.json.InvoiceJson;
 import io.orgledger.json.JsonFields;
 import io.orgledger.json.JsonLimitException;
@@ -73,9 +74,7 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
 
   /** Validates the settings. Messages omit the URL, which may contain a secret. */
   public WebhookSender(URI url, List<String> secrets) {
-    if (!("http".equals(url.getScheme()) || "https".equals(url.getScheme()))
-        || url.getHost() == null
-        || url.getRawUserInfo() != null) {
+    if (!Urls.isHttpUrl(url)) {
       throw new IllegalArgumentException(
           "--webhook-url must be http[s]://HOST[:PORT]/PATH, without a user name or password");
     }
