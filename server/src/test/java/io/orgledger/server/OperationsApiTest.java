@@ -113,7 +113,7 @@ class OperationsApiTest {
 
   @Test
   void servesWellFormedMetrics() {
-    api.postEvents(formatEvent("e", "line\\nbreak\\\"", "m", 1, Instant.now()));
+    api.postEvents(formatEvent("e", "line\\nbreak\\\"", "m", 1, Instant.now()), "{}");
     String pages =
         api.sendRequest("GET", "/metrics", "").response().body()
             + FLEET.getClient(1).sendRequest("GET", "/metrics", "").response().body();
@@ -122,8 +122,13 @@ class OperationsApiTest {
             "orgledger_store_cost_dollars_total ",
             "orgledger_timers_fired_total ",
             "orgledger_http_request_duration_seconds_bucket{route=\"POST /v1/events\",le=\"+Inf\"} ");
+    assertThat(pages)
+        .containsPattern("events_total\\{status=\"saved\"} [1-9]")
+        .containsPattern("events_total\\{status=\"rejected\"} [1-9]")
+        .containsPattern("http_responses_total\\{status=\"200\"} [1-9]")
+        .containsPattern("log_commit_duration_seconds_count [1-9]");
     assertThat(pages.lines())
-        .allMatch(line -> line.matches("# TYPE \\w+ \\w+|\\w+(\\{.*})? [-0-9.E]+"));
+        .allMatch(line -> line.matches("# HELP \\w+ .+|# TYPE \\w+ \\w+|\\w+(\\{.*})? [-0-9.E]+"));
   }
 
   @Test

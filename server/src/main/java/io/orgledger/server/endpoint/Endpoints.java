@@ -1,9 +1,12 @@
 package io.orgledger.server.endpoint;
 
 import io.orgledger.api.Replica;
+import io.orgledger.api.WriteResult;
 import io.orgledger.server.http.HttpMemory;
 import io.orgledger.server.http.HttpRouter;
+import io.orgledger.server.http.LabelCounts;
 import io.orgledger.server.metrics.MetricsPage;
+import java.util.List;
 
 /** Assembles all routes. */
 public final class Endpoints {
@@ -12,7 +15,8 @@ public final class Endpoints {
   public static HttpRouter newRouter(Replica replica, HttpMemory memory, int eventLoopCount) {
     HttpRouter router = new HttpRouter();
     OwnerCalls owner = new OwnerCalls(replica);
-    UsageEndpoints.addRoutes(router, replica, owner, eventLoopCount);
+    var eventCounts = new LabelCounts<>(List.of(WriteResult.Status.values()));
+    UsageEndpoints.addRoutes(router, replica, owner, eventCounts, eventLoopCount);
     new InvoiceEndpoints(owner).addRoutes(router);
     new JobEndpoints(owner).addRoutes(router);
     new EntryEndpoints(owner).addRoutes(router);
@@ -20,7 +24,8 @@ public final class Endpoints {
     new FleetEndpoints(replica, memory.getBudget()).addRoutes(router);
     new StatusEndpoints(replica).addRoutes(router);
     OperationsEndpoints.addRoutes(router, replica);
-    router.addRoute("GET", "/metrics", new MetricsPage(replica, router, memory)::sendMetrics);
+    router.addRoute(
+        "GET", "/metrics", new MetricsPage(replica, router, memory, eventCounts)::sendMetrics);
     return router;
   }
 }

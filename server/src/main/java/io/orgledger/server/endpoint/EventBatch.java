@@ -13,6 +13,7 @@ import io.orgledger.ledger.usage.Usage;
 import io.orgledger.server.endpoint.DotSegments.Lookup;
 import io.orgledger.server.http.EventBudget;
 import io.orgledger.server.http.Exchange;
+import io.orgledger.server.http.LabelCounts;
 import io.orgledger.server.json.EventBatchParser;
 import io.orgledger.server.json.EventBatchParser.InvalidEvent;
 import io.orgledger.server.json.EventBatchParser.ParsedEvent;
@@ -44,6 +45,7 @@ final class EventBatch implements WriteListener<Empty> {
   private static final int TYPICAL_RESULT_BYTES = 128;
 
   private final Exchange exchange;
+  private final LabelCounts<WriteResult.Status> eventCounts;
   private final EventBudget budget;
   // The ids and organizations as one text, since young collections copy what waits for a commit.
   private final JsonWriter identities;
@@ -57,7 +59,11 @@ final class EventBatch implements WriteListener<Empty> {
   private int unsentCount;
   private int pendingCount;
 
-  static void submitEvents(Exchange exchange, Replica replica, Supplier<EventBudget> budgets) {
+  static void submitEvents(
+      Exchange exchange,
+      Replica replica,
+      LabelCounts<WriteResult.Status> eventCounts,
+      Supplier<EventBudget> budgets) {
     budgets.get().checkCapacity();
     List<ParsedEvent> events = EventBatchParser.parseBatch(exchange.takeBody());
     exchange.reserveBytes(estimateBytes(events));
@@ -66,7 +72,8 @@ final class EventBatch implements WriteListener<Empty> {
         () -> {
           EventBudget budget = budgets.get();
           budget.checkCapacity();
-          new EventBatch(exchange, events, budget).submitWrites(events, dotOrgs, replica);
+          new EventBatch(exchange, events, eventCounts, budget)
+              .submitWrites(events, dotOrgs, replica);
         };
     if (dotOrgs.isEmpty()) {
       exchange.continueOnEventLoop(submission);
@@ -102,7 +109,12 @@ final class EventBatch implements WriteListener<Empty> {
     return lookups;
   }
 
-  private EventBatch(Exchange exchange, List<ParsedEvent> events, EventBudget budget) {
+  private EventBatch(
+      Exchange exchange,
+      List<ParsedEvent> events,
+      LabelCounts<WriteResult.Status> eventCounts,
+      EventBudget budget) {
+    this.eventCounts = eventCounts;
     this.budget = budget;
     this.exchange = exchange;
     identities = new JsonWriter(events.size() * TYPICAL_IDENTITY_BYTES);
@@ -167,6 +179,7 @@ final class EventBatch implements WriteListener<Empty> {
 
   private void completeEvent(int index, WriteResult<?> result) {
     pendingCount--;
+    eventCounts.incrementCount(result.status());
     results[index] = result;
     if (streaming) {
       streamResult(index);

@@ -128,6 +128,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
   }
 
   @Override
+  public void onAnswerStarted(int status) {
+    dispatcher.countAnswer(status);
+  }
+
+  @Override
   public void onBytesSent(int byteCount) {
     recordProgress(byteCount);
   }

@@ -29,6 +29,8 @@ public final class HttpRouter {
 
   private final Map<String, Resource> literalResources = new HashMap<>();
   private final Map<String, Resource> templatedResources = new TreeMap<>();
+  private final LabelCounts<Integer> statusCounts =
+      new LabelCounts<>(List.of(200, 429, 500, 503, 504));
 
   public Route addRoute(String method, String template, Consumer<Exchange> handler) {
     return addRoute(method, template, Access.API_TOKEN, handler);
@@ -62,6 +64,11 @@ public final class HttpRouter {
     Map<String, LatencyHistogram> latencies = new TreeMap<>();
     getRoutes().forEach((name, route) -> latencies.put(name, route.latency));
     return latencies;
+  }
+
+  /** Returns the answers by status, including those to requests without a route. */
+  public LabelCounts<Integer> getStatusCounts() {
+    return statusCounts;
   }
 
   /** Finds the route of {@code exchange} and sets its path parameters. */

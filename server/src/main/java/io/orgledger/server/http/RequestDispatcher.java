@@ -33,6 +33,10 @@ public final class RequestDispatcher {
     return memory;
   }
 
+  void countAnswer(int status) {
+    router.getStatusCounts().incrementCount(status);
+  }
+
   /** Accepts or refuses a request whose headers have arrived. */
   void beginExchange(Exchange exchange, HttpRequest request) {
     try {

@@ -38,6 +38,8 @@ final class ResponseWriter {
     /** Returns whether the connection accepts another request after this answer. */
     boolean mayKeepAlive();
 
+    void onAnswerStarted(int status);
+
     void onBytesSent(int byteCount);
 
     void onAnswerSent(boolean keepsAlive);
@@ -74,6 +76,7 @@ final class ResponseWriter {
 
   /** Starts the answer to {@code request}. Without a {@code Content-Length}, it is streamed. */
   void beginAnswer(HttpRequest request, int status, HttpHeaders headers) {
+    listener.onAnswerStarted(status);
     boolean isVersion10 = !request.protocolVersion().isKeepAliveDefault();
     boolean isStreamed = !headers.contains(HttpHeaderNames.CONTENT_LENGTH);
     keepsAlive =

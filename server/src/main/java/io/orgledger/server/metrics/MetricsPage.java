@@ -5,16 +5,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.orgledger.api.Replica;
 import io.orgledger.api.StorePrices;
+import io.orgledger.api.WriteResult;
 import io.orgledger.server.http.Exchange;
 import io.orgledger.server.http.HttpMemory;
 import io.orgledger.server.http.HttpRouter;
+import io.orgledger.server.http.LabelCounts;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 
 /** Serves the library's metrics, together with the store's cost and those of HTTP and the JVM. */
-public record MetricsPage(Replica replica, HttpRouter router, HttpMemory memory) {
+public record MetricsPage(
+    Replica replica,
+    HttpRouter router,
+    HttpMemory memory,
+    LabelCounts<WriteResult.Status> eventCounts) {
   private static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
   private static final int MAX_BUSIEST_COUNT = 10;
 
@@ -48,6 +55,8 @@ public record MetricsPage(Replica replica, HttpRouter router, HttpMemory memory)
             (route, latency) ->
                 page.addHistogram(
                     "http_request_duration_seconds", formatLabel("route", route), latency));
+    addStatusCounts(page, "http_responses_total", router.getStatusCounts());
+    addStatusCounts(page, "events_total", eventCounts);
     addJvmMetrics(page);
     return page.toString().getBytes(UTF_8);
   }
@@ -60,6 +69,17 @@ public record MetricsPage(Replica replica, HttpRouter router, HttpMemory memory)
       dollars += metrics.getOrDefault(series, 0L) * StorePrices.getDollarsPerMillion(method) / 1e6;
     }
     return dollars;
+  }
+
+  private static void addStatusCounts(PrometheusText page, String name, LabelCounts<?> counts) {
+    counts.forEachCount(
+        (status, count) ->
+            page.addSample(
+                name
+                    + "{"
+                    + formatLabel("status", status.toString().toLowerCase(Locale.ROOT))
+                    + "}",
+                count));
   }
 
   private static void addJvmMetrics(PrometheusText page) {

@@ -3,11 +3,17 @@ package io.orgledger.server.metrics;
 import io.orgledger.server.http.LatencyHistogram;
 import java.math.BigDecimal;
 import java.util.Map;
+import java.util.ResourceBundle;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /** Builds a page in the Prometheus text format, with the samples of each family together. */
 final class PrometheusText {
   private static final String PREFIX = "orgledger_";
+  private static final Pattern HISTOGRAM_SUFFIX =
+      Pattern.compile("(?<=_seconds)_(bucket|sum|count)$");
+  private static final ResourceBundle HELP =
+      ResourceBundle.getBundle("io.orgledger.server.metrics.help");
 
   private final Map<String, StringBuilder> families = new TreeMap<>();
 
@@ -17,11 +23,27 @@ final class PrometheusText {
     return name + "=\"" + escaped + '"';
   }
 
-  /** Adds a counter, whose name ends in {@code _total}, or a gauge. */
+  /**
+   * Adds a counter, whose name ends in {@code _total}, a series of a histogram, or a gauge.
+   * Nanoseconds are converted to seconds, the base unit.
+   */
   void addSample(String series, Number value) {
     int labelStart = series.indexOf('{');
     String name = labelStart < 0 ? series : series.substring(0, labelStart);
-    appendLine(getFamily(name, name.endsWith("_total") ? "counter" : "gauge"), series, value);
+    if (name.contains("_nanoseconds")) {
+      addSample(
+          series.replaceFirst("_nanoseconds", "_seconds"),
+          BigDecimal.valueOf(value.longValue(), 9));
+      return;
+    }
+    String familyName = HISTOGRAM_SUFFIX.matcher(name).replaceFirst("");
+    String scalarType = name.endsWith("_total") ? "counter" : "gauge";
+    StringBuilder family =
+        getFamily(familyName, familyName.equals(name) ? scalarType : "histogram");
+    if (name.equals(familyName + "_count")) {
+      appendLine(family, familyName + "_bucket{le=\"+Inf\"}", value);
+    }
+    appendLine(family, series, value);
   }
 
   /** Adds a histogram in seconds. */
@@ -50,8 +72,12 @@ final class PrometheusText {
   }
 
   private StringBuilder getFamily(String name, String type) {
-    return families.computeIfAbsent(
-        name, unused -> new StringBuilder("# TYPE " + PREFIX + name + " " + type + "\n"));
+    return families.computeIfAbsent(name, unused -> new StringBuilder(formatHeader(name, type)));
+  }
+
+  private static String formatHeader(String name, String type) {
+    String help = HELP.containsKey(name) ? HELP.getString(name) : name.replace('_', ' ');
+    return "# HELP " + PREFIX + name + " " + help + "\n# TYPE " + PREFIX + name + " " + type + "\n";
   }
 
   private static void appendLine(StringBuilder family, String series, Number value) {

@@ -2,6 +2,8 @@ package io.orgledger.server.metrics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.internal.base.DurationHistogram;
+import io.orgledger.internal.base.Metrics;
 import io.orgledger.server.http.LatencyHistogram;
 import org.junit.jupiter.api.Test;
 
@@ -15,11 +17,32 @@ class PrometheusTextTest {
     page.addSample("a{org=\"y\"}", 3);
     assertThat(page.toString().lines())
         .containsExactly(
+            "# HELP orgledger_a a",
             "# TYPE orgledger_a gauge",
             "orgledger_a{org=\"x\\n\\\"}\\\\\"} 1",
             "orgledger_a{org=\"y\"} 3",
+            "# HELP orgledger_a_total a total",
             "# TYPE orgledger_a_total counter",
             "orgledger_a_total 2");
+  }
+
+  @Test
+  void joinsTheSeriesOfALibraryHistogramInSeconds() {
+    Metrics metrics = new Metrics();
+    DurationHistogram histogram = new DurationHistogram(metrics, "h");
+    histogram.recordNanos(25_000_000);
+    histogram.recordNanos(6_000_000_000L);
+    metrics.getValues().forEach(page::addSample);
+    assertThat(page.toString()).containsOnlyOnce("# TYPE");
+    assertThat(page.toString().lines())
+        .containsSubsequence(
+            "# TYPE orgledger_h_seconds histogram",
+            "orgledger_h_seconds_sum 6.025000000",
+            "orgledger_h_seconds_bucket{le=\"0.01\"} 0",
+            "orgledger_h_seconds_bucket{le=\"0.025\"} 1",
+            "orgledger_h_seconds_bucket{le=\"5.0\"} 1",
+            "orgledger_h_seconds_bucket{le=\"+Inf\"} 2",
+            "orgledger_h_seconds_count 2");
   }
 
   @Test
