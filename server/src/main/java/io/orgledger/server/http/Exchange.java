@@ -366,7 +366,7 @@ public final class Exchange {
             504,
             "unknown",
             "the write is saved, but the replica has no free memory for its answer;"
-                + " retry with the same Idempotency-Key");
+                + " retry with the same Idempotency-Key, or read the resource");
   }
 
   private void runOnEventLoop(Runnable action) {

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.unix.IntegerUnixChannelOption;
@@ -46,6 +47,9 @@ public final class HttpListener {
 
   private static final int PLAIN_CONNECTION_BYTES = 3 << 10;
   private static final int TLS_CONNECTION_BYTES = 16 << 10;
+
+  /** Linux would otherwise buffer 4 MB for each client that does not read. */
+  private static final long MAX_UNSENT_SOCKET_BYTES = 128 << 10;
 
   /** Timeouts count these intervals and not a clock, so a pause of the server is not counted. */
   private static final long TIMEOUT_CHECK_MILLIS = 250;
@@ -142,6 +146,7 @@ public final class HttpListener {
       refuseConnection(channel);
       return;
     }
+    channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_SOCKET_BYTES);
     if (tls != null) {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
     }

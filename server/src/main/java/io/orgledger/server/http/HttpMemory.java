@@ -14,9 +14,12 @@ import org.jspecify.annotations.Nullable;
  * The HTTP server's accounts in the replica's memory budget. Thread-safe.
  *
  * <p>A client decides how long its upload or its answer stays in memory. Each size class therefore
- * has an account of its own, and all but the smallest leave at least as much free as they hold.
+ * has an account of its own, so that a full one gets no smaller request refused.
  */
 public final class HttpMemory {
+  /** One write with its headers. */
+  private static final int MAX_SINGLE_BYTES = 8 << 10;
+
   /** A batch of 100 events is small. */
   static final int MAX_SMALL_BYTES = 32 << 10;
 
@@ -29,6 +32,7 @@ public final class HttpMemory {
   private final MemoryBudget budget;
   private final Account connections;
   private final Account requests;
+  private final Account smallBuffers;
   private final Account mediumBuffers;
   private final Account largeBuffers;
   private final AtomicLong refusalCount = new AtomicLong();
@@ -38,6 +42,7 @@ public final class HttpMemory {
     this.budget = budget;
     connections = budget.getAccount("http_connections", Priority.LOAD);
     requests = budget.getAccount("http_requests", Priority.REQUEST);
+    smallBuffers = budget.getAccount("http_small_buffers", Priority.REQUEST);
     mediumBuffers = budget.getAccount("http_medium_buffers", Priority.BACKGROUND);
     largeBuffers = budget.getAccount("http_large_buffers", Priority.LOAD);
   }
@@ -48,7 +53,10 @@ public final class HttpMemory {
 
   /** Returns the bytes of unanswered requests and unsent answers. */
   public long getInFlightBytes() {
-    return requests.getHeldBytes() + mediumBuffers.getHeldBytes() + largeBuffers.getHeldBytes();
+    return requests.getHeldBytes()
+        + smallBuffers.getHeldBytes()
+        + mediumBuffers.getHeldBytes()
+        + largeBuffers.getHeldBytes();
   }
 
   public long getRefusalCount() {
@@ -80,7 +88,8 @@ public final class HttpMemory {
 
   /** Reserves memory that is held only while the server works, or throws a {@link Problem}. */
   Reservation reserveForHandler(long byteCount) {
-    Reservation reservation = requests.tryReserve(byteCount);
+    Reservation reservation =
+        (byteCount <= MAX_SINGLE_BYTES ? requests : smallBuffers).tryReserve(byteCount);
     if (reservation == null) {
       recordRefusal();
       throw newRefusal();
@@ -95,6 +104,13 @@ public final class HttpMemory {
   void recordRefusal() {
     refusalCount.incrementAndGet();
     contentionEndNanos = System.nanoTime() + CONTENTION_NANOS;
+  }
+
+  private Account findAccount(long bufferBytes) {
+    if (bufferBytes <= MAX_SMALL_BYTES) {
+      return bufferBytes <= MAX_SINGLE_BYTES ? requests : smallBuffers;
+    }
+    return bufferBytes <= MAX_MEDIUM_BYTES ? mediumBuffers : largeBuffers;
   }
 
   /** The memory of one request or answer, in the account for its size. Not thread-safe. */
@@ -137,11 +153,7 @@ public final class HttpMemory {
     }
 
     private void selectAccount(long byteCount) {
-      long finalBytes = Math.max(byteCount, expectedBytes);
-      Account selected =
-          finalBytes <= MAX_SMALL_BYTES
-              ? requests
-              : finalBytes <= MAX_MEDIUM_BYTES ? mediumBuffers : largeBuffers;
+      Account selected = findAccount(Math.max(byteCount, expectedBytes));
       if (selected != account) {
         account = selected;
         Reservation previous = reservation;

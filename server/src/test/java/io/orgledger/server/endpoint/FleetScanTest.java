@@ -1,0 +1,76 @@
+package io.orgledger.server.endpoint;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.api.KeyPage;
+import io.orgledger.api.StoreReader;
+import io.orgledger.server.endpoint.FleetScan.OrgItems;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Random;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FleetScanTest {
+  private final Random random = new Random(1);
+  private final NavigableSet<String> orgs = new TreeSet<>();
+  private final List<Runnable> tasks = new ArrayList<>();
+
+  // With 4,194 bytes, a page ends exactly at the end of a list of 1,000 names.
+  @ParameterizedTest
+  @ValueSource(ints = {3_000, 4_194, 100_000})
+  void listsEachOrganizationOnceWhileOthersAreCreated(int itemBytes) {
+    createOrgs(5_000);
+    List<String> initialOrgs = List.copyOf(orgs);
+    List<String> listedOrgs = new ArrayList<>();
+
+    String cursor = null;
+    do {
+      FleetScan.Result page = scanPage(cursor, new byte[itemBytes]);
+      assertThat(page.orgs().size() * itemBytes).isLessThanOrEqualTo(FleetScan.MAX_PAGE_BYTES);
+      page.orgs().forEach(org -> listedOrgs.add(org.name()));
+      cursor = page.nextCursor();
+    } while (cursor != null);
+
+    listedOrgs.retainAll(new TreeSet<>(initialOrgs));
+    assertThat(listedOrgs).isEqualTo(initialOrgs);
+  }
+
+  /** Completes the lists and reads in a random order. */
+  private FleetScan.Result scanPage(String cursor, byte[] items) {
+    var store =
+        (StoreReader)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {StoreReader.class},
+                (proxy, method, arguments) -> listKeys((String) arguments[0], (int) arguments[1]));
+    CompletableFuture<FleetScan.Result> page =
+        new FleetScan(
+                store,
+                org -> completedFuture(new OrgItems(org, items, true)),
+                tasks::add,
+                () -> 128)
+            .start(cursor, 20_000);
+    while (!page.isDone()) {
+      assertThat((tasks.size() - 2) * items.length).isLessThan(FleetScan.MAX_PAGE_BYTES);
+      tasks.remove(random.nextInt(tasks.size())).run();
+    }
+    return page.join();
+  }
+
+  private CompletableFuture<KeyPage> listKeys(String cursor, int limit) {
+    createOrgs(5);
+    List<String> keys =
+        orgs.tailSet(cursor == null ? "" : cursor, false).stream().limit(limit).toList();
+    return completedFuture(new KeyPage(keys, keys.size() < limit ? null : keys.get(limit - 1)));
+  }
+
+  private void createOrgs(int count) {
+    random.longs(count).forEach(name -> orgs.add(Long.toHexString(name)));
+  }
+}
