@@ -17,6 +17,7 @@ import io.vertx.core.net.PemKeyCertOptions;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,13 +45,14 @@ public final class LedgerServer implements AutoCloseable {
   private volatile boolean drained;
   private volatile int port;
 
-  private LedgerServer(Replica replica, ServerSettings settings, MemoryBudget budget) {
+  private LedgerServer(
+      Replica replica, ServerSettings settings, MemoryBudget budget, BooleanSupplier isOverloaded) {
     this.settings = settings;
     HttpMemory memory = new HttpMemory(budget);
     workers = new BodyWorkers(memory, settings.threadCount());
     RequestDispatcher dispatcher =
         new RequestDispatcher(
-            Endpoints.newRouter(replica, memory, settings.threadCount()),
+            Endpoints.newRouter(replica, memory, isOverloaded, settings.threadCount()),
             new AccessControl(settings.apiToken(), settings.adminToken()),
             memory,
             workers,
@@ -74,11 +76,13 @@ public final class LedgerServer implements AutoCloseable {
    * @throws IllegalStateException if the address cannot be bound or the TLS files cannot be used
    */
   public static LedgerServer start(Replica replica, ServerSettings settings) {
-    return start(replica, settings, ((EmbeddedReplica) replica).getMemoryBudget());
+    var embedded = (EmbeddedReplica) replica;
+    return start(replica, settings, embedded.getMemoryBudget(), embedded::isOverloaded);
   }
 
-  static LedgerServer start(Replica replica, ServerSettings settings, MemoryBudget budget) {
-    LedgerServer server = new LedgerServer(replica, settings, budget);
+  static LedgerServer start(
+      Replica replica, ServerSettings settings, MemoryBudget budget, BooleanSupplier isOverloaded) {
+    LedgerServer server = new LedgerServer(replica, settings, budget, isOverloaded);
     try {
       server.port = server.listener.bindAddress(settings.address(), server.createTlsContext());
     } catch (Exception e) {

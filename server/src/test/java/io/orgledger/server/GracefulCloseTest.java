@@ -129,7 +129,8 @@ class GracefulCloseTest {
                 new Class<?>[] {Replica.class},
                 (proxy, method, arguments) -> method.invoke(current.get(), arguments));
     var settings = new ServerSettings(FREE_PORT, null, null, null, null, 1);
-    try (LedgerServer server = LedgerServer.start(starting, settings, new MemoryBudget(64 << 20));
+    try (LedgerServer server =
+            LedgerServer.start(starting, settings, new MemoryBudget(64 << 20), () -> false);
         Socket socket = connect(getPort(server));
         Socket probe = connect(getPort(server))) {
       socket.getOutputStream().write(formatWrite("e").getBytes(US_ASCII));

@@ -47,7 +47,7 @@ class HttpConnectionTest {
                       default -> method.invoke(cluster.getReplica(0), arguments);
                     });
     var settings = new ServerSettings(FREE_PORT, null, null, null, null, 1, Duration.ofSeconds(2));
-    server = LedgerServer.start(replica, settings, new MemoryBudget(64 << 20));
+    server = LedgerServer.start(replica, settings, new MemoryBudget(64 << 20), () -> false);
     connection = new RawConnection(server);
   }
 

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -40,9 +41,13 @@ class HttpMemoryTest {
 
   private final MemoryBudget budget = new MemoryBudget(MemoryBudget.getLimitForHeap(512 << 20));
   private final Semaphore blockedOrgPermits = new Semaphore(0);
+  private final AtomicBoolean overloaded = new AtomicBoolean();
   private final LedgerServer server =
       LedgerServer.start(
-          createReplica(), new ServerSettings(FREE_PORT, null, null, null, null, 1), budget);
+          createReplica(),
+          new ServerSettings(FREE_PORT, null, null, null, null, 1),
+          budget,
+          overloaded::get);
   private final ApiClient api = new ApiClient(server);
   private final List<RawConnection> connections = new ArrayList<>();
 
@@ -72,7 +77,7 @@ class HttpMemoryTest {
     }
     checkThatOthersAreServed();
 
-    assertThat(getInFlightBytes()).isLessThan(90_000_000);
+    assertThat(getInFlightBytes()).isLessThan(budget.getWorkLimitBytes() / 2 + (6 << 20));
     assertThat(connections.get(0).readToEnd()).startsWith("HTTP/1.1 408");
   }
 
@@ -85,7 +90,7 @@ class HttpMemoryTest {
     String head;
     do {
       head = openConnection().sendText(formatRequest("GET", path, "").repeat(3)).readHead();
-      assertThat(getInFlightBytes()).isLessThan(90_000_000);
+      assertThat(getInFlightBytes()).isLessThan(budget.getWorkLimitBytes() / 2 + (6 << 20));
       assertThat(connections).hasSizeLessThan(100);
     } while (head.startsWith("HTTP/1.1 200"));
 
@@ -145,6 +150,17 @@ class HttpMemoryTest {
     var paid = api.sendRequest("POST", path, "", "Idempotency-Key", "k").expectStatus(200);
     assertThat(paid.get("status").asText()).isEqualTo("paid");
     assertThat(paid.get("lines")).hasSize(250).containsOnly(ApiClient.toJson(line));
+  }
+
+  @Test
+  void refusesEventsWithoutParsingThemWhileTheReplicaIsOverloaded() {
+    overloaded.set(true);
+    api.sendRequest("POST", "/v1/events", "not JSON").expectProblem(429, "unavailable");
+    assertThat(api.sendRequest("GET", "/metrics", "").response().body())
+        .contains("http_responses_total{status=\"429\"} 1\n");
+
+    overloaded.set(false);
+    checkThatOthersAreServed();
   }
 
   @Test

@@ -110,7 +110,8 @@ class LedgerServerTest {
   void closesConnectionsOverTheLimitUntilAnotherCloses() throws Exception {
     ServerSettings settings = new ServerSettings(FREE_PORT, null, null, null, null, 1);
     MemoryBudget oneConnection = new MemoryBudget(/* limitBytes= */ 16 << 10);
-    try (LedgerServer server = LedgerServer.start(cluster.getReplica(0), settings, oneConnection)) {
+    try (LedgerServer server =
+        LedgerServer.start(cluster.getReplica(0), settings, oneConnection, () -> false)) {
       int port = URI.create(server.getUrl()).getPort();
       try (Socket first = new Socket(FREE_PORT.getAddress(), port)) {
         assertThat(isRequestAnswered(first)).isTrue();

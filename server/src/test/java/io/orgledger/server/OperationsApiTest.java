@@ -43,7 +43,7 @@ class OperationsApiTest {
   void documentsExactlyTheRoutesThatExist() {
     var routes =
         Endpoints.newRouter(
-            FLEET.getCluster().getReplica(0), new HttpMemory(new MemoryBudget(1)), 1);
+            FLEET.getCluster().getReplica(0), new HttpMemory(new MemoryBudget(1)), () -> false, 1);
     assertThat(routes.getLatencies().keySet()).isEqualTo(OPEN_API.getOperations());
     assertThat(api.getJson("/openapi.json").get("openapi").asText()).isEqualTo("3.1.0");
   }
@@ -125,8 +125,7 @@ class OperationsApiTest {
     assertThat(pages)
         .containsPattern("events_total\\{status=\"saved\"} [1-9]")
         .containsPattern("events_total\\{status=\"rejected\"} [1-9]")
-        .containsPattern("http_responses_total\\{status=\"200\"} [1-9]")
-        .containsPattern("log_commit_duration_seconds_count [1-9]");
+        .containsPattern("http_responses_total\\{status=\"200\"} [1-9]");
     assertThat(pages.lines())
         .allMatch(line -> line.matches("# HELP \\w+ .+|# TYPE \\w+ \\w+|\\w+(\\{.*})? [-0-9.E]+"));
   }

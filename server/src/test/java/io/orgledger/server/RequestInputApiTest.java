@@ -86,7 +86,10 @@ class RequestInputApiTest {
     JsonNode document = api.getJson("/openapi.json");
     Map<String, Route> routes =
         Endpoints.newRouter(
-                FLEET.getCluster().getReplica(0), new HttpMemory(new MemoryBudget(1)), 1)
+                FLEET.getCluster().getReplica(0),
+                new HttpMemory(new MemoryBudget(1)),
+                () -> false,
+                1)
             .getRoutes();
     routes.forEach(
         (name, route) -> {

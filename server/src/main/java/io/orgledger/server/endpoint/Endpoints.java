@@ -1,22 +1,21 @@
 package io.orgledger.server.endpoint;
 
 import io.orgledger.api.Replica;
-import io.orgledger.api.WriteResult;
 import io.orgledger.server.http.HttpMemory;
 import io.orgledger.server.http.HttpRouter;
-import io.orgledger.server.http.LabelCounts;
 import io.orgledger.server.metrics.MetricsPage;
-import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** Assembles all routes. */
 public final class Endpoints {
   private Endpoints() {}
 
-  public static HttpRouter newRouter(Replica replica, HttpMemory memory, int eventLoopCount) {
+  public static HttpRouter newRouter(
+      Replica replica, HttpMemory memory, BooleanSupplier isOverloaded, int eventLoopCount) {
     HttpRouter router = new HttpRouter();
     OwnerCalls owner = new OwnerCalls(replica);
-    var eventCounts = new LabelCounts<>(List.of(WriteResult.Status.values()));
-    UsageEndpoints.addRoutes(router, replica, owner, eventCounts, eventLoopCount);
+    var events = new EventMetrics(eventLoopCount);
+    UsageEndpoints.addRoutes(router, replica, owner, events, isOverloaded);
     new InvoiceEndpoints(owner).addRoutes(router);
     new JobEndpoints(owner).addRoutes(router);
     new EntryEndpoints(owner).addRoutes(router);
@@ -25,7 +24,9 @@ public final class Endpoints {
     new StatusEndpoints(replica).addRoutes(router);
     OperationsEndpoints.addRoutes(router, replica);
     router.addRoute(
-        "GET", "/metrics", new MetricsPage(replica, router, memory, eventCounts)::sendMetrics);
+        "GET",
+        "/metrics",
+        new MetricsPage(replica, router, memory, events.getResultCounts())::sendMetrics);
     return router;
   }
 }

@@ -11,9 +11,7 @@ import io.orgledger.api.WriteResult;
 import io.orgledger.json.JsonWriter;
 import io.orgledger.ledger.usage.Usage;
 import io.orgledger.server.endpoint.DotSegments.Lookup;
-import io.orgledger.server.http.EventBudget;
 import io.orgledger.server.http.Exchange;
-import io.orgledger.server.http.LabelCounts;
 import io.orgledger.server.json.EventBatchParser;
 import io.orgledger.server.json.EventBatchParser.InvalidEvent;
 import io.orgledger.server.json.EventBatchParser.ParsedEvent;
@@ -25,7 +23,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One {@code POST /v1/events}, from its body to its last result. Confined to its event loop. */
@@ -45,36 +42,24 @@ final class EventBatch implements WriteListener<Empty> {
   private static final int TYPICAL_RESULT_BYTES = 128;
 
   private final Exchange exchange;
-  private final LabelCounts<WriteResult.Status> eventCounts;
-  private final EventBudget budget;
+  private final EventMetrics metrics;
   // The ids and organizations as one text, since young collections copy what waits for a commit.
   private final JsonWriter identities;
   private final int[] identityOffsets;
   private final WriteResult<?>[] results;
   // Invalid events have no write, so the two lists have different indexes.
   private final int[] eventIndexByWrite;
-  private final int[] budgetIndexByWrite;
   private final boolean streaming;
   private final int[] unsentIndexes;
   private int unsentCount;
   private int pendingCount;
 
-  static void submitEvents(
-      Exchange exchange,
-      Replica replica,
-      LabelCounts<WriteResult.Status> eventCounts,
-      Supplier<EventBudget> budgets) {
-    budgets.get().checkCapacity();
+  static void submitEvents(Exchange exchange, Replica replica, EventMetrics metrics) {
     List<ParsedEvent> events = EventBatchParser.parseBatch(exchange.takeBody());
     exchange.reserveBytes(estimateBytes(events));
     Map<String, CompletableFuture<Lookup>> dotOrgs = lookUpDotOrgs(exchange, replica, events);
     Runnable submission =
-        () -> {
-          EventBudget budget = budgets.get();
-          budget.checkCapacity();
-          new EventBatch(exchange, events, eventCounts, budget)
-              .submitWrites(events, dotOrgs, replica);
-        };
+        () -> new EventBatch(exchange, events, metrics).submitWrites(events, dotOrgs, replica);
     if (dotOrgs.isEmpty()) {
       exchange.continueOnEventLoop(submission);
     } else {
@@ -109,13 +94,8 @@ final class EventBatch implements WriteListener<Empty> {
     return lookups;
   }
 
-  private EventBatch(
-      Exchange exchange,
-      List<ParsedEvent> events,
-      LabelCounts<WriteResult.Status> eventCounts,
-      EventBudget budget) {
-    this.eventCounts = eventCounts;
-    this.budget = budget;
+  private EventBatch(Exchange exchange, List<ParsedEvent> events, EventMetrics metrics) {
+    this.metrics = metrics;
     this.exchange = exchange;
     identities = new JsonWriter(events.size() * TYPICAL_IDENTITY_BYTES);
     identityOffsets = new int[events.size() + 1];
@@ -125,7 +105,7 @@ final class EventBatch implements WriteListener<Empty> {
     }
     results = new WriteResult<?>[events.size()];
     eventIndexByWrite = new int[events.size()];
-    budgetIndexByWrite = new int[events.size()];
+    metrics.addPendingEvents(events.size());
     pendingCount = events.size();
     streaming = exchange.prefersToJson(NDJSON);
     unsentIndexes = new int[streaming ? events.size() : 0];
@@ -161,15 +141,10 @@ final class EventBatch implements WriteListener<Empty> {
     if (!writes.isEmpty()) {
       replica.submitAll(writes, timeout, exchange.getEventLoop(), this);
     }
-    // Last, so that an exception leaks no count. Results arrive in a later task of this event loop.
-    for (int index = 0; index < writes.size(); index++) {
-      budgetIndexByWrite[index] = budget.addEvent(writes.get(index).key());
-    }
   }
 
   @Override
   public void onResult(int index, WriteResult<Empty> result) {
-    budget.removeEvent(budgetIndexByWrite[index]);
     completeEvent(eventIndexByWrite[index], result);
   }
 
@@ -179,7 +154,7 @@ final class EventBatch implements WriteListener<Empty> {
 
   private void completeEvent(int index, WriteResult<?> result) {
     pendingCount--;
-    eventCounts.incrementCount(result.status());
+    metrics.recordResult(result.status());
     results[index] = result;
     if (streaming) {
       streamResult(index);
@@ -202,8 +177,10 @@ final class EventBatch implements WriteListener<Empty> {
       exchange.sendResponse(200, NDJSON, takeUnsentLines());
     } else if (unsentCount == 1) {
       // Results of one commit arrive in one task, so even without a delay they share a chunk.
-      int delayMillis =
-          Math.min(MAX_CHUNK_DELAY_MILLIS, budget.getEventCount() / EVENTS_PER_CHUNK_DELAY_MILLI);
+      long delayMillis =
+          Math.min(
+              MAX_CHUNK_DELAY_MILLIS,
+              metrics.getPendingCountPerLoop() / EVENTS_PER_CHUNK_DELAY_MILLI);
       Object unused = exchange.getEventLoop().schedule(this::flushLines, delayMillis, MILLISECONDS);
     }
   }

@@ -1,13 +1,13 @@
 package io.orgledger.server.endpoint;
 
 import io.orgledger.api.Empty;
+import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Replica;
-import io.orgledger.api.WriteResult;
 import io.orgledger.ledger.usage.Usage;
-import io.orgledger.server.http.EventBudget;
 import io.orgledger.server.http.HttpRouter;
-import io.orgledger.server.http.LabelCounts;
+import io.orgledger.server.http.Problem;
 import io.orgledger.server.json.UsageJson;
+import java.util.function.BooleanSupplier;
 
 /** Saving and reading usage. */
 final class UsageEndpoints {
@@ -17,15 +17,20 @@ final class UsageEndpoints {
       HttpRouter router,
       Replica replica,
       OwnerCalls owner,
-      LabelCounts<WriteResult.Status> eventCounts,
-      int eventLoopCount) {
-    ThreadLocal<EventBudget> budgets =
-        ThreadLocal.withInitial(() -> EventBudget.createForLoop(eventLoopCount));
+      EventMetrics metrics,
+      BooleanSupplier isOverloaded) {
     router
         .addRoute(
             "POST",
             "/v1/events",
-            exchange -> EventBatch.submitEvents(exchange, replica, eventCounts, budgets::get))
+            exchange -> {
+              // Before parsing, since a refusal by the key's owner costs half as much as a write.
+              if (isOverloaded.getAsBoolean()) {
+                throw new Problem(
+                    429, ErrorCodes.UNAVAILABLE, "the replica is overloaded; nothing was applied");
+              }
+              EventBatch.submitEvents(exchange, replica, metrics);
+            })
         .allowBody();
     router.addRoute(
         "GET",
