@@ -207,7 +207,7 @@ public final class OrgledgerClient implements AutoCloseable {
 
     /** Sets the replicas' API token, or their admin token. Default: none, for loopback only. */
     public Builder setToken(String token) {
-      this.token = token;
+      this.token = token.strip();
       return this;
     }
 

@@ -125,7 +125,8 @@ class OperationsApiTest {
     assertThat(pages)
         .containsPattern("events_total\\{status=\"saved\"} [1-9]")
         .containsPattern("events_total\\{status=\"rejected\"} [1-9]")
-        .containsPattern("http_responses_total\\{status=\"200\"} [1-9]");
+        .containsPattern("http_responses_total\\{status=\"200\"} [1-9]")
+        .containsPattern("log_commit_duration_seconds_count [1-9]");
     assertThat(pages.lines())
         .allMatch(line -> line.matches("# HELP \\w+ .+|# TYPE \\w+ \\w+|\\w+(\\{.*})? [-0-9.E]+"));
   }

@@ -4,6 +4,7 @@ import static io.orgledger.internal.base.Invariants.checkInvariant;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.base.CpuCache;
+import io.orgledger.internal.base.DurationHistogram;
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
@@ -59,7 +60,7 @@ public final class LogWriter {
   private final RecordPurger purger;
 
   private final Metrics.Counter commitCount;
-  private final Metrics.Counter commitNanos;
+  private final DurationHistogram commitDurations;
   private final Metrics.Counter savedWriteCount;
   private final List<DeferredWrites> storedDeferredWrites = new ArrayList<>();
   private final Queue<Runnable> recentlyOpenCallbacks = new ArrayDeque<>();
@@ -133,7 +134,7 @@ public final class LogWriter {
             });
     purger = new RecordPurger(logId, scheduler, stores, lifetime, runSet, this::commitRoot);
     commitCount = metrics.getCounter("log_commits_total");
-    commitNanos = metrics.getCounter("log_commit_nanoseconds_total");
+    commitDurations = new DurationHistogram(metrics, "log_commit_duration");
     savedWriteCount = metrics.getCounter("saved_writes_total");
   }
 
@@ -352,7 +353,7 @@ public final class LogWriter {
               hedging.finishPut(latencyNanos);
               pacer.recordEnd(scheduler.getNanos());
               commitCount.increment();
-              commitNanos.add(latencyNanos);
+              commitDurations.recordNanos(latencyNanos);
               savedWriteCount.add(writes.size());
               runSet.deleteRuns(droppedRuns);
               completeWrites(keys, writes);
