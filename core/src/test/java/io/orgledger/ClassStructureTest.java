@@ -46,6 +46,7 @@ class ClassStructureTest {
   @Test
   void classesHaveNoDependencyCycle() {
     NO_CLASS_CYCLES.check(CHECKED_CLASSES);
+    NO_CLASS_CYCLES.check(ArchitectureTest.CLASSES.that(resideInAnyPackage("io.orgledger.internal.direct")));
   }
 
   @Test

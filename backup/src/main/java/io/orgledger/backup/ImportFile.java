@@ -1,5 +1,7 @@
 package io.orgledger.backup;
 
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.orgledger.json.JsonFields;
 import io.orgledger.ledger.value.InvalidInputException;
@@ -23,6 +25,19 @@ final class ImportFile {
   private final ExportVerifier verifier = new ExportVerifier(manifestProblems::add);
   private boolean validLineFound;
 
+  /**
+   * The consecutive parts of one organization, which {@link #readParts(Org, Consumer)} reads again.
+   *
+   * @param first without its JSON, as is {@code last}
+   * @param lineHashSum detects a change of the file between the two reads
+   */
+  record Org(LineReader.Position start, Part first, Part last, long sizeBytes, long lineHashSum) {
+    Org addPart(Part part) {
+      return new Org(
+          start, first, part.withoutJson(), sizeBytes + part.json().length, lineHashSum + hashLine(part));
+    }
+  }
+
   /** Reads {@code file} once, for what depends on all of its lines. */
   ImportFile(Path file) throws IOException {
     this.file = file;
@@ -30,7 +45,7 @@ final class ImportFile {
     LongStream.Builder builder = LongStream.builder();
     readParts(
         reportedInSecondPass -> {},
-        part -> {
+        (start, part) -> {
           validLineFound = true;
           verifier.addLine(part);
           if (part.kind() != Part.Kind.MANIFEST && part.number() == 1) {
@@ -65,14 +80,14 @@ final class ImportFile {
     return verifier.hasFormat1Lines();
   }
 
-  /** Passes the parts of each organization to {@code onOrg}, in the order of the file. */
-  void readOrgs(Consumer<String> onBadLine, Consumer<List<Part>> onOrg) throws IOException {
-    List<Part> parts = new ArrayList<>();
+  /** Passes each whole organization to {@code onOrg}, in the order of the file. */
+  void readOrgs(Consumer<String> onBadLine, Consumer<Org> onOrg) throws IOException {
+    OrgAssembler assembler = new OrgAssembler(onBadLine, onOrg);
     readParts(
         onBadLine,
-        part -> {
+        (start, part) -> {
           if (part.kind() == Part.Kind.MANIFEST) {
-            discardParts(parts, onBadLine);
+            assembler.discardParts();
           } else if (part.kind() == Part.Kind.UNREADABLE) {
             onBadLine.accept(
                 part.formatProblem(
@@ -83,12 +98,11 @@ final class ImportFile {
             onBadLine.accept(
                 part.formatProblem(
                     "the organization starts on several lines; merge them, or number them with part and more"));
-          } else if (addPart(parts, part, onBadLine) && !part.hasMore()) {
-            onOrg.accept(List.copyOf(parts));
-            parts.clear();
+          } else {
+            assembler.addPart(start, part);
           }
         });
-    discardParts(parts, onBadLine);
+    assembler.discardParts();
     manifestProblems.forEach(onBadLine);
   }
 
@@ -96,43 +110,86 @@ final class ImportFile {
     return Hashing.xxh3_64().hashCharsToLong(org);
   }
 
-  private static boolean addPart(List<Part> parts, Part part, Consumer<String> onBadLine) {
-    if (!parts.isEmpty()
-        && (part.number() != parts.size() + 1 || !part.org().equals(parts.get(0).org()))) {
-      discardParts(parts, onBadLine);
-    }
-    if (part.number() != parts.size() + 1) {
-      onBadLine.accept(
-          part.formatProblem("part " + part.number() + " does not follow the earlier parts"));
-      return false;
-    }
-    parts.add(part);
-    return true;
+  private static long hashLine(Part part) {
+    return Hashing.xxh3_64().hashBytesToLong(part.json());
   }
 
-  private static void discardParts(List<Part> parts, Consumer<String> onBadLine) {
-    if (!parts.isEmpty()) {
-      onBadLine.accept(
-          parts
-              .get(parts.size() - 1)
-              .formatProblem("more is true, but part " + (parts.size() + 1) + " does not follow"));
-      parts.clear();
-    }
-  }
+  private static final class OrgAssembler {
+    private final Consumer<String> onBadLine;
+    private final Consumer<Org> onOrg;
+    private @Nullable Org current;
 
-  private void readParts(Consumer<String> onError, Consumer<Part> onPart) throws IOException {
-    try (LineReader reader = new LineReader(file)) {
-      for (byte[] line; (line = reader.readLine()) != null; ) {
-        Part part = null;
-        try {
-          part = Part.parseLine(reader.getLineNumber(), line);
-        } catch (InvalidInputException e) {
-          onError.accept("line " + reader.getLineNumber() + ": " + e.getMessage());
+    OrgAssembler(Consumer<String> onBadLine, Consumer<Org> onOrg) {
+      this.onBadLine = onBadLine;
+      this.onOrg = onOrg;
+    }
+
+    void addPart(LineReader.Position start, Part part) {
+      Org org = current;
+      if (org == null
+          || part.number() != org.last().number() + 1
+          || !part.org().equals(org.last().org())) {
+        discardParts();
+        if (part.number() != 1) {
+          onBadLine.accept(
+              part.formatProblem("part " + part.number() + " does not follow the earlier parts"));
+          return;
         }
-        if (part != null) {
+        org = new Org(start, part.withoutJson(), part.withoutJson(), 0, 0);
+      }
+      org = org.addPart(part);
+      current = part.hasMore() ? org : null;
+      if (!part.hasMore()) {
+        onOrg.accept(org);
+      }
+    }
+
+    void discardParts() {
+      if (current != null) {
+        Part last = current.last();
+        onBadLine.accept(
+            last.formatProblem("more is true, but part " + (last.number() + 1) + " does not follow"));
+        current = null;
+      }
+    }
+  }
+
+  /** Passes the parts of {@code org} to {@code onPart}, with one in memory at a time. */
+  void readParts(Org org, Consumer<Part> onPart) throws IOException {
+    long lineHashSum = 0;
+    try (LineReader reader = new LineReader(file, org.start())) {
+      for (byte[] line;
+          reader.getLineNumber() < org.last().lineNumber() && (line = reader.readLine()) != null; ) {
+        Part part = parseLine(reader.getLineNumber(), line, reportedEarlier -> {});
+        if (part != null && part.org().equals(org.first().org()) && part.kind() != Part.Kind.UNREADABLE) {
+          lineHashSum += hashLine(part);
           onPart.accept(part);
         }
       }
+    }
+    if (lineHashSum != org.lineHashSum()) {
+      throw new IOException(file + " has changed during the import");
+    }
+  }
+
+  private void readParts(Consumer<String> onError, BiConsumer<LineReader.Position, Part> onPart) throws IOException {
+    try (LineReader reader = new LineReader(file, LineReader.Position.START)) {
+      LineReader.Position start = reader.getPosition();
+      for (byte[] line; (line = reader.readLine()) != null; start = reader.getPosition()) {
+        Part part = parseLine(reader.getLineNumber(), line, onError);
+        if (part != null) {
+          onPart.accept(start, part);
+        }
+      }
+    }
+  }
+
+  private static @Nullable Part parseLine(long lineNumber, byte[] line, Consumer<String> onError) throws IOException {
+    try {
+      return Part.parseLine(lineNumber, line);
+    } catch (InvalidInputException e) {
+      onError.accept("line " + lineNumber + ": " + e.getMessage());
+      return null;
     }
   }
 }

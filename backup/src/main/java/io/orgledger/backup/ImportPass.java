@@ -1,5 +1,6 @@
 package io.orgledger.backup;
 
+import java.util.function.Consumer;
 import io.orgledger.api.ImportTransaction;
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.StoreWriter;
@@ -14,15 +15,13 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** Passes each organization of a file to one writer, a bounded number of bytes at a time. */
+/** Passes each organization of a file to one writer, which bounds the bytes in memory. */
 final class ImportPass {
-  private static final int MAX_IN_FLIGHT_BYTES = 64 << 20;
-
   private final StoreWriter writer;
   private final int concurrency;
   private final boolean dryRun;
   private final BackupListener listener;
-  private final Semaphore inFlightBytes = new Semaphore(MAX_IN_FLIGHT_BYTES);
+  private final Semaphore importPermits;
   private final AtomicLong processedCount = new AtomicLong();
   private final Totals totals =
       new Totals(
@@ -44,6 +43,7 @@ final class ImportPass {
     this.concurrency = concurrency;
     this.dryRun = dryRun;
     this.listener = listener;
+    importPermits = new Semaphore(concurrency);
   }
 
   /**
@@ -52,34 +52,31 @@ final class ImportPass {
    * @throws OrgledgerException if the store stops answering
    */
   Totals importOrgs(ImportFile file) throws IOException {
-    file.readOrgs(problem -> reportProblem(Count.BAD_LINES, problem), this::startImport);
-    acquireBytes(MAX_IN_FLIGHT_BYTES);
+    file.readOrgs(problem -> reportProblem(Count.BAD_LINES, problem), org -> startImport(file, org));
+    acquirePermits(concurrency);
     return totals;
   }
 
-  private void startImport(List<Part> parts) {
-    long byteCount = parts.stream().mapToLong(part -> part.json().length).sum();
-    int permits =
-        (int) Math.min(MAX_IN_FLIGHT_BYTES, Math.max(byteCount, MAX_IN_FLIGHT_BYTES / concurrency));
-    acquireBytes(permits);
-    Part first = parts.get(0);
+  private void startImport(ImportFile file, ImportFile.Org org) {
+    acquirePermits(1);
+    Part first = org.first();
     Totals orgTotals = new Totals();
     var unused =
         writer
-            .importKey(first.org(), transaction -> applyParts(parts, transaction, orgTotals))
+            .importKey(first.org(), org.sizeBytes(), transaction -> applyParts(file, org, transaction, orgTotals))
             .whenComplete(
                 (status, failure) -> {
                   try {
                     recordOutcome(first, orgTotals, status, failure);
                     listener.onProgress(processedCount.incrementAndGet());
                   } finally {
-                    inFlightBytes.release(permits);
+                    importPermits.release();
                   }
                 });
   }
 
-  private void acquireBytes(int byteCount) {
-    inFlightBytes.acquireUninterruptibly(byteCount);
+  private void acquirePermits(int count) {
+    importPermits.acquireUninterruptibly(count);
     OrgledgerException failure = storeFailure;
     if (failure != null) {
       throw new OrgledgerException(
@@ -89,22 +86,28 @@ final class ImportPass {
     }
   }
 
-  private void applyParts(List<Part> parts, ImportTransaction transaction, Totals orgTotals) {
+  private static void applyParts(ImportFile file, ImportFile.Org org, ImportTransaction transaction, Totals orgTotals) {
     MigrationFormat migration = new MigrationFormat(transaction, orgTotals);
-    for (Part part : parts) {
-      try {
-        JsonFields line = JsonFields.parseObject(part.json());
-        if (part.kind() == Part.Kind.SNAPSHOT) {
-          SnapshotFormat.applyLine(line, transaction, orgTotals);
-        } else {
-          migration.applyLine(line, !part.hasMore());
-        }
-      } catch (RuntimeException e) {
-        throw new Abort(part.formatProblem(e.getMessage()));
-      }
+    Consumer<Part> applyPart =
+        part -> {
+          try {
+            JsonFields line = JsonFields.parseObject(part.json());
+            if (part.kind() == Part.Kind.SNAPSHOT) {
+              SnapshotFormat.applyLine(line, transaction, orgTotals);
+            } else {
+              migration.applyLine(line, !part.hasMore());
+            }
+          } catch (RuntimeException e) {
+            throw new Abort(part.formatProblem(e.getMessage()));
+          }
+        };
+    try {
+      file.readParts(org, applyPart);
+    } catch (IOException e) {
+      throw new Abort(org.first().formatProblem(e.getMessage()));
     }
     transaction.forEachEntry(orgTotals::addEntry);
-    if (parts.get(0).kind() == Part.Kind.SNAPSHOT && parts.get(0).checksum() == null) {
+    if (org.first().kind() == Part.Kind.SNAPSHOT && org.first().checksum() == null) {
       Format1Audit.checkState(transaction);
     }
   }

@@ -17,9 +17,22 @@ final class LineReader implements Closeable {
   private int position;
   private int limit;
   private long lineNumber;
+  private long bufferOffset;
 
-  LineReader(Path file) throws IOException {
+  /** The start of the line that follows {@code lineCount} lines. */
+  record Position(long offset, long lineCount) {
+    static final Position START = new Position(0, 0);
+  }
+
+  LineReader(Path file, Position start) throws IOException {
     input = Files.newInputStream(file);
+    input.skipNBytes(start.offset());
+    bufferOffset = start.offset();
+    lineNumber = start.lineCount();
+  }
+
+  Position getPosition() {
+    return new Position(bufferOffset + position, lineNumber);
   }
 
   /** Returns the next line, truncated once it exceeds {@link #MAX_LINE_BYTES}; null at the end. */
@@ -56,6 +69,7 @@ final class LineReader implements Closeable {
 
   private boolean fillBuffer() throws IOException {
     if (position == limit) {
+      bufferOffset += limit;
       position = 0;
       limit = Math.max(0, input.read(buffer));
     }

@@ -114,6 +114,10 @@ record Part(
     return new Part(lineNumber, kind, org == null ? "" : org, number, hasMore, checksum, line);
   }
 
+  Part withoutJson() {
+    return new Part(lineNumber, kind, org, number, hasMore, checksum, new byte[0]);
+  }
+
   /** Returns {@code cause} with this line's position. */
   String formatProblem(@Nullable String cause) {
     return "line " + lineNumber + ": org " + InvalidInputException.quoteText(org) + ": " + cause;

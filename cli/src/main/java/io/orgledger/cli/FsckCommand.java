@@ -1,5 +1,6 @@
 package io.orgledger.cli;
 
+import io.orgledger.internal.base.MemoryBudget;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
@@ -94,6 +95,7 @@ final class FsckCommand implements Callable<Integer> {
               loop,
               new DeadlineStore(bucket, loop, STORE_TIMEOUT.toNanos(), onTimeout),
               parallelism,
+ MemoryBudget.getLimitForHeap(Runtime.getRuntime().maxMemory()),
               collects,
               onFinding);
       loop.execute(

@@ -14,6 +14,26 @@ class RejectionExportTest {
   private static final String VOID_PATH = "/v1/orgs/acme/invoices/i/void";
 
   @Test
+  void importsOverRestoredOrgThatHasOnlyRejections(@TempDir Path directory) throws Exception {
+    String backup = directory.resolve("backup.jsonl").toString();
+    try (var source = new TestDeployment(directory.resolve("source"));
+        var target = new TestDeployment(directory.resolve("target"))) {
+      source.startReplica();
+      JsonNode rejection = source.requestJson("POST", VOID_PATH, "");
+      expectJson(0, source.runCommand("export", "--json", backup));
+      expectJson(0, target.runCommand("import", "--json", backup));
+
+      JsonNode repeated = expectJson(0, target.runCommand("import", "--json", backup));
+      JsonNode migrated = expectJson(0, target.importText("{'org':'acme','meters':{'m':{'total':3}}}"));
+
+      assertThat(repeated.get("already_imported_orgs").asLong()).isEqualTo(1);
+      assertThat(migrated.get("created_orgs").asLong()).isEqualTo(1);
+      target.startReplica();
+      assertThat(target.requestJson("POST", VOID_PATH, "").get("version")).isEqualTo(rejection.get("version"));
+    }
+  }
+
+  @Test
   void repeatsRejectionAfterRestore(@TempDir Path directory) throws Exception {
     String backup = directory.resolve("backup.jsonl").toString();
     try (var source = new TestDeployment(directory.resolve("source"));

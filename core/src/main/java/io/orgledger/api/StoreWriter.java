@@ -12,7 +12,7 @@ import java.util.function.Consumer;
  * rejected can be imported, and keeps those rejections. An imported key's round starts at the Unix
  * time in milliseconds.
  *
- * <p>Thread-safe. Imports beyond the concurrency limit wait without calling their function. Futures
+ * <p>Thread-safe. Imports beyond the limits of concurrency and memory wait without calling their function. Futures
  * fail with an {@link OrgledgerException} on timeout or corruption; repeating the import is safe.
  */
 public interface StoreWriter extends AutoCloseable {
@@ -67,7 +67,15 @@ public interface StoreWriter extends AutoCloseable {
    *
    * @throws IllegalArgumentException if {@code key} is empty, too long, or not well-formed Unicode
    */
-  CompletableFuture<ImportStatus> importKey(String key, Consumer<ImportTransaction> content);
+  default CompletableFuture<ImportStatus> importKey(String key, Consumer<ImportTransaction> content) {
+    return importKey(key, Limits.MAX_VALUE_BYTES, content);
+  }
+
+  /**
+   * Like {@link #importKey(String, Consumer)}, for content of about {@code expectedBytes} in place
+   * of 8 MiB. The function runs once the heap has room for that much, and alone if it never has.
+   */
+  CompletableFuture<ImportStatus> importKey(String key, long expectedBytes, Consumer<ImportTransaction> content);
 
   /** Fails the pending imports, and releases threads and connections. */
   @Override

@@ -1,5 +1,6 @@
 package io.orgledger.api;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -10,6 +11,25 @@ import org.junit.jupiter.api.Test;
 
 class ReusedIdImportTest {
   @AutoClose private final InMemoryCluster cluster = InMemoryCluster.start(Counters.APPLICATION, 1);
+
+  @Test
+  void restoresIdsAsOldOnlyAfterTheir24Hours() {
+    Write<Long> early = Write.of("acme", RequestId.of("early", Instant.now()), Counters.ADD, 1L);
+    List<SavedRequest> requests = new ArrayList<>();
+    requests.add(new SavedRequest(early.requestId(), early.requestHash(), 1, Codec.LONG.encode(1L)));
+    for (int index = 0; index < 1000; index++) {
+      requests.add(new SavedRequest(RequestId.of("no-timestamp-" + index), 1, 1, new byte[0]));
+    }
+    importRequests("source", requests);
+    assertThat(scanRequests("source")).hasSize(1001).noneMatch(SavedRequest::old);
+
+    cluster.advanceClock(Duration.ofHours(25));
+    importRequests("acme", scanRequests("source"));
+
+    assertThat(scanRequests("acme")).singleElement().matches(SavedRequest::old);
+    assertThat(cluster.getReplica(0).submit(early, Counters.TIMEOUT).join().status())
+        .isEqualTo(WriteResult.Status.DUPLICATE);
+  }
 
   @Test
   void keepsBothWritesOfAnIdThatWasReusedWithAnotherTimestamp() {
@@ -39,5 +59,36 @@ class ReusedIdImportTest {
       assertThat(result.status()).isEqualTo(WriteResult.Status.DUPLICATE);
       assertThat(result.version()).isEqualTo(version);
     }
+  }
+
+  private void importRequests(String key, List<SavedRequest> requests) {
+    cluster.getStoreWriter().importKey(key, transaction -> requests.forEach(transaction::restoreRequest)).join();
+  }
+
+  private List<SavedRequest> scanRequests(String key) {
+    List<SavedRequest> requests = new ArrayList<>();
+    KeyVisitor visitor =
+        new KeyVisitor() {
+          @Override
+          public void onStart(long round, long version, boolean paused, long requestFloorMillis) {
+            requests.clear();
+          }
+
+@Override
+public void onEntry(Entry entry) {}
+
+@Override
+public void onTimer(Timer timer) {}
+
+@Override
+public void onOutboxEntry(OutboxEntry entry) {}
+
+          @Override
+          public void onRequest(SavedRequest request) {
+            requests.add(request);
+          }
+        };
+    cluster.getReplica(0).getStoreReader().scanKey(key, visitor).join();
+    return requests;
   }
 }

@@ -47,7 +47,7 @@ public final class DirectStoreReader implements StoreReader {
   public CompletableFuture<Void> scanKey(String key, KeyVisitor visitor) {
     return readKey(
         key,
-        (operation, stored) -> stored.preloadPages(new KeyScan(operation, stored, visitor)::start));
+        (operation, stored) -> new KeyScan(operation, stored, visitor).start());
   }
 
   private <T> CompletableFuture<T> readKey(

@@ -16,10 +16,10 @@ public final class DirectStoreWriter implements StoreWriter {
 
   @Override
   public CompletableFuture<ImportStatus> importKey(
-      String key, Consumer<ImportTransaction> content) {
+      String key, long expectedBytes, Consumer<ImportTransaction> content) {
     return workers.submit(
         "import key " + Messages.checkKey(key),
-        operation -> KeyImport.importKey(operation, key, content));
+        operation -> KeyImport.importKey(operation, key, expectedBytes, content));
   }
 
   @Override

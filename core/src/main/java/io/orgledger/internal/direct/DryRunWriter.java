@@ -22,10 +22,10 @@ public final class DryRunWriter implements StoreWriter {
 
   @Override
   public CompletableFuture<ImportStatus> importKey(
-      String key, Consumer<ImportTransaction> content) {
+      String key, long expectedBytes, Consumer<ImportTransaction> content) {
     return workers.submit(
         "validate key " + Messages.checkKey(key),
-        operation -> KeyImport.validateContent(operation, key, content));
+        operation -> KeyImport.validateContent(operation, key, expectedBytes, content));
   }
 
   @Override

@@ -1,5 +1,9 @@
 package io.orgledger.internal.direct;
 
+import java.util.Set;
+import java.util.stream.StreamSupport;
+import io.orgledger.api.Limits;
+import java.util.function.Supplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -35,6 +39,14 @@ final class KeyImport {
   /** Far above the time after which a running holder ends the round of an idle vacant key. */
   private static final long HOLDER_TIMEOUT_NANOS = SECONDS.toNanos(8);
 
+  /** The heap of small entries, relative to their size. */
+  private static final int CONTENT_HEAP_FACTOR = 3;
+
+  /** The copies of a batch of ids that is being written to pages, and the largest batch. */
+  private static final int BATCH_COPY_COUNT = 3;
+
+  private static final long MAX_BATCH_BYTES = 16 << 20;
+
   private final StoreOperation<ImportStatus> operation;
   private final String key;
   private final ImportedState.Content content;
@@ -53,32 +65,54 @@ final class KeyImport {
   }
 
   static void importKey(
-      StoreOperation<ImportStatus> operation, String key, Consumer<ImportTransaction> function) {
-    ImportedState.Content content = createContent(operation, key, function);
-    if (content != null) {
-      new KeyImport(operation, key, content).loadKey();
-    }
+      StoreOperation<ImportStatus> operation, String key, long expectedBytes, Consumer<ImportTransaction> function) {
+    createContent(
+        operation, key, expectedBytes, function, content -> new KeyImport(operation, key, content).loadKey());
   }
 
   /** Completes {@code operation} without a store request. */
   static void validateContent(
-      StoreOperation<ImportStatus> operation, String key, Consumer<ImportTransaction> function) {
-    if (createContent(operation, key, function) != null) {
-      operation.complete(ImportStatus.CREATED);
-    }
+      StoreOperation<ImportStatus> operation, String key, long expectedBytes, Consumer<ImportTransaction> function) {
+    createContent(
+        operation, key, expectedBytes, function, content -> operation.complete(ImportStatus.CREATED));
   }
 
-  private static ImportedState.@Nullable Content createContent(
-      StoreOperation<ImportStatus> operation, String key, Consumer<ImportTransaction> function) {
-    try {
-      KeyState emptyState = operation.session.states.openEmptyState(key);
-      var transaction = new ImportedState(key, emptyState, operation.scheduler.getWallMillis());
-      function.accept(transaction);
-      return transaction.finish();
-    } catch (RuntimeException | AssertionError e) {
-      operation.fail(e);
-      return null;
-    }
+  /** Runs {@code function} off the event loop, where a large key would make others time out. */
+  private static void createContent(
+      StoreOperation<ImportStatus> operation,
+      String key,
+      long expectedBytes,
+      Consumer<ImportTransaction> function,
+      Consumer<ImportedState.Content> next) {
+    KeyState emptyState = operation.session.states.openEmptyState(key);
+    RequestSpool requests = new RequestSpool();
+    RequestSpool oldRequests = new RequestSpool();
+    Supplier<ImportedState.Content> runFunction =
+        () -> {
+          long nowMillis = operation.scheduler.getWallMillis();
+          var transaction = new ImportedState(key, emptyState, nowMillis, requests, oldRequests);
+          try {
+            function.accept(transaction);
+          } finally {
+            requests.finishAdding();
+            oldRequests.finishAdding();
+          }
+          return transaction.finish();
+        };
+    Consumer<ImportedState.Content> onCreated =
+        content -> {
+          long entryBytes = content.entryHeapBytes();
+          long idBytes = requests.getSizeBytes() + oldRequests.getSizeBytes();
+          operation.resizeReservation(
+              entryBytes
+                  + requests.getHeapBytes()
+                  + oldRequests.getHeapBytes()
+                  + Math.min(entryBytes, Limits.MAX_VALUE_BYTES) + BATCH_COPY_COUNT * Math.min(idBytes, MAX_BATCH_BYTES));
+          next.accept(content);
+        };
+    operation.reserveBytes(
+        CONTENT_HEAP_FACTOR * Math.max(0, Math.min(expectedBytes, Limits.MAX_STATE_BYTES)),
+        () -> operation.runCallback(runFunction, onCreated));
   }
 
   private void loadKey() {
@@ -97,12 +131,20 @@ final class KeyImport {
         rejections -> {
           if (rejections.isEmpty()) {
             compareImport(stored);
+          } else if (includesContent(rejections.get())) {
+            operation.complete(ImportStatus.ALREADY_IMPORTED);
           } else if (loaded.endedRound() != null) {
             writePages(loaded.endedRound(), stored.state.getVersion(), rejections.get());
           } else {
             waitForRoundEnd(Objects.requireNonNull(loaded.root()));
           }
         });
+  }
+
+  private boolean includesContent(List<StoredRequest> storedRejections) {
+    Iterable<StoredRequest> imported = content.rejections();
+    return imported != null
+        && StreamSupport.stream(imported.spliterator(), false).allMatch(Set.copyOf(storedRejections)::contains);
   }
 
   /** A seal interrupts all keys of a replica, so only a log that makes no progress gets one. */

@@ -1,5 +1,6 @@
 package io.orgledger.internal.direct;
 
+import io.orgledger.internal.state.KeyState;
 import io.orgledger.api.Erasure;
 import io.orgledger.api.KeyVisitor;
 import io.orgledger.api.NameRange;
@@ -17,7 +18,11 @@ import java.util.function.Function;
 
 /** Streams one version of a key to a visitor, reading each batch after the last is consumed. */
 final class KeyScan {
-  private static final int BATCH_SIZE = 1024;
+  /** The pages of a batch, its items, and what a visitor makes of them. */
+  private static final int BATCH_COPY_COUNT = 3;
+
+  /** A large value is also encoded as a whole, and a page of ids becomes objects. */
+  private static final int LARGE_PAGE_COPY_COUNT = 6;
 
   private final StoreOperation<Void> operation;
   private final StoredKey stored;
@@ -38,6 +43,15 @@ final class KeyScan {
   }
 
   void start() {
+    KeyState state = stored.state;
+    operation.reserveBytes(
+        state.getMemoryBytes()
+            + BATCH_COPY_COUNT * Math.min(state.getStateBytes(), StoredKey.MAX_BATCH_BYTES)
+            + LARGE_PAGE_COPY_COUNT * state.estimateLargestPageBytes(),
+        () -> stored.preloadPages(this::scanHeader));
+  }
+
+  private void scanHeader() {
     long version = stored.state.getVersion();
     long floorMillis = stored.state.getRequestFloorMillis();
     Erasure erasure = KeyMetadata.findErasure(stored.state);
@@ -55,8 +69,7 @@ final class KeyScan {
   }
 
   private void scanEntries(EntryCursor position) {
-    stored.read(
-        (view, pins) -> position.readBatch(view, BATCH_SIZE),
+    stored.readBatch(position::readBatch,
         batch ->
             operation.runCallback(
                 () -> batch.entries().forEach(visitor::onEntry),
@@ -80,13 +93,13 @@ final class KeyScan {
   }
 
   private <T> void scanSection(Section<T> section, NameRange range) {
-    stored.read(
-        (view, pins) -> section.lister.list(view, range, BATCH_SIZE),
+    stored.readBatch(
+        (view, size) -> section.lister.list(view, range, size),
         batch ->
             operation.runCallback(
                 () -> batch.forEach(section.consumer),
                 () -> {
-                  if (batch.size() < BATCH_SIZE) {
+                  if (batch.isEmpty()) {
                     section.next.run();
                   } else {
                     String lastName = section.nameGetter.apply(batch.get(batch.size() - 1));

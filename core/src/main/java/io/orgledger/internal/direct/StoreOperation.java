@@ -1,5 +1,12 @@
 package io.orgledger.internal.direct;
 
+import java.util.function.Consumer;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.concurrent.CompletionException;
+import io.orgledger.internal.base.MemoryBudget;
+import java.time.Duration;
+import static java.util.Objects.requireNonNull;
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.OrgledgerException.Reason;
 import io.orgledger.internal.base.Scheduler;
@@ -12,19 +19,36 @@ final class StoreOperation<T> {
   final Scheduler scheduler;
   final StoreSession session;
 
-  private final StoreWorker worker;
+  private final Duration timeout;
+  private final Executor callbackExecutor;
+  private final MemoryBudget.Account account;
+  private final Consumer<Runnable> onFinished;
   private final String description;
   private final CompletableFuture<T> future;
   private Scheduler.Cancellable timeoutTimer;
   private long preloadBytes;
+  private MemoryBudget.Reservation reservation;
   private boolean finished;
 
-  StoreOperation(StoreWorker worker, String description, CompletableFuture<T> future) {
-    this.worker = worker;
+  /** {@code onFinished} gets the task that completes {@code future}. */
+  StoreOperation(
+      Scheduler scheduler,
+      StoreSession session,
+      Duration timeout,
+      Executor callbackExecutor,
+      MemoryBudget.Account account,
+      String description,
+      CompletableFuture<T> future,
+      Consumer<Runnable> onFinished) {
+    this.scheduler = scheduler;
+    this.session = session;
+    this.timeout = timeout;
+    this.callbackExecutor = callbackExecutor;
+    this.account = account;
     this.description = description;
     this.future = future;
-    scheduler = worker.scheduler;
-    session = worker.getSession();
+    this.onFinished = onFinished;
+    reservation = account.createReservation();
     session.operationCount++;
     timeoutTimer = scheduleTimeout();
   }
@@ -45,11 +69,37 @@ final class StoreOperation<T> {
     return preloadBytes;
   }
 
+  /** Releases the reservation, and runs {@code next} with a new one. The wait has no timeout. */
+  void reserveBytes(long byteCount, Runnable next) {
+    timeoutTimer.cancel();
+    reservation.release();
+    account.reserveAsync(
+        byteCount,
+        scheduler::execute,
+        granted -> {
+          reservation = granted;
+          resume(null, next);
+        });
+  }
+
+  /** Counts memory that exists already, even beyond the budget. */
+  void resizeReservation(long byteCount) {
+    reservation.resize(byteCount);
+  }
+
   /** Runs {@code callback} on the callback executor with no timeout, then {@code next} here. */
   void runCallback(Runnable callback, Runnable next) {
+    resumeAfter(CompletableFuture.runAsync(callback, callbackExecutor), next);
+  }
+
+  <R> void runCallback(Supplier<R> callback, Consumer<R> next) {
+    CompletableFuture<R> result = CompletableFuture.supplyAsync(callback, callbackExecutor);
+    resumeAfter(result, () -> next.accept(result.join()));
+  }
+
+  private void resumeAfter(CompletableFuture<?> callback, Runnable next) {
     timeoutTimer.cancel();
-    CompletableFuture.runAsync(callback, worker.callbackExecutor)
-        .whenComplete((unused, error) -> scheduler.execute(() -> resume(error, next)));
+    var unused = callback.whenComplete((result, error) -> scheduler.execute(() -> resume(error, next)));
   }
 
   void complete(@Nullable T value) {
@@ -70,24 +120,26 @@ final class StoreOperation<T> {
 
   private void resume(@Nullable Throwable error, Runnable next) {
     if (error != null) {
-      fail(error);
+      fail(error instanceof CompletionException ? requireNonNull(error.getCause()) : error);
     } else if (isActive()) {
       reportProgress();
       next.run();
+    } else {
+      reservation.release();
     }
   }
 
   boolean isActive() {
-    return !finished && !worker.isStopped();
+    return !finished && !session.isStopped();
   }
 
   private Scheduler.Cancellable scheduleTimeout() {
-    return scheduler.schedule(worker.settings.timeout().toNanos(), this::expire);
+    return scheduler.schedule(timeout.toNanos(), this::expire);
   }
 
   private void expire() {
     session.retired = true;
-    long timeoutMillis = worker.settings.timeout().toMillis();
+    long timeoutMillis = timeout.toMillis();
     failAsTimeout("the store gave no usable answer for " + timeoutMillis + " ms");
   }
 
@@ -97,7 +149,8 @@ final class StoreOperation<T> {
       session.operationCount--;
       session.freePreloadBytes += preloadBytes;
       timeoutTimer.cancel();
-      worker.finish(future, completion);
+      reservation.release();
+      onFinished.accept(completion);
     }
   }
 }

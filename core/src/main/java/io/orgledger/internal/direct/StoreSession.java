@@ -1,5 +1,8 @@
 package io.orgledger.internal.direct;
 
+import java.util.function.BooleanSupplier;
+import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.head.StoredKeyLoader;
 import io.orgledger.internal.state.PagedStateStore;
@@ -23,21 +26,25 @@ final class StoreSession {
   final StateStore states;
   final StoredKeyLoader loader;
 
+  private final BooleanSupplier isStopped;
+
   /** The heap that operations may still reserve for preloaded pages. */
   long freePreloadBytes = Runtime.getRuntime().maxMemory() / PRELOAD_HEAP_DIVISOR;
 
   int operationCount;
   boolean retired;
 
-  StoreSession(StoreWorker worker) {
+  StoreSession(Scheduler scheduler, ObjectStore store, BooleanSupplier isStopped) {
+    this.isStopped = isStopped;
     client =
-        new StoreClient(
-            worker.store,
-            worker.scheduler,
-            () -> !worker.isStopped() && (!retired || operationCount > 0));
-    states = new PagedStateStore(worker.scheduler, client, client, new Metrics(), STATE_SETTINGS);
+        new StoreClient(store, scheduler, () -> !isStopped() && (!retired || operationCount > 0));
+    states = new PagedStateStore(scheduler, client, client, new Metrics(), STATE_SETTINGS);
     loader =
         new StoredKeyLoader(
             client, states, Runtime.getRuntime().maxMemory() / LOG_CACHE_HEAP_DIVISOR);
+  }
+
+  boolean isStopped() {
+    return isStopped.getAsBoolean();
   }
 }

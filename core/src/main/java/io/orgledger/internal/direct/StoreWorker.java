@@ -1,5 +1,6 @@
 package io.orgledger.internal.direct;
 
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.StoreAccessSettings;
 import io.orgledger.internal.base.ConcurrencyLimiter;
@@ -14,23 +15,24 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a bounded number of operations at once on one event loop, and queues the others. */
 public final class StoreWorker {
-  final Scheduler scheduler;
-  final ObjectStore store;
-  final Executor callbackExecutor;
-  final StoreAccessSettings settings;
-
+  private final Scheduler scheduler;
+  private final ObjectStore store;
+  private final Executor callbackExecutor;
+  private final StoreAccessSettings settings;
+  private final MemoryBudget.Account account;
   private final PendingFutures futures;
 
   // Confined to the event loop.
   private final ConcurrencyLimiter<Runnable> limiter;
   private @Nullable StoreSession session;
 
-  /** Creates a worker; {@link Scheduler#execute} must be callable from any thread. */
+  /** Creates a worker whose scans and imports reserve in {@code account}. {@link Scheduler#execute} must be callable from any thread. */
   public StoreWorker(
       Scheduler scheduler,
       ObjectStore store,
       Executor callbackExecutor,
-      StoreAccessSettings settings) {
+      StoreAccessSettings settings, MemoryBudget.Account account) {
+    this.account = account;
     this.scheduler = scheduler;
     this.store = store;
     this.callbackExecutor = callback -> Callbacks.execute(callbackExecutor, callback);
@@ -56,31 +58,31 @@ public final class StoreWorker {
 
   <T> CompletableFuture<T> submit(String description, Consumer<StoreOperation<T>> body) {
     CompletableFuture<T> future = futures.createFuture();
-    scheduler.execute(
+    Runnable start =
         () ->
-            limiter.submitTask(() -> body.accept(new StoreOperation<>(this, description, future))));
+            body.accept(
+                new StoreOperation<>(
+                    scheduler, getSession(), settings.timeout(), callbackExecutor, account, description, future,
+                    completion -> finish(future, completion)));
+    scheduler.execute(() -> limiter.submitTask(start));
     return future;
   }
 
-  StoreSession getSession() {
+  private StoreSession getSession() {
     if (session == null || session.retired) {
-      session = new StoreSession(this);
+      session = new StoreSession(scheduler, store, futures::isStopped);
     }
     return session;
   }
 
-  boolean isStopped() {
-    return futures.isStopped();
-  }
-
   /** Completes {@code future} through {@code completion}, and starts the next operation. */
-  void finish(CompletableFuture<?> future, Runnable completion) {
+  private void finish(CompletableFuture<?> future, Runnable completion) {
     futures.finish(future, completion);
     limiter.finishTask();
   }
 
   private void startOperation(Runnable operation) {
-    if (!isStopped()) {
+    if (!futures.isStopped()) {
       operation.run();
     }
   }

@@ -1,5 +1,6 @@
 package io.orgledger.internal.direct;
 
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.OrgledgerException.Reason;
 import io.orgledger.api.StoreAccessSettings;
@@ -22,6 +23,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The event loops of a reader or writer, which take operations in turn. */
 public final class StoreWorkers {
+  /** Shared by all the readers and writers that do not belong to a replica. */
+  private static final MemoryBudget.Account PROCESS_ACCOUNT =
+      new MemoryBudget(MemoryBudget.getLimitForHeap(Runtime.getRuntime().maxMemory()))
+          .getAccount("store_access", MemoryBudget.Priority.REQUEST);
+
   private final List<StoreWorker> workers;
   private final Runnable closeAction;
   private final AtomicInteger nextIndex = new AtomicInteger();
@@ -96,7 +102,7 @@ public final class StoreWorkers {
                 false);
         loops.add(loop);
         workers.add(
-            new StoreWorker(loop, opener.apply(loop, index), callbackExecutor, workerSettings));
+            new StoreWorker(loop, opener.apply(loop, index), callbackExecutor, workerSettings, PROCESS_ACCOUNT));
       }
     } catch (RuntimeException e) {
       result.close();

@@ -18,6 +18,11 @@ final class StoredKey {
   /** The ids of about 3 s at 50,000 writes a second; older runs last long enough to be streamed. */
   private static final long MAX_PRELOADED_ID_BYTES = 4 << 20;
 
+  /** The most pages that a batch of more than one item may need: twice a scan's readahead. */
+  static final long MAX_BATCH_BYTES = 4 << 20;
+
+  private static final int MAX_BATCH_SIZE = 1024;
+
   /** 0 if the key has no head. */
   final long round;
 
@@ -27,6 +32,16 @@ final class StoredKey {
   final StoredKeyLoader.@Nullable Loaded loaded;
 
   private final Reading reading;
+
+  /** The pages of the previous batch, which include those that it has read ahead. */
+  private @Nullable PagePins batchPins;
+
+  private int batchSize = MAX_BATCH_SIZE;
+
+  /** Reads up to {@code size} items. */
+  interface BatchReader<T> {
+    T readBatch(StateReader view, int size);
+  }
 
   /** What lasts across the versions that one operation tries. */
   private record Reading(
@@ -104,19 +119,47 @@ final class StoredKey {
 
   private <T> void read(
       BiFunction<StateReader, PagePins, T> reader, PagePins pins, Consumer<T> next) {
+    runReader(reader, pins, next, () -> loadPages(pins, () -> read(reader, pins, next)));
+  }
+
+  /** Like {@link #read}, with a size at which the batch's pages fit {@link #MAX_BATCH_BYTES}. */
+  <T> void readBatch(BatchReader<T> reader, Consumer<T> next) {
+    batchSize = Math.min(2 * batchSize, MAX_BATCH_SIZE);
+    readBatch(reader, /* hasEarlierPages= */ batchPins != null, next);
+  }
+
+  private <T> void readBatch(BatchReader<T> reader, boolean hasEarlierPages, Consumer<T> next) {
+    PagePins pins = batchPins != null ? batchPins : reading.preloadedPages.copyPages();
+    batchPins = pins;
+    Runnable onMiss =
+        () -> {
+          long pageBytes = pins.getRequiredBytes() - reading.preloadedPages.getRequiredBytes();
+          if (pageBytes <= MAX_BATCH_BYTES || (batchSize == 1 && !hasEarlierPages)) {
+            loadPages(pins, () -> readBatch(reader, hasEarlierPages, next));
+            return;
+          }
+          batchPins = hasEarlierPages ? null : pins.copyPages();
+          batchSize = hasEarlierPages ? batchSize : batchSize / 2;
+          readBatch(reader, /* hasEarlierPages= */ false, next);
+        };
+    runReader((view, unused) -> reader.readBatch(view, batchSize), pins, next, onMiss);
+  }
+
+  private <T> void runReader(
+      BiFunction<StateReader, PagePins, T> reader, PagePins pins, Consumer<T> next, Runnable onMiss) {
     var view =
         new StateReader(reading.key, state, pins, reading.operation.scheduler.getWallMillis());
     T result;
     try {
       result = reader.apply(view, pins);
     } catch (PageMissException e) {
-      loadPages(pins, () -> read(reader, pins, next));
+      onMiss.run();
       return;
     } finally {
       view.close();
     }
     if (pins.hasMisses()) {
-      loadPages(pins, () -> read(reader, pins, next));
+      onMiss.run();
     } else {
       next.accept(result);
     }

@@ -80,16 +80,16 @@ final class EntryOverlay {
     if (changes.isEmpty() && !cleared) {
       return state.scan(from, to, direction, limit, pins);
     }
-    // Each deletion can hide one stored entry, so read that many more.
-    long storedLimit = limit;
-    for (Mutation change : changes.values()) {
-      storedLimit += change.value() == null ? 1 : 0;
-    }
-    List<StateEntry> stored =
-        cleared
-            ? List.of()
-            : state.scan(from, to, direction, (int) Math.min(storedLimit, Integer.MAX_VALUE), pins);
     boolean ascending = direction == Direction.ASCENDING;
+    List<StateEntry> stored = List.of();
+    if (!cleared && state.getVersion() > 0) {
+      // Each deletion can hide one stored entry, so read that many more.
+      long storedLimit = limit;
+      for (Mutation change : changes.values()) {
+        storedLimit += change.value() == null ? 1 : 0;
+      }
+      stored = state.scan(from, to, direction, (int) Math.min(storedLimit, Integer.MAX_VALUE), pins);
+    }
     return mergeChanges(stored, ascending ? changes : changes.descendingMap(), ascending, limit);
   }
 

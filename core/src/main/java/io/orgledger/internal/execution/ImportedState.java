@@ -1,5 +1,7 @@
 package io.orgledger.internal.execution;
 
+import java.util.Iterator;
+import java.util.stream.StreamSupport;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -43,30 +45,48 @@ public final class ImportedState extends StateTransaction implements ImportTrans
   /** Leaves half of the versions for later writes. */
   private static final long MAX_IMPORTED_VERSION = StateSettings.MAX_VERSION / 2;
 
-  private static final int SCAN_BATCH_SIZE = 4096;
+  /** A batch copies its values. */
+  private static final int SCAN_BATCH_SIZE = 4;
 
-  /** An id that is listed twice with the same timestamp is stored once. */
-  private final Map<RequestId, StoredRequest> requests = new LinkedHashMap<>();
+  /** The objects of an entry, besides the bytes of its name and value. */
+  private static final int ENTRY_HEAP_BYTES = 200;
 
-  private final List<StoredRequest> oldRequests = new ArrayList<>();
+  private final SortedRequests requests;
+  private final SortedRequests oldRequests;
 
   private long version = 1;
+  private long maxRequestVersion;
+  private boolean hasAppliedRequest;
   private long requestFloorMillis;
   private ErasureMark erasure = ErasureMark.getDefaultInstance();
   private ErasureMark completedErasure = ErasureMark.getDefaultInstance();
   private @Nullable Long contentHash;
   private boolean pauseChosen;
 
-  /** The source of images to store, each of which includes {@code contentHash} as an entry. */
-  public record Content(ImageFactory imageFactory, long contentHash, boolean paused) {}
+  /**
+   * The source of images to store. Unless vacant, each includes {@code contentHash} as an entry.
+   *
+   * @param rejections null, unless the content has nothing else
+   */
+  public record Content(ImageFactory imageFactory, long contentHash, boolean paused, @Nullable Iterable<StoredRequest> rejections, long entryHeapBytes) {}
+
+  /**
+   * Request ids by ascending timestamp. An id can be saved again after its window: of those with
+   * the same timestamp, it returns only the latest write, which is the one that a retry must match.
+   */
+  public interface SortedRequests extends Iterable<StoredRequest> {
+    void add(StoredRequest request);
+  }
 
   /** Creates an image on top of a vacant key, whose version must grow and whose rejections stay. */
   public interface ImageFactory {
     StateImage createImage(long minVersion, List<StoredRequest> rejections);
   }
 
-  public ImportedState(String key, KeyState emptyState, long nowMillis) {
+  public ImportedState(String key, KeyState emptyState, long nowMillis, SortedRequests requests, SortedRequests oldRequests) {
     super(key, emptyState, new PagePins(), nowMillis, () -> false);
+    this.requests = requests;
+    this.oldRequests = oldRequests;
   }
 
   @Override
@@ -121,12 +141,12 @@ public final class ImportedState extends StateTransaction implements ImportTrans
             request.version(),
             Messages.wrapBytes(request.result()),
             request.rejected());
-    if (request.old()) {
+    maxRequestVersion = Math.max(maxRequestVersion, request.version());
+    hasAppliedRequest |= !request.rejected();
+    if (!request.old()) {
+      requests.add(stored);
+    } else if (id.timestampMillis() != null) {
       oldRequests.add(stored);
-    } else {
-      // An id can be saved again after its window. The later write is the one a retry must match.
-      requests.merge(
-          id, stored, (first, second) -> second.version() > first.version() ? second : first);
     }
   }
 
@@ -206,11 +226,9 @@ public final class ImportedState extends StateTransaction implements ImportTrans
       }
     }
     checkWriteSize();
-    for (StoredRequest request : listAllRequests()) {
-      if (request.version() > version) {
-        throw new IllegalArgumentException(
-            "a request has version " + request.version() + ", above the key's version " + version);
-      }
+    if (maxRequestVersion > version) {
+      throw new IllegalArgumentException(
+          "a request has version " + maxRequestVersion + ", above the key's version " + version);
     }
     if (erasure.getVersion() > version) {
       throw new IllegalArgumentException(
@@ -220,40 +238,45 @@ public final class ImportedState extends StateTransaction implements ImportTrans
               + version);
     }
     long hash = contentHash != null ? contentHash : hashContent(entries);
-    entries.add(
-        0, new StateEntry(StoredNames.IMPORT_HASH, ByteString.copyFrom(Codec.LONG.encode(hash))));
-    oldRequests.removeIf(request -> request.timestampMillis() == StoredRequest.NO_TIMESTAMP);
-    oldRequests.sort(Comparator.comparingLong(StoredRequest::timestampMillis));
+    // A key that has only rejections stays vacant, so that a later import can replace it.
+    boolean vacant = entries.isEmpty() && maxRequestVersion > 0 && !hasAppliedRequest;
+    if (!vacant) {
+      entries.add(0, new StateEntry(StoredNames.IMPORT_HASH, ByteString.copyFrom(Codec.LONG.encode(hash))));
+    }
     return new Content(
         (minVersion, rejections) ->
             new StateImage(
                 Math.max(version, minVersion),
                 nextDueMillis,
                 entries.iterator(),
-                mergeRequests(rejections).iterator(),
+                mergeRequests(rejections),
                 oldRequests.iterator(),
                 requestFloorMillis,
                 erasure,
                 completedErasure),
         hash,
-        paused);
+        paused,
+ vacant ? listAllRequests() : null,
+ overlay.getWrittenBytes() + (long) ENTRY_HEAP_BYTES * entries.size());
   }
 
   private Iterable<StoredRequest> listAllRequests() {
-    return () -> Stream.concat(requests.values().stream(), oldRequests.stream()).iterator();
+    return () -> concatRequests(requests, oldRequests);
+  }
+
+  private static Iterator<StoredRequest> concatRequests(Iterable<StoredRequest> first, Iterable<StoredRequest> second) {
+    return Stream.concat(StreamSupport.stream(first.spliterator(), false), StreamSupport.stream(second.spliterator(), false)).iterator();
   }
 
   /** An imported id replaces its rejection, since the imported state includes its effect. */
-  private Collection<StoredRequest> mergeRequests(List<StoredRequest> rejections) {
+  private Iterator<StoredRequest> mergeRequests(List<StoredRequest> rejections) {
     if (rejections.isEmpty()) {
-      return requests.values();
+      return requests.iterator();
     }
     Map<RequestId, StoredRequest> remaining = new LinkedHashMap<>();
     rejections.forEach(rejection -> remaining.put(toFingerprint(rejection), rejection));
-    List<StoredRequest> merged = new ArrayList<>(requests.values());
     listAllRequests().forEach(request -> remaining.remove(toFingerprint(request)));
-    merged.addAll(remaining.values());
-    return merged;
+    return concatRequests(requests, remaining.values());
   }
 
   private static RequestId toFingerprint(StoredRequest request) {

@@ -44,19 +44,21 @@ public final class BucketChecker {
    * Prepares a check.
    *
    * @param parallelism keys checked at a time, at least 1
+   * @param memoryBytes the limit of a {@code MemoryBudget} for the pages and names being checked
    * @param collects whether to delete the objects that are reported as collectable
    */
   public BucketChecker(
       Scheduler scheduler,
       ObjectStore store,
       int parallelism,
+      long memoryBytes,
       boolean collects,
       Consumer<Finding> onFinding) {
     this.parallelism = parallelism;
     run =
         new CheckRun(scheduler, new StoreClient(store, scheduler, () -> true), collects, onFinding);
     logs = new LogChecker(run);
-    keys = new KeyChecker(run, logs);
+    keys = new KeyChecker(run, logs, memoryBytes);
   }
 
   public void start(Runnable onDone) {
@@ -123,9 +125,14 @@ public final class BucketChecker {
         });
   }
 
+  /** The first partition runs alone, and shows how much memory the others need. */
   private void checkKeys(Runnable onDone) {
+    keys.checkPartition("00", parallelism, () -> checkOtherPartitions(onDone));
+  }
+
+  private void checkOtherPartitions(Runnable onDone) {
     run.runAll(
-        IntStream.range(0, PARTITION_COUNT)
+        IntStream.range(1, PARTITION_COUNT)
             .mapToObj(partition -> HexFormat.of().toHexDigits((byte) partition))
             .toList(),
         getListingCount(),

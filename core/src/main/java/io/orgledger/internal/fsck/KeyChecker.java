@@ -1,5 +1,7 @@
 package io.orgledger.internal.fsck;
 
+import io.orgledger.internal.base.MemoryBudget;
+import java.util.stream.Stream;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.head.StoredKeyLoader;
@@ -22,12 +24,23 @@ final class KeyChecker {
   private static final Pattern PARTITION_DIGITS = Pattern.compile("[0-9a-f]{2}");
   private static final String NOT_A_HEAD = "not the name of a head";
 
+  private static final int NAME_OVERHEAD_BYTES = 56;
+
   private final CheckRun run;
   private final LogChecker logs;
   private final PagedStateStore stateStore;
   private final StoredKeyLoader loader;
 
-  KeyChecker(CheckRun run, LogChecker logs) {
+  // Separate budgets, since a listing is held while its keys wait for their reservations.
+  private final MemoryBudget.Account listingAccount;
+  private final MemoryBudget.Account pageAccount;
+
+  /** The heap of the latest partition's names. Hashes make all partitions similar. */
+  private long listingBytes;
+
+  KeyChecker(CheckRun run, LogChecker logs, long memoryBytes) {
+    listingAccount = new MemoryBudget(memoryBytes / 2).getAccount("listings", MemoryBudget.Priority.REQUEST);
+    pageAccount = new MemoryBudget(memoryBytes / 2).getAccount("pages", MemoryBudget.Priority.REQUEST);
     this.run = run;
     this.logs = logs;
     stateStore =
@@ -38,12 +51,35 @@ final class KeyChecker {
 
   /** Checks the keys whose hash starts with {@code digits}. */
   void checkPartition(String digits, int parallelism, Runnable onDone) {
+    listingAccount.reserveAsync(
+        listingBytes,
+        run.scheduler::execute,
+        reservation ->
+            listPartition(
+                digits,
+                (headNames, pageNames) -> {
+                  listingBytes =
+                      Stream.concat(headNames.stream(), pageNames.stream())
+                          .mapToLong(name -> name.length() + (long) NAME_OVERHEAD_BYTES)
+                          .sum();
+                  reservation.resize(listingBytes);
+                  checkObjects(
+                      headNames,
+                      pageNames,
+                      parallelism,
+                      () -> {
+                        reservation.release();
+                        onDone.run();
+                      });
+                }));
+  }
+
+  private void listPartition(String digits, BiConsumer<List<String>, List<String>> callback) {
     run.store.listAll(
         ObjectNames.PAGE_PREFIX + digits,
         pageNames ->
             run.store.listAll(
-                ObjectNames.HEAD_PREFIX + digits,
-                headNames -> checkObjects(headNames, pageNames, parallelism, onDone)));
+                ObjectNames.HEAD_PREFIX + digits, headNames -> callback.accept(headNames, pageNames)));
   }
 
   /** Reports the objects that no partition lists, since their names do not start with a hash. */
@@ -143,13 +179,30 @@ final class KeyChecker {
             }
             try {
               Head head = StoredHead.decode(key, found).head();
-              stateStore.verifyPages(
-                  key, head.getSnapshot(), audit -> callback.accept(head, audit));
+              pageAccount.reserveAsync(
+                  PageAuditor.estimateVerificationBytes(key, head.getSnapshot()),
+                  run.scheduler::execute,
+                  reservation -> verifyPages(head, reservation, callback));
             } catch (CorruptObjectException e) {
               run.reportCorruption(headName, e);
               onDone.run();
             }
           });
+    }
+
+    private void verifyPages(
+        Head head, MemoryBudget.Reservation reservation, BiConsumer<Head, PageAuditor.Audit> callback) {
+      try {
+        stateStore.verifyPages(
+            key,
+            head.getSnapshot(),
+            audit -> {
+              reservation.release();
+              callback.accept(head, audit);
+            });
+      } catch (CorruptObjectException e) {
+        throw new IllegalStateException("key " + key + ": a validated snapshot is invalid", e);
+      }
     }
 
     /** A checkpoint may delete a page after the head is read, but no later head references it. */

@@ -75,6 +75,9 @@ public interface KeyState {
   /** Estimates the total size of the entries, in constant time. */
   long getStateBytes();
 
+  /** Estimates the size of the largest value or page of request ids, without reading a page. */
+  long estimateLargestPageBytes();
+
   /**
    * Returns the latest clear, or version 0. The results of the request ids below its version are
    * erased: {@link #findRequest} and {@link #scanRequests} return them empty.

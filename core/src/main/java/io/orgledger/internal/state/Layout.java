@@ -118,6 +118,19 @@ record Layout(
     return snapshot;
   }
 
+  long estimateLargestPageBytes() {
+    long largestBytes = 0;
+    for (Item child : root.items().toList()) {
+      if (child.getReference().getValuePageCount() > 0) {
+        largestBytes = Math.max(largestBytes, child.getReference().getStateBytes());
+      }
+    }
+    for (IdRun run : idRuns) {
+      largestBytes = Math.max(largestBytes, run.getSizeBytes() / run.getPagesCount());
+    }
+    return Math.min(largestBytes, StateSettings.MAX_VALUE_BYTES);
+  }
+
   long computeHeapBytes() {
     long sum = root.getHeapBytes() + (long) COLLISION_HEAP_BYTES * collisions.getLatestCount();
     for (IdRun run : idRuns) {

@@ -1,5 +1,7 @@
 package io.orgledger.internal.state;
 
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.proto.PageReference;
 import io.orgledger.internal.state.KeyState.PageFailure;
@@ -42,6 +44,17 @@ public final class PageAuditor {
     this.key = key;
     this.verifies = verifies;
     reads = new PageReadStack(pages, () -> callback.accept(new Audit(reachableNames, failures)));
+  }
+
+  /** Estimates the heap of the pages that a verification of {@code snapshot} reads at once. */
+  public static long estimateVerificationBytes(String key, Snapshot snapshot) throws CorruptObjectException {
+    Layout layout = Layout.decode(ObjectNames.getHeadName(key), snapshot);
+    long totalBytes =
+        Node.sumItems(layout.root().items().toList()).getStateBytes()
+            + layout.idRuns().stream().mapToLong(IdRun::getSizeBytes).sum();
+    long pageBytes = Math.max(layout.estimateLargestPageBytes(), StateSettings.DEFAULT.pageBytes());
+    // The response, and the decoded page.
+    return 2 * Math.max(0, Math.min(totalBytes, PageReadStack.MAX_RUNNING_COUNT * pageBytes));
   }
 
   /** Reads every page of {@code layout}. The callback runs at once if there is none. */

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
  * so the traversal is depth-first, which bounds what it keeps in memory.
  */
 final class PageReadStack {
-  private static final int MAX_RUNNING_COUNT = 8;
+  static final int MAX_RUNNING_COUNT = 8;
 
   private final PageStore pages;
   private final Runnable onIdle;

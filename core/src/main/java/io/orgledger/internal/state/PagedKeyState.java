@@ -233,6 +233,12 @@ final class PagedKeyState implements KeyState {
     return limits.estimateStateBytes(getVisibleRoot(layout));
   }
 
+  @Override
+  public long estimateLargestPageBytes() {
+    return Math.max(
+        layout.estimateLargestPageBytes(), Math.min(entries.getStateBytes(), StateSettings.MAX_VALUE_BYTES));
+  }
+
   /** A clear of format 1 has no erasure mark, and needs only a checkpoint. */
   private boolean hasClearedPages() {
     return entries.hidesTree() && layout.root().items().getCount() > 0;

@@ -234,7 +234,7 @@ class BucketCheckerTest {
     ObjectStore store =
         new DeadlineStore(
             process.getStore(), process, Duration.ofSeconds(60).toNanos(), failures::add);
-    new BucketChecker(process, store, 1, false, finding -> {}).start(() -> {});
+    new BucketChecker(process, store, 1, 64 << 20, false, finding -> {}).start(() -> {});
 
     bucket.world.runFor(Duration.ofSeconds(59));
     assertThat(failures).isEmpty();

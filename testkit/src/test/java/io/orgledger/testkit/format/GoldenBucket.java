@@ -211,6 +211,6 @@ public final class GoldenBucket {
 
   void startFsck(boolean collects, Consumer<Finding> onFinding, Runnable onDone) {
     SimulatedProcess process = world.startProcess("fsck-" + world.getNanos());
-    new BucketChecker(process, process.getStore(), 16, collects, onFinding).start(onDone);
+    new BucketChecker(process, process.getStore(), 16, 64 << 20, collects, onFinding).start(onDone);
   }
 }

@@ -1,5 +1,6 @@
 package io.orgledger.testkit.simulation.ledger;
 
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.api.Query;
 import io.orgledger.api.QueryResult;
 import io.orgledger.api.StoreAccessSettings;
@@ -36,7 +37,7 @@ final class StoreInspector {
 
   /** Returns the product's store reader, running in a simulated process. */
   static StoreReader createReader(Scheduler process, ObjectStore store) {
-    var worker = new StoreWorker(process, store, Runnable::run, StoreAccessSettings.DEFAULT);
+    var worker = new StoreWorker(process, store, Runnable::run, StoreAccessSettings.DEFAULT, new MemoryBudget(MemoryBudget.getLimitForHeap(512 << 20)).getAccount("store_access", MemoryBudget.Priority.REQUEST));
     return new DirectStoreReader(new StoreWorkers(List.of(worker), () -> {}));
   }
 

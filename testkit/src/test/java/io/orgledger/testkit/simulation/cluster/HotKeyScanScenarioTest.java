@@ -1,5 +1,6 @@
 package io.orgledger.testkit.simulation.cluster;
 
+import io.orgledger.internal.base.MemoryBudget;
 import static io.orgledger.testkit.simulation.cluster.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -75,7 +76,7 @@ class HotKeyScanScenarioTest {
     SimulatedProcess process = scenario.cluster.getReaderProcess();
     Executor slowExecutor = task -> scenario.world.schedule(VISITOR_DELAY.toNanos(), task);
     var worker =
-        new StoreWorker(process, process.getStore(), slowExecutor, StoreAccessSettings.DEFAULT);
+        new StoreWorker(process, process.getStore(), slowExecutor, StoreAccessSettings.DEFAULT, new MemoryBudget(MemoryBudget.getLimitForHeap(512 << 20)).getAccount("store_access", MemoryBudget.Priority.REQUEST));
     return new DirectStoreReader(new StoreWorkers(List.of(worker), () -> {})).scanKey(KEY, visitor);
   }
 

@@ -1,0 +1,94 @@
+package io.orgledger.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.orgledger.api.ImportTransaction;
+import io.orgledger.api.RequestId;
+import io.orgledger.api.StoreWriter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the commands in JVMs whose heap is smaller than the organizations in flight. */
+@Timeout(300)
+class BackupMemoryTest {
+  private static final int LARGE_ORG_COUNT = 8;
+  private static final int LARGE_ORG_BYTES = 6 << 20;
+  private static final int ID_COUNT = 250_000;
+
+  @TempDir Path directory;
+
+  @Test
+  void exportsImportsAndChecksMoreThanTheHeapHolds() throws Exception {
+    String backup = directory.resolve("backup.jsonl").toString();
+    try (var deployment = new TestDeployment(directory)) {
+      try (StoreWriter writer = StoreWriter.open(deployment.getLocation())) {
+        for (int index = 0; index < LARGE_ORG_COUNT; index++) {
+          int valueBytes = index == 0 ? 1 << 10 : 1 << 20;
+          writer.importKey("org-" + index, org -> putValues(org, valueBytes)).join();
+        }
+        writer.importKey("busy", BackupMemoryTest::addIds).join();
+      }
+
+      JsonNode exported = runProcess(deployment, "test", "export", backup);
+      JsonNode imported = runProcess(deployment, "restored", "import", backup);
+      JsonNode checked = runProcess(deployment, "restored", "fsck");
+
+      assertThat(exported.get("request_ids").asLong()).isEqualTo(ID_COUNT);
+      assertThat(exported.get("library_entries").asLong()).isEqualTo(6 * 1024 + 7 * 6);
+      assertThat(imported.get("request_ids")).isEqualTo(exported.get("request_ids"));
+      assertThat(imported.get("library_entries")).isEqualTo(exported.get("library_entries"));
+      assertThat(checked.get("key_count").asLong()).isEqualTo(LARGE_ORG_COUNT + 1);
+    }
+  }
+
+  private static void putValues(ImportTransaction org, int valueBytes) {
+    for (int index = 0; index < LARGE_ORG_BYTES / valueBytes; index++) {
+      org.put("value-" + index, new byte[valueBytes]);
+    }
+  }
+
+  private static void addIds(ImportTransaction org) {
+    for (int index = 0; index < ID_COUNT; index++) {
+      org.addRequestId(RequestId.of("event-" + index, org.getTime().minusSeconds(index)));
+    }
+    // The first of these is in the temporary file by now.
+    org.addRequestId(RequestId.of("event-0", org.getTime()));
+  }
+
+  private JsonNode runProcess(TestDeployment deployment, String prefix, String... arguments)
+      throws IOException, InterruptedException {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx64m",
+                "-XX:ActiveProcessorCount=2",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName()));
+    command.addAll(List.of(arguments));
+    command.add("--json");
+    command.add("--store=s3://ledger/" + prefix);
+    command.add("--endpoint=" + deployment.emulator.getEndpoint());
+    Path errorFile = directory.resolve("stderr.txt");
+    Process process = new ProcessBuilder(command).redirectError(errorFile.toFile()).start();
+    try {
+      String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+      assertThat(process.waitFor())
+          .as("%s: %s %s", arguments[0], output, Files.readString(errorFile))
+          .isZero();
+      return TestDeployment.parseJson(output);
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+}
