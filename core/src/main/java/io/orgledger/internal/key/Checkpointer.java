@@ -1,5 +1,9 @@
 package io.orgledger.internal.key;
 
+import java.time.Duration;
+import java.util.OptionalLong;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -18,8 +22,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Folds saved writes into heads (safety rule 6): by age, by size, for an erasure, and so that a
- * state can be unloaded.
+ * Folds saved writes into heads (safety rule 6): by age, by size, for an erasure, and to drop
+ * expired request ids or publish their merges.
  */
 final class Checkpointer {
   private static final int MAX_CONCURRENCY = 48;
@@ -32,11 +36,18 @@ final class Checkpointer {
 
   private static final long FAILURE_PAUSE_NANOS = SECONDS.toNanos(5);
 
+  /** A state cannot be unloaded before a checkpoint has published its merges. */
+  private static final long MERGE_CHECKPOINT_DELAY_NANOS = SECONDS.toNanos(30);
+
+  /** Lets the ordinary checkpoints of a key that is written daily drop its expired ids. */
+  private static final long ID_EXPIRY_SLACK_MILLIS = Duration.ofHours(25).toMillis();
+
   private final Scheduler scheduler;
   private final LogWriter log;
   private final HeadStore heads;
   private final Collection<HeldKey> keys;
   private final StateEvictor evictor;
+  private final StateLoader loader;
   private final CorruptionReporter corruption;
   private final OwnershipSettings settings;
 
@@ -53,6 +64,7 @@ final class Checkpointer {
       HeadStore heads,
       Collection<HeldKey> keys,
       StateEvictor evictor,
+      StateLoader loader,
       LogBacklog backlog,
       CorruptionReporter corruption,
       OwnershipSettings settings,
@@ -62,10 +74,11 @@ final class Checkpointer {
     this.heads = heads;
     this.keys = keys;
     this.evictor = evictor;
+    this.loader = loader;
     this.backlog = backlog;
     this.corruption = corruption;
     this.settings = settings;
-    limiter = new ConcurrencyLimiter<>(scheduler, MAX_CONCURRENCY, this::startCheckpoint);
+    limiter = new ConcurrencyLimiter<>(scheduler, MAX_CONCURRENCY, this::loadAndStartCheckpoint);
     checkpointCount = metrics.getCounter("checkpoints_total");
     lastScanNanos = scheduler.getNanos();
     lastLogScanNanos = lastScanNanos;
@@ -98,7 +111,7 @@ final class Checkpointer {
   }
 
   void onWrite(HeldKey held, long nowNanos) {
-    setLogBytes(held, getLogBytes(held));
+    setLogBytes(held, held.getListing().getLogBytes());
     if (held.checkpointDueNanos == null) {
       // Keys that were taken over together must not all checkpoint together.
       long period = settings.checkpointPeriodNanos();
@@ -107,6 +120,18 @@ final class Checkpointer {
     if (!held.isCheckpointing() && held.logBytes >= settings.checkpointBytes()) {
       startUrgentCheckpoint(held);
     }
+  }
+
+  /** Schedules the checkpoint that drops the next expired ids, should the key get no write. */
+  void scheduleIdExpiry(HeldKey held, KeyState state) {
+    OptionalLong delayMillis = state.findIdExpiryDelayMillis();
+    long spreadNanos = Math.floorMod(held.keyHash, settings.checkpointPeriodNanos());
+    held.idExpiryDueMillis =
+        delayMillis.isEmpty()
+            ? Long.MAX_VALUE
+            : scheduler.getWallMillis()
+                + Math.max(0, delayMillis.getAsLong() + ID_EXPIRY_SLACK_MILLIS)
+                + NANOSECONDS.toMillis(spreadNanos);
   }
 
   /** Checkpoints {@code held} even if its head has the current version. */
@@ -130,6 +155,7 @@ final class Checkpointer {
     if (nowNanos - lastScanNanos >= pauseNanos * keyCount) {
       lastScanNanos = nowNanos;
       scanKeys(nowNanos).forEach(limiter::submitTask);
+      evictor.unloadExcess(nowNanos);
     } else if (backlog.getLogBytes() > settings.maxLogBytes()
         && !limiter.hasWaitingTasks()
         && nowNanos - lastLogScanNanos >= URGENT_SCAN_PAUSE_NANOS_PER_KEY * keyCount) {
@@ -143,27 +169,34 @@ final class Checkpointer {
     return ExcessSelector.selectKeys(
         keys,
         backlog.getLogBytes(),
-        settings.maxLogBytes(),
+        evictor.getLogLimitBytes(),
         key -> key.logBytes,
         key -> -key.logBytes);
   }
 
-  /** Returns the keys that need a checkpoint: for their age, the log's size, or an unload. */
+  /** Returns the keys that need a checkpoint: for their age, their ids, or the log's size. */
   private Set<HeldKey> scanKeys(long nowNanos) {
     Set<HeldKey> dueKeys = new LinkedHashSet<>();
+    long nowMillis = scheduler.getWallMillis();
     for (HeldKey held : keys) {
-      if (held.checkpointDueNanos != null && nowNanos - held.checkpointDueNanos >= 0) {
+      if (nowMillis >= held.idExpiryDueMillis || (held.checkpointDueNanos != null && nowNanos - held.checkpointDueNanos >= 0)) {
+        held.checkpointForced |= !held.isCheckpointing();
         dueKeys.add(held);
       }
     }
     dueKeys.addAll(selectLargestKeys(nowNanos));
-    dueKeys.addAll(evictor.unloadExcess(nowNanos));
     return dueKeys;
   }
 
-  private static long getLogBytes(HeldKey held) {
-    KeyState state = held.getListing().getState();
-    return state == null ? 0 : state.getLogBytes();
+  private void loadAndStartCheckpoint(HeldKey held) {
+    if (held.getListing().getState() != null || held.isReleaseRequested()) {
+      startCheckpoint(held);
+      return;
+    }
+    // Takes effect if the load fails.
+    held.checkpointDueNanos = scheduler.getNanos() + FAILURE_PAUSE_NANOS;
+    held.idExpiryDueMillis = Long.MAX_VALUE;
+    loader.loadState(held, () -> startCheckpoint(held));
   }
 
   private void startCheckpoint(HeldKey held) {
@@ -178,6 +211,7 @@ final class Checkpointer {
     held.checkpointForced = false;
     held.applyEvent(Event.START_CHECKPOINT);
     held.checkpointDueNanos = null;
+    held.idExpiryDueMillis = Long.MAX_VALUE;
     state.prepareCheckpoint(
         held.getRound(),
         result -> {
@@ -203,7 +237,8 @@ final class Checkpointer {
             held.replaceHead(stored);
             held.getListing().advanceBaseVersion(version);
             checkpoint.onSaved().run();
-            setLogBytes(held, getLogBytes(held));
+            scheduleIdExpiry(held, requireNonNull(held.getListing().getState()));
+            setLogBytes(held, held.getListing().getLogBytes());
             checkpointCount.increment();
             finishCheckpoint(held);
           } else {
@@ -235,9 +270,12 @@ final class Checkpointer {
     }
     if (held.getListing().isCheckpointed()) {
       held.checkpointDueNanos = null;
-      evictor.onCheckpointed(held);
     } else {
       onWrite(held, scheduler.getNanos());
+    }
+    if (requireNonNull(held.getListing().getState()).hasMerges()) {
+      held.checkpointDueNanos =
+          scheduler.getNanos() + Math.min(MERGE_CHECKPOINT_DELAY_NANOS, settings.checkpointPeriodNanos());
     }
   }
 }

@@ -47,6 +47,7 @@ public final class HeldKey {
 
   @Nullable Long checkpointDueNanos;
   boolean checkpointForced;
+  long idExpiryDueMillis = Long.MAX_VALUE;
 
   /** For {@link FairScheduler}: when the key is back within its share, and its waiting calls. */
   long busyUntilNanos;
@@ -134,14 +135,15 @@ public final class HeldKey {
     }
   }
 
-  /** Frees the state's memory if the head holds all of it and nothing uses it. */
+  /** Frees the state's memory if all of it is saved and nothing uses it. */
   boolean tryUnloadState() {
     KeyState state = listing.getState();
     boolean unused =
         allowsEvent(Event.UNLOAD)
-            && listing.isCheckpointed()
+            && listing.isSaved()
             && pageLoadCount == 0
             && state != null
+            && !state.hasMerges()
             && !state.isErasurePending();
     if (unused) {
       applyEvent(Event.UNLOAD);

@@ -10,7 +10,7 @@ enum HeldKeyState {
   /** The state is in memory. A round starts here. */
   LOADED,
   CHECKPOINTING,
-  /** The head has the whole state, and the memory is freed. */
+  /** Only the encoded writes that the head lacks are in memory. */
   UNLOADED,
   LOADING,
   /** The successor needs the head's final ETag, so the release waits for the running checkpoint. */

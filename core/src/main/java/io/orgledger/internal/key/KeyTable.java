@@ -114,15 +114,15 @@ public final class KeyTable {
     keys = new HeldKeyIndex(log.getLogId());
     MemoryBudget memory = factory.memory;
     var backlog = new LogBacklog(settings, memory);
-    evictor = new StateEvictor(scheduler, keys.getKeys(), settings, memory, backlog, metrics);
+    evictor = new StateEvictor(keys.getKeys(), settings, memory, backlog, metrics);
+    var loader =
+        new StateLoader(scheduler, log, headReads, stateStore, router, evictor, corruption, metrics);
     checkpointer =
         new Checkpointer(
-            scheduler, log, heads, keys.getKeys(), evictor, backlog, corruption, settings, metrics);
+            scheduler, log, heads, keys.getKeys(), evictor, loader, backlog, corruption, settings, metrics);
     purger = new FleetPurger(scheduler, log, backgroundStore, router.getOutbox());
     eraser = new Eraser(lifetime, checkpointer, purger, metrics);
     var committer = new OutcomeCommitter(scheduler, log, router, this::onWrite);
-    var loader =
-        new StateLoader(scheduler, log, headReads, stateStore, router, evictor, corruption);
     timers =
         new TimerQueue(
             scheduler,
@@ -183,6 +183,7 @@ public final class KeyTable {
     ListedKey listing = log.acquireKey(head, state);
     HeldKey held = new HeldKey(listing, new HeadMetadata(stored), event, scheduler.getNanos());
     keys.addKey(held);
+    checkpointer.scheduleIdExpiry(held, state);
     evictor.onStateLoaded(held);
     timers.updateKey(held);
     pausedKeys.addKey(held, /* imported= */ event.getCause().equals("imported"));

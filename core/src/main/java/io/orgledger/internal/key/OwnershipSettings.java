@@ -56,6 +56,18 @@ public record OwnershipSettings(
         scanPauseNanosPerKey);
   }
 
+  public OwnershipSettings withMaxMemoryBytes(long bytes) {
+    return new OwnershipSettings(
+        checkpointPeriodNanos,
+        checkpointBytes,
+        maxLogBytes,
+        bytes,
+        maxOfferBytes,
+        maxDirectlyReadLogs,
+        maxHeldKeys,
+        scanPauseNanosPerKey);
+  }
+
   public OwnershipSettings withScanPauseNanosPerKey(long nanos) {
     return new OwnershipSettings(
         checkpointPeriodNanos,

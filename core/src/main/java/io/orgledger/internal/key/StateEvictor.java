@@ -29,12 +29,8 @@ final class StateEvictor {
   private long memoryBytes;
   private long excessBytesAfterScan;
 
-  /** A state that has been idle since this time is unloaded as soon as its checkpoint ends. */
-  private long evictionNanos;
-
   /** Creates an evictor for {@code keys}, which is a live view of the held keys. */
   StateEvictor(
-      Scheduler scheduler,
       Collection<HeldKey> keys,
       OwnershipSettings settings,
       MemoryBudget memory,
@@ -45,8 +41,6 @@ final class StateEvictor {
     this.settings = settings;
     this.memory = memory;
     this.backlog = backlog;
-    evictionNanos = scheduler.getNanos();
-
     metrics.setGauge("state_memory_bytes", () -> memoryBytes);
   }
 
@@ -61,6 +55,13 @@ final class StateEvictor {
     long excessBytes = getExcessBytes();
     return excessBytes > 0
         && excessBytes - excessBytesAfterScan > getMemoryLimit() * ExcessSelector.HEADROOM_FRACTION;
+  }
+
+  /** Unloading frees no logged writes, so they may fill only half of a limit that is exceeded. */
+  long getLogLimitBytes() {
+    return getExcessBytes() > 0
+        ? Math.min(settings.maxLogBytes(), getMemoryLimit() / 2)
+        : settings.maxLogBytes();
   }
 
   /** Adjusts the estimate between two scans. */
@@ -82,37 +83,30 @@ final class StateEvictor {
   }
 
   void onStateLoaded(HeldKey held) {
-    memoryBytes += getMemoryBytes(held);
+    memoryBytes += getUnloadableBytes(held);
   }
 
-  /** Measures all states and unloads the excess. Returns the keys that need a checkpoint first. */
-  List<HeldKey> unloadExcess(long nowNanos) {
+  /** Measures all states and unloads the excess. */
+  void unloadExcess(long nowNanos) {
     memoryBytes = 0;
 
     for (HeldKey held : keys) {
-      memoryBytes += getMemoryBytes(held);
+      memoryBytes += held.getListing().getMemoryBytes();
     }
-    List<HeldKey> remainingKeys = new ArrayList<>();
     for (HeldKey held :
         ExcessSelector.selectKeys(
             keys,
             memoryBytes - backlog.getDueBytes(),
             getMemoryLimit(),
-            StateEvictor::getMemoryBytes,
+            StateEvictor::getUnloadableBytes,
             key -> key.getLastUseNanos() - nowNanos)) {
-      evictionNanos = held.getLastUseNanos();
-      if (!tryUnloadState(held)) {
-        remainingKeys.add(held);
+      long stateBytes = held.getListing().getMemoryBytes();
+      // An unload would copy large logged writes, whose checkpoint is about to free them.
+      if (held.logBytes < settings.checkpointBytes() && held.tryUnloadState()) {
+        memoryBytes -= stateBytes - held.getListing().getMemoryBytes();
       }
     }
     excessBytesAfterScan = getExcessBytes();
-    return remainingKeys;
-  }
-
-  void onCheckpointed(HeldKey held) {
-    if (held.getLastUseNanos() - evictionNanos <= 0) {
-      tryUnloadState(held);
-    }
   }
 
   /** Logged writes that are due for a checkpoint have a reservation instead. */
@@ -129,15 +123,9 @@ final class StateEvictor {
     return (long) keys.size() * HELD_KEY_BYTES;
   }
 
-  private boolean tryUnloadState(HeldKey held) {
-    long stateBytes = getMemoryBytes(held);
-    boolean isUnloaded = held.tryUnloadState();
-    memoryBytes -= isUnloaded ? stateBytes : 0;
-    return isUnloaded;
-  }
-
-  private static long getMemoryBytes(HeldKey held) {
+  /** Returns what an unload frees, which excludes the logged writes. */
+  private static long getUnloadableBytes(HeldKey held) {
     KeyState state = held.getListing().getState();
-    return state == null ? 0 : state.getMemoryBytes();
+    return state == null ? 0 : state.getMemoryBytes() - held.logBytes;
   }
 }

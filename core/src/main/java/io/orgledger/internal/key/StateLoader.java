@@ -1,5 +1,6 @@
 package io.orgledger.internal.key;
 
+import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.key.HeldKeyState.Event;
@@ -33,6 +34,7 @@ final class StateLoader {
   private final Router router;
   private final StateEvictor evictor;
   private final CorruptionReporter corruption;
+  private final Metrics.Counter loadCount;
 
   StateLoader(
       Scheduler scheduler,
@@ -41,7 +43,7 @@ final class StateLoader {
       StateStore stateStore,
       Router router,
       StateEvictor evictor,
-      CorruptionReporter corruption) {
+      CorruptionReporter corruption, Metrics metrics) {
     this.scheduler = scheduler;
     this.log = log;
     this.headReads = headReads;
@@ -49,6 +51,7 @@ final class StateLoader {
     this.router = router;
     this.evictor = evictor;
     this.corruption = corruption;
+    loadCount = metrics.getCounter("state_loads_total");
   }
 
   /** Loads the pages that a run has missed; {@code callback} gets the failure, if there is one. */
@@ -83,13 +86,14 @@ final class StateLoader {
     loadState(held);
   }
 
-  /** Reads an unloaded state back from the head, then routes the blocked calls again. */
+  /** Rebuilds an unloaded state from its head and logged writes, then routes the blocked calls. */
   void loadState(HeldKey held) {
     ListedKey listing = held.getListing();
     if (!held.allowsEvent(Event.START_LOAD) || !listing.isServing() || refuseIfMemoryFull(held)) {
       return;
     }
     held.applyEvent(Event.START_LOAD);
+    loadCount.increment();
     headReads.get(
         GetRequest.of(ObjectNames.getHeadName(held.getKey())),
         result -> {
@@ -106,7 +110,7 @@ final class StateLoader {
         });
   }
 
-  /** Returns whether the blocked calls were refused. A load for a timer is never refused. */
+  /** Returns whether the blocked calls were refused. Timers and checkpoints never are. */
   private boolean refuseIfMemoryFull(HeldKey held) {
     boolean isRefused = !held.hasLoadCallbacks() && evictor.isMemoryFull();
     if (isRefused) {
@@ -121,7 +125,7 @@ final class StateLoader {
         throw new CorruptObjectException(
             ObjectNames.getHeadName(held.getKey()), "changed during its round");
       }
-      return StoredHead.decode(held.getKey(), found).replayDeltas(stateStore, List.of());
+      return StoredHead.decode(held.getKey(), found).replayDeltas(stateStore, List.of(held.getListing().encodeLoggedWrites()));
     } catch (CorruptObjectException e) {
       log.confirmOpen(() -> failBlockedCalls(held, String.valueOf(e.getMessage())));
       return null;

@@ -1,5 +1,7 @@
 package io.orgledger.internal.log;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -34,6 +36,10 @@ public final class ListedKey {
   // Null while empty, which saves every commit a cache miss for each key.
   private @Nullable ArrayDeque<Waiter> waiters;
   private @Nullable KeyState state;
+
+  /** While the state is unloaded, the encoded {@link Delta} of the writes that the head lacks. */
+  private ByteString unloadedWrites = ByteString.EMPTY;
+
   private long baseVersion;
   private long savedVersion;
   private long loggedVersion;
@@ -98,7 +104,7 @@ public final class ListedKey {
     return round;
   }
 
-  /** Returns the state, or null while it is unloaded, when the head holds all of it. */
+  /** Returns the state, or null while it is unloaded. */
   public @Nullable KeyState getState() {
     return state;
   }
@@ -113,6 +119,20 @@ public final class ListedKey {
 
   public long getDelayStartMillis() {
     return state == null ? unloadedDelayStartMillis : state.getDelayStartMillis();
+  }
+
+  /** Estimates the encoded size of the writes that the head lacks. */
+  public long getLogBytes() {
+    return state == null ? unloadedWrites.size() : state.getLogBytes();
+  }
+
+  /** Estimates the heap of the state, or of what an unload has left of it. */
+  public long getMemoryBytes() {
+    return state == null ? unloadedWrites.size() : state.getMemoryBytes();
+  }
+
+  public boolean isSaved() {
+    return getVersion() == savedVersion;
   }
 
   public boolean isCheckpointed() {
@@ -172,13 +192,18 @@ public final class ListedKey {
     baseVersion = version;
   }
 
-  /** Unloads the state if {@code newState} is null, and reloads it otherwise. */
+  /**
+   * Unloads the state if {@code newState} is null, and reloads it otherwise. The logged writes stay
+   * in memory, because merges of runs and offers encode them from there.
+   */
   public void replaceState(@Nullable KeyState newState) {
     checkInvariant(
-        isCheckpointed() && (newState == null || newState.getVersion() == baseVersion),
-        "key=%s: the state can be replaced only at base version %d",
+        isSaved() && (newState == null || newState.getVersion() == savedVersion),
+        "key=%s: the state can be replaced only at saved version %d",
         key,
-        baseVersion);
+        savedVersion);
+    unloadedWrites =
+        newState != null || isCheckpointed() ? ByteString.EMPTY : encodeLoggedWrites().toByteString();
     loggedDueMillis = getNextDueMillis();
     unloadedDelayStartMillis = getDelayStartMillis();
     stopStateWork();
@@ -257,10 +282,18 @@ public final class ListedKey {
         savedListing);
     listing = Listing.LISTING_DROPPED;
     state = null;
+    unloadedWrites = ByteString.EMPTY;
   }
 
   /** Returns the current effect of the writes that the head lacks. */
   public Delta encodeLoggedWrites() {
+    if (!unloadedWrites.isEmpty()) {
+      try {
+        return Delta.parseFrom(unloadedWrites);
+      } catch (InvalidProtocolBufferException e) {
+        throw new IllegalStateException("key=" + key + ": its own delta is malformed", e);
+      }
+    }
     return state == null || isCheckpointed()
         ? createEmptyDelta(getVersion(), getNextDueMillis())
         : state.encodeDelta(baseVersion);
@@ -276,7 +309,10 @@ public final class ListedKey {
 
   /** Returns where a record of the writes after {@code version} starts, given what the head has. */
   long clampAfterVersion(long version) {
-    return state == null ? loggedVersion : Math.min(Math.max(version, baseVersion), getVersion());
+    if (state == null) {
+      return unloadedWrites.isEmpty() || version >= loggedVersion ? loggedVersion : baseVersion;
+    }
+    return Math.min(Math.max(version, baseVersion), getVersion());
   }
 
   /**
@@ -284,7 +320,9 @@ public final class ListedKey {
    */
   void writeRecord(long afterVersion, WireBuffer output) {
     int start = beginRecord(listing, output);
-    if (state == null || afterVersion == state.getVersion()) {
+    if (state == null && afterVersion < loggedVersion) {
+      output.writeBytes(unloadedWrites);
+    } else if (state == null || afterVersion == state.getVersion()) {
       output.writeBytes(createEmptyDelta(getVersion(), getNextDueMillis()).toByteString());
     } else {
       state.writeDelta(afterVersion, output);

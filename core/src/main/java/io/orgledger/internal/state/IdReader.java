@@ -96,6 +96,9 @@ final class IdReader {
       }
       if (isRecent) {
         recentRuns.setFilter(index, sortKey, pages.getCache().findProtected(address));
+      } else {
+        // Late events must not evict the filters that every write needs.
+        pages.getCache().unprotect(address);
       }
     }
     if (missed) {

@@ -96,6 +96,14 @@ final class PageCache {
     return page;
   }
 
+  /** Moves a page to the end of the probationary segment, if it is protected. */
+  void unprotect(PageAddress address) {
+    Page page = protectedPages.remove(address);
+    if (page != null) {
+      probation.add(address, page);
+    }
+  }
+
   @Nullable Handle findProtected(PageAddress address) {
     return protectedPages.handles.get(address);
   }

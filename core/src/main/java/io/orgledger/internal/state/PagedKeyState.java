@@ -47,7 +47,6 @@ final class PagedKeyState implements KeyState {
   PagedKeyState(
       String key,
       Snapshot snapshot,
-      Scheduler unusedScheduler,
       PageStore pages,
       PageLifecycle lifecycle,
       long maxStateBytes)

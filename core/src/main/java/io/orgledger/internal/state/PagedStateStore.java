@@ -79,7 +79,7 @@ public final class PagedStateStore implements StateStore {
   @Override
   public KeyState openState(String key, Snapshot snapshot) throws CorruptObjectException {
     return new PagedKeyState(
-        key, snapshot, scheduler, pages, createLifecycle(key), settings.maxStateBytes());
+        key, snapshot, pages, createLifecycle(key), settings.maxStateBytes());
   }
 
   private PageLifecycle createLifecycle(String key) {
@@ -121,7 +121,7 @@ public final class PagedStateStore implements StateStore {
       Consumer<KeyState.PageFailure> onFailure) {
     new SnapshotBuilder(
             key, round, image, scheduler, pages, settings, createLifecycle(key), onBuilt, onFailure)
-        .writeBatch();
+        .start();
   }
 
   /** Reads and verifies every page that {@code snapshot} reaches, bypassing the cache. */

@@ -68,7 +68,7 @@ final class SnapshotBuilder {
     lifecycle.disableCollection();
   }
 
-  void writeBatch() {
+  void start() {
     if (image.oldRequests().hasNext()) {
       writeOldRun();
       return;
@@ -76,7 +76,7 @@ final class SnapshotBuilder {
     try {
       writeBatch(
           new PagedKeyState(
-              key, initial.build(), scheduler, pages, lifecycle, settings.maxStateBytes()));
+              key, initial.build(), pages, lifecycle, settings.maxStateBytes()));
     } catch (CorruptObjectException e) {
       throw new IllegalArgumentException("invalid image version " + image.version(), e);
     }
@@ -97,7 +97,7 @@ final class SnapshotBuilder {
     Consumer<IdRun> onWritten =
         run -> {
           initial.addIdRuns(run);
-          writeBatch();
+          start();
         };
     IdRunWriter writer =
         new IdRunWriter(

@@ -94,7 +94,7 @@ final class Custody {
     Offer.Builder builder = createOffer(held.getListing()).setUrgent(true).setPlanned(true);
     KeyState state = held.getListing().getState();
     if (state == null) {
-      builder.setHasRecords(true);
+      addRecords(held.getListing(), builder);
     } else if (state.getLogBytes() <= maxOfferBytes) {
       builder
           .setHead(held.getHead().createHead(state.encodeSnapshot()))
@@ -104,6 +104,12 @@ final class Custody {
     return offer.getSerializedSize() <= 2L * maxOfferBytes
         ? offer
         : builder.clearHead().clearHeadEtag().build();
+  }
+
+  private void addRecords(ListedKey listing, Offer.Builder offer) {
+    if (listing.getLogBytes() <= maxOfferBytes) {
+      offer.setHasRecords(true).addDeltas(listing.encodeLoggedWrites());
+    }
   }
 
   Offer.Builder createOffer(ListedKey listing) {
@@ -135,10 +141,7 @@ final class Custody {
       return;
     }
     Offer.Builder builder = createOffer(listing).setUrgent(true);
-    KeyState state = listing.getState();
-    if (state == null || state.getLogBytes() <= maxOfferBytes) {
-      builder.setHasRecords(true).addDeltas(listing.encodeLoggedWrites());
-    }
+    addRecords(listing, builder);
     Offer offer = builder.build();
     outbox.getMessage(successorLogId, offer.getSerializedSize()).addOffers(offer);
   }

@@ -148,7 +148,8 @@ class RegressionScenarioTest {
                 .mapToObj(writes::get)
                 .toList();
       }
-      assertThat(peakBytes).isBetween(10L << 20, 19L << 20);
+      // Only the large writes need checkpoints before their memory is freed.
+      assertThat(peakBytes).isBetween(valueBytes == 6000 ? 10L << 20 : 1L << 20, 19L << 20);
       scenario.waitUntil(() -> a.getMetric("state_memory_bytes") <= 1 << 20);
     }
   }
