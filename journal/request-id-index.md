@@ -52,3 +52,5 @@ Two rules conflict at the edge: an id is matched for 24 hours, and a timestamp o
 refused. A write accepted at 34.99 days and resent a minute later would be reported as not applied. One bit
 per record marks such late ids, which stay duplicates for one more day. Every other id is refused as soon
 as its timestamp leaves the window.
+
+The age was later replaced by two wall clocks: see `id-expiry.md`.

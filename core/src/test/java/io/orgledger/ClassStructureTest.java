@@ -46,7 +46,8 @@ class ClassStructureTest {
   @Test
   void classesHaveNoDependencyCycle() {
     NO_CLASS_CYCLES.check(CHECKED_CLASSES);
-    NO_CLASS_CYCLES.check(ArchitectureTest.CLASSES.that(resideInAnyPackage("io.orgledger.internal.direct")));
+    NO_CLASS_CYCLES.check(
+        ArchitectureTest.CLASSES.that(resideInAnyPackage("io.orgledger.internal.direct")));
   }
 
   @Test

@@ -1,7 +1,5 @@
 package io.orgledger.backup;
 
-import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.orgledger.json.JsonFields;
 import io.orgledger.ledger.value.InvalidInputException;
@@ -11,8 +9,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Groups the lines of a file into whole organizations. An import cannot be amended, so anything
@@ -34,7 +34,11 @@ final class ImportFile {
   record Org(LineReader.Position start, Part first, Part last, long sizeBytes, long lineHashSum) {
     Org addPart(Part part) {
       return new Org(
-          start, first, part.withoutJson(), sizeBytes + part.json().length, lineHashSum + hashLine(part));
+          start,
+          first,
+          part.withoutJson(),
+          sizeBytes + part.json().length,
+          lineHashSum + hashLine(part));
     }
   }
 
@@ -148,7 +152,8 @@ final class ImportFile {
       if (current != null) {
         Part last = current.last();
         onBadLine.accept(
-            last.formatProblem("more is true, but part " + (last.number() + 1) + " does not follow"));
+            last.formatProblem(
+                "more is true, but part " + (last.number() + 1) + " does not follow"));
         current = null;
       }
     }
@@ -159,9 +164,12 @@ final class ImportFile {
     long lineHashSum = 0;
     try (LineReader reader = new LineReader(file, org.start())) {
       for (byte[] line;
-          reader.getLineNumber() < org.last().lineNumber() && (line = reader.readLine()) != null; ) {
+          reader.getLineNumber() < org.last().lineNumber()
+              && (line = reader.readLine()) != null; ) {
         Part part = parseLine(reader.getLineNumber(), line, reportedEarlier -> {});
-        if (part != null && part.org().equals(org.first().org()) && part.kind() != Part.Kind.UNREADABLE) {
+        if (part != null
+            && part.org().equals(org.first().org())
+            && part.kind() != Part.Kind.UNREADABLE) {
           lineHashSum += hashLine(part);
           onPart.accept(part);
         }
@@ -172,7 +180,8 @@ final class ImportFile {
     }
   }
 
-  private void readParts(Consumer<String> onError, BiConsumer<LineReader.Position, Part> onPart) throws IOException {
+  private void readParts(Consumer<String> onError, BiConsumer<LineReader.Position, Part> onPart)
+      throws IOException {
     try (LineReader reader = new LineReader(file, LineReader.Position.START)) {
       LineReader.Position start = reader.getPosition();
       for (byte[] line; (line = reader.readLine()) != null; start = reader.getPosition()) {
@@ -184,7 +193,8 @@ final class ImportFile {
     }
   }
 
-  private static @Nullable Part parseLine(long lineNumber, byte[] line, Consumer<String> onError) throws IOException {
+  private static @Nullable Part parseLine(long lineNumber, byte[] line, Consumer<String> onError)
+      throws IOException {
     try {
       return Part.parseLine(lineNumber, line);
     } catch (InvalidInputException e) {

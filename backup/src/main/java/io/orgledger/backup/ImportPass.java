@@ -1,6 +1,5 @@
 package io.orgledger.backup;
 
-import java.util.function.Consumer;
 import io.orgledger.api.ImportTransaction;
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.StoreWriter;
@@ -9,10 +8,10 @@ import io.orgledger.backup.Totals.Count;
 import io.orgledger.json.JsonFields;
 import io.orgledger.ledger.Format1Audit;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Passes each organization of a file to one writer, which bounds the bytes in memory. */
@@ -52,7 +51,8 @@ final class ImportPass {
    * @throws OrgledgerException if the store stops answering
    */
   Totals importOrgs(ImportFile file) throws IOException {
-    file.readOrgs(problem -> reportProblem(Count.BAD_LINES, problem), org -> startImport(file, org));
+    file.readOrgs(
+        problem -> reportProblem(Count.BAD_LINES, problem), org -> startImport(file, org));
     acquirePermits(concurrency);
     return totals;
   }
@@ -63,7 +63,10 @@ final class ImportPass {
     Totals orgTotals = new Totals();
     var unused =
         writer
-            .importKey(first.org(), org.sizeBytes(), transaction -> applyParts(file, org, transaction, orgTotals))
+            .importKey(
+                first.org(),
+                org.sizeBytes(),
+                transaction -> applyParts(file, org, transaction, orgTotals))
             .whenComplete(
                 (status, failure) -> {
                   try {
@@ -86,7 +89,8 @@ final class ImportPass {
     }
   }
 
-  private static void applyParts(ImportFile file, ImportFile.Org org, ImportTransaction transaction, Totals orgTotals) {
+  private static void applyParts(
+      ImportFile file, ImportFile.Org org, ImportTransaction transaction, Totals orgTotals) {
     MigrationFormat migration = new MigrationFormat(transaction, orgTotals);
     Consumer<Part> applyPart =
         part -> {

@@ -1,10 +1,10 @@
 package io.orgledger.cli;
 
-import io.orgledger.internal.base.MemoryBudget;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.orgledger.api.StoreLocation;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.fsck.BucketChecker;
@@ -95,7 +95,7 @@ final class FsckCommand implements Callable<Integer> {
               loop,
               new DeadlineStore(bucket, loop, STORE_TIMEOUT.toNanos(), onTimeout),
               parallelism,
- MemoryBudget.getLimitForHeap(Runtime.getRuntime().maxMemory()),
+              MemoryBudget.getLimitForHeap(Runtime.getRuntime().maxMemory()),
               collects,
               onFinding);
       loop.execute(

@@ -24,12 +24,14 @@ class RejectionExportTest {
       expectJson(0, target.runCommand("import", "--json", backup));
 
       JsonNode repeated = expectJson(0, target.runCommand("import", "--json", backup));
-      JsonNode migrated = expectJson(0, target.importText("{'org':'acme','meters':{'m':{'total':3}}}"));
+      JsonNode migrated =
+          expectJson(0, target.importText("{'org':'acme','meters':{'m':{'total':3}}}"));
 
       assertThat(repeated.get("already_imported_orgs").asLong()).isEqualTo(1);
       assertThat(migrated.get("created_orgs").asLong()).isEqualTo(1);
       target.startReplica();
-      assertThat(target.requestJson("POST", VOID_PATH, "").get("version")).isEqualTo(rejection.get("version"));
+      assertThat(target.requestJson("POST", VOID_PATH, "").get("version"))
+          .isEqualTo(rejection.get("version"));
     }
   }
 

@@ -12,8 +12,9 @@ import java.util.function.Consumer;
  * rejected can be imported, and keeps those rejections. An imported key's round starts at the Unix
  * time in milliseconds.
  *
- * <p>Thread-safe. Imports beyond the limits of concurrency and memory wait without calling their function. Futures
- * fail with an {@link OrgledgerException} on timeout or corruption; repeating the import is safe.
+ * <p>Thread-safe. Imports beyond the limits of concurrency and memory wait without calling their
+ * function. Futures fail with an {@link OrgledgerException} on timeout or corruption; repeating the
+ * import is safe.
  */
 public interface StoreWriter extends AutoCloseable {
   /** Like {@link #open(StoreLocation, StoreAccessSettings)}, with the default settings. */
@@ -67,7 +68,8 @@ public interface StoreWriter extends AutoCloseable {
    *
    * @throws IllegalArgumentException if {@code key} is empty, too long, or not well-formed Unicode
    */
-  default CompletableFuture<ImportStatus> importKey(String key, Consumer<ImportTransaction> content) {
+  default CompletableFuture<ImportStatus> importKey(
+      String key, Consumer<ImportTransaction> content) {
     return importKey(key, Limits.MAX_VALUE_BYTES, content);
   }
 
@@ -75,7 +77,8 @@ public interface StoreWriter extends AutoCloseable {
    * Like {@link #importKey(String, Consumer)}, for content of about {@code expectedBytes} in place
    * of 8 MiB. The function runs once the heap has room for that much, and alone if it never has.
    */
-  CompletableFuture<ImportStatus> importKey(String key, long expectedBytes, Consumer<ImportTransaction> content);
+  CompletableFuture<ImportStatus> importKey(
+      String key, long expectedBytes, Consumer<ImportTransaction> content);
 
   /** Fails the pending imports, and releases threads and connections. */
   @Override

@@ -1,10 +1,10 @@
 package io.orgledger.api;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -16,7 +16,8 @@ class ReusedIdImportTest {
   void restoresIdsAsOldOnlyAfterTheir24Hours() {
     Write<Long> early = Write.of("acme", RequestId.of("early", Instant.now()), Counters.ADD, 1L);
     List<SavedRequest> requests = new ArrayList<>();
-    requests.add(new SavedRequest(early.requestId(), early.requestHash(), 1, Codec.LONG.encode(1L)));
+    requests.add(
+        new SavedRequest(early.requestId(), early.requestHash(), 1, Codec.LONG.encode(1L)));
     for (int index = 0; index < 1000; index++) {
       requests.add(new SavedRequest(RequestId.of("no-timestamp-" + index), 1, 1, new byte[0]));
     }
@@ -62,7 +63,10 @@ class ReusedIdImportTest {
   }
 
   private void importRequests(String key, List<SavedRequest> requests) {
-    cluster.getStoreWriter().importKey(key, transaction -> requests.forEach(transaction::restoreRequest)).join();
+    cluster
+        .getStoreWriter()
+        .importKey(key, transaction -> requests.forEach(transaction::restoreRequest))
+        .join();
   }
 
   private List<SavedRequest> scanRequests(String key) {
@@ -74,14 +78,14 @@ class ReusedIdImportTest {
             requests.clear();
           }
 
-@Override
-public void onEntry(Entry entry) {}
+          @Override
+          public void onEntry(Entry entry) {}
 
-@Override
-public void onTimer(Timer timer) {}
+          @Override
+          public void onTimer(Timer timer) {}
 
-@Override
-public void onOutboxEntry(OutboxEntry entry) {}
+          @Override
+          public void onOutboxEntry(OutboxEntry entry) {}
 
           @Override
           public void onRequest(SavedRequest request) {

@@ -45,9 +45,7 @@ public final class DirectStoreReader implements StoreReader {
 
   @Override
   public CompletableFuture<Void> scanKey(String key, KeyVisitor visitor) {
-    return readKey(
-        key,
-        (operation, stored) -> new KeyScan(operation, stored, visitor).start());
+    return readKey(key, (operation, stored) -> new KeyScan(operation, stored, visitor).start());
   }
 
   private <T> CompletableFuture<T> readKey(

@@ -1,14 +1,11 @@
 package io.orgledger.internal.direct;
 
-import java.util.Set;
-import java.util.stream.StreamSupport;
-import io.orgledger.api.Limits;
-import java.util.function.Supplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.api.ImportTransaction;
+import io.orgledger.api.Limits;
 import io.orgledger.api.StoreWriter.ImportStatus;
 import io.orgledger.internal.execution.ImportedState;
 import io.orgledger.internal.head.EndedRound;
@@ -25,7 +22,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,16 +65,30 @@ final class KeyImport {
   }
 
   static void importKey(
-      StoreOperation<ImportStatus> operation, String key, long expectedBytes, Consumer<ImportTransaction> function) {
+      StoreOperation<ImportStatus> operation,
+      String key,
+      long expectedBytes,
+      Consumer<ImportTransaction> function) {
     createContent(
-        operation, key, expectedBytes, function, content -> new KeyImport(operation, key, content).loadKey());
+        operation,
+        key,
+        expectedBytes,
+        function,
+        content -> new KeyImport(operation, key, content).loadKey());
   }
 
   /** Completes {@code operation} without a store request. */
   static void validateContent(
-      StoreOperation<ImportStatus> operation, String key, long expectedBytes, Consumer<ImportTransaction> function) {
+      StoreOperation<ImportStatus> operation,
+      String key,
+      long expectedBytes,
+      Consumer<ImportTransaction> function) {
     createContent(
-        operation, key, expectedBytes, function, content -> operation.complete(ImportStatus.CREATED));
+        operation,
+        key,
+        expectedBytes,
+        function,
+        content -> operation.complete(ImportStatus.CREATED));
   }
 
   /** Runs {@code function} off the event loop, where a large key would make others time out. */
@@ -107,7 +121,8 @@ final class KeyImport {
               entryBytes
                   + requests.getHeapBytes()
                   + oldRequests.getHeapBytes()
-                  + Math.min(entryBytes, Limits.MAX_VALUE_BYTES) + BATCH_COPY_COUNT * Math.min(idBytes, MAX_BATCH_BYTES));
+                  + Math.min(entryBytes, Limits.MAX_VALUE_BYTES)
+                  + BATCH_COPY_COUNT * Math.min(idBytes, MAX_BATCH_BYTES));
           next.accept(content);
         };
     operation.reserveBytes(
@@ -144,7 +159,8 @@ final class KeyImport {
   private boolean includesContent(List<StoredRequest> storedRejections) {
     Iterable<StoredRequest> imported = content.rejections();
     return imported != null
-        && StreamSupport.stream(imported.spliterator(), false).allMatch(Set.copyOf(storedRejections)::contains);
+        && StreamSupport.stream(imported.spliterator(), false)
+            .allMatch(Set.copyOf(storedRejections)::contains);
   }
 
   /** A seal interrupts all keys of a replica, so only a log that makes no progress gets one. */

@@ -1,6 +1,5 @@
 package io.orgledger.internal.direct;
 
-import io.orgledger.internal.state.KeyState;
 import io.orgledger.api.Erasure;
 import io.orgledger.api.KeyVisitor;
 import io.orgledger.api.NameRange;
@@ -11,6 +10,7 @@ import io.orgledger.api.Timer;
 import io.orgledger.internal.execution.EntryCursor;
 import io.orgledger.internal.execution.KeyMetadata;
 import io.orgledger.internal.execution.StateReader;
+import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.StoredRequest;
 import java.util.List;
 import java.util.function.Consumer;
@@ -69,7 +69,8 @@ final class KeyScan {
   }
 
   private void scanEntries(EntryCursor position) {
-    stored.readBatch(position::readBatch,
+    stored.readBatch(
+        position::readBatch,
         batch ->
             operation.runCallback(
                 () -> batch.entries().forEach(visitor::onEntry),

@@ -77,7 +77,8 @@ final class RequestSpool implements ImportedState.SortedRequests {
     long offset = file.position();
     Channels.newOutputStream(file).write(records.array(), records.arrayOffset(), records.limit());
     chunks.add(
-        new Chunk(file.map(FileChannel.MapMode.READ_ONLY, offset, records.limit()), buffered.size()));
+        new Chunk(
+            file.map(FileChannel.MapMode.READ_ONLY, offset, records.limit()), buffered.size()));
     buffered.clear();
     resultBytes = 0;
   }

@@ -1,16 +1,17 @@
 package io.orgledger.internal.direct;
 
-import java.util.function.Consumer;
-import java.util.concurrent.Executor;
-import java.util.function.Supplier;
-import java.util.concurrent.CompletionException;
-import io.orgledger.internal.base.MemoryBudget;
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
+
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.OrgledgerException.Reason;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Scheduler;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One running read, listing or import, confined to the event loop of its worker. */
@@ -99,7 +100,8 @@ final class StoreOperation<T> {
 
   private void resumeAfter(CompletableFuture<?> callback, Runnable next) {
     timeoutTimer.cancel();
-    var unused = callback.whenComplete((result, error) -> scheduler.execute(() -> resume(error, next)));
+    var unused =
+        callback.whenComplete((result, error) -> scheduler.execute(() -> resume(error, next)));
   }
 
   void complete(@Nullable T value) {

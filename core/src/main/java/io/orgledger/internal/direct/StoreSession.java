@@ -1,14 +1,14 @@
 package io.orgledger.internal.direct;
 
-import java.util.function.BooleanSupplier;
-import io.orgledger.internal.store.ObjectStore;
-import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.head.StoredKeyLoader;
 import io.orgledger.internal.state.PagedStateStore;
 import io.orgledger.internal.state.StateSettings;
 import io.orgledger.internal.state.StateStore;
+import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.StoreClient;
+import java.util.function.BooleanSupplier;
 
 /**
  * The store client and the caches of pages and log indexes that a worker's operations share. The

@@ -1,9 +1,9 @@
 package io.orgledger.internal.direct;
 
-import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.StoreAccessSettings;
 import io.orgledger.internal.base.ConcurrencyLimiter;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.runtime.Callbacks;
 import io.orgledger.internal.runtime.PendingFutures;
@@ -26,12 +26,16 @@ public final class StoreWorker {
   private final ConcurrencyLimiter<Runnable> limiter;
   private @Nullable StoreSession session;
 
-  /** Creates a worker whose scans and imports reserve in {@code account}. {@link Scheduler#execute} must be callable from any thread. */
+  /**
+   * Creates a worker whose scans and imports reserve in {@code account}. {@link Scheduler#execute}
+   * must be callable from any thread.
+   */
   public StoreWorker(
       Scheduler scheduler,
       ObjectStore store,
       Executor callbackExecutor,
-      StoreAccessSettings settings, MemoryBudget.Account account) {
+      StoreAccessSettings settings,
+      MemoryBudget.Account account) {
     this.account = account;
     this.scheduler = scheduler;
     this.store = store;
@@ -62,7 +66,13 @@ public final class StoreWorker {
         () ->
             body.accept(
                 new StoreOperation<>(
-                    scheduler, getSession(), settings.timeout(), callbackExecutor, account, description, future,
+                    scheduler,
+                    getSession(),
+                    settings.timeout(),
+                    callbackExecutor,
+                    account,
+                    description,
+                    future,
                     completion -> finish(future, completion)));
     scheduler.execute(() -> limiter.submitTask(start));
     return future;

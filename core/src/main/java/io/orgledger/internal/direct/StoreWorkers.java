@@ -1,10 +1,10 @@
 package io.orgledger.internal.direct;
 
-import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.OrgledgerException.Reason;
 import io.orgledger.api.StoreAccessSettings;
 import io.orgledger.api.StoreLocation;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.runtime.Bucket;
 import io.orgledger.internal.runtime.Callbacks;
@@ -102,7 +102,12 @@ public final class StoreWorkers {
                 false);
         loops.add(loop);
         workers.add(
-            new StoreWorker(loop, opener.apply(loop, index), callbackExecutor, workerSettings, PROCESS_ACCOUNT));
+            new StoreWorker(
+                loop,
+                opener.apply(loop, index),
+                callbackExecutor,
+                workerSettings,
+                PROCESS_ACCOUNT));
       }
     } catch (RuntimeException e) {
       result.close();

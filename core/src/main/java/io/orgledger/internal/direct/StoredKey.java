@@ -146,7 +146,10 @@ final class StoredKey {
   }
 
   private <T> void runReader(
-      BiFunction<StateReader, PagePins, T> reader, PagePins pins, Consumer<T> next, Runnable onMiss) {
+      BiFunction<StateReader, PagePins, T> reader,
+      PagePins pins,
+      Consumer<T> next,
+      Runnable onMiss) {
     var view =
         new StateReader(reading.key, state, pins, reading.operation.scheduler.getWallMillis());
     T result;

@@ -119,7 +119,12 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
     }
     submissions = new SubmissionQueue(loop, engine, resultCallbacks, memory);
     storeWorker =
-        new StoreWorker(adapters.scheduler(), adapters.store(), callbackExecutor, READER_SETTINGS, memory.getAccount("store_scans", MemoryBudget.Priority.BACKGROUND));
+        new StoreWorker(
+            adapters.scheduler(),
+            adapters.store(),
+            callbackExecutor,
+            READER_SETTINGS,
+            memory.getAccount("store_scans", MemoryBudget.Priority.BACKGROUND));
     storeReader =
         new DirectStoreReader(new StoreWorkers(List.of(storeWorker), () -> {}), containment);
   }

@@ -88,7 +88,8 @@ final class EntryOverlay {
       for (Mutation change : changes.values()) {
         storedLimit += change.value() == null ? 1 : 0;
       }
-      stored = state.scan(from, to, direction, (int) Math.min(storedLimit, Integer.MAX_VALUE), pins);
+      stored =
+          state.scan(from, to, direction, (int) Math.min(storedLimit, Integer.MAX_VALUE), pins);
     }
     return mergeChanges(stored, ascending ? changes : changes.descendingMap(), ascending, limit);
   }

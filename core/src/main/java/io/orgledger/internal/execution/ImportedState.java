@@ -1,7 +1,5 @@
 package io.orgledger.internal.execution;
 
-import java.util.Iterator;
-import java.util.stream.StreamSupport;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -30,14 +28,15 @@ import io.orgledger.internal.state.StateSettings;
 import io.orgledger.internal.state.StoredRequest;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the content of an imported key on top of an empty state. */
@@ -68,7 +67,12 @@ public final class ImportedState extends StateTransaction implements ImportTrans
    *
    * @param rejections null, unless the content has nothing else
    */
-  public record Content(ImageFactory imageFactory, long contentHash, boolean paused, @Nullable Iterable<StoredRequest> rejections, long entryHeapBytes) {}
+  public record Content(
+      ImageFactory imageFactory,
+      long contentHash,
+      boolean paused,
+      @Nullable Iterable<StoredRequest> rejections,
+      long entryHeapBytes) {}
 
   /**
    * Request ids by ascending timestamp. An id can be saved again after its window: of those with
@@ -83,7 +87,12 @@ public final class ImportedState extends StateTransaction implements ImportTrans
     StateImage createImage(long minVersion, List<StoredRequest> rejections);
   }
 
-  public ImportedState(String key, KeyState emptyState, long nowMillis, SortedRequests requests, SortedRequests oldRequests) {
+  public ImportedState(
+      String key,
+      KeyState emptyState,
+      long nowMillis,
+      SortedRequests requests,
+      SortedRequests oldRequests) {
     super(key, emptyState, new PagePins(), nowMillis, () -> false);
     this.requests = requests;
     this.oldRequests = oldRequests;
@@ -241,7 +250,8 @@ public final class ImportedState extends StateTransaction implements ImportTrans
     // A key that has only rejections stays vacant, so that a later import can replace it.
     boolean vacant = entries.isEmpty() && maxRequestVersion > 0 && !hasAppliedRequest;
     if (!vacant) {
-      entries.add(0, new StateEntry(StoredNames.IMPORT_HASH, ByteString.copyFrom(Codec.LONG.encode(hash))));
+      entries.add(
+          0, new StateEntry(StoredNames.IMPORT_HASH, ByteString.copyFrom(Codec.LONG.encode(hash))));
     }
     return new Content(
         (minVersion, rejections) ->
@@ -256,16 +266,20 @@ public final class ImportedState extends StateTransaction implements ImportTrans
                 completedErasure),
         hash,
         paused,
- vacant ? listAllRequests() : null,
- overlay.getWrittenBytes() + (long) ENTRY_HEAP_BYTES * entries.size());
+        vacant ? listAllRequests() : null,
+        overlay.getWrittenBytes() + (long) ENTRY_HEAP_BYTES * entries.size());
   }
 
   private Iterable<StoredRequest> listAllRequests() {
     return () -> concatRequests(requests, oldRequests);
   }
 
-  private static Iterator<StoredRequest> concatRequests(Iterable<StoredRequest> first, Iterable<StoredRequest> second) {
-    return Stream.concat(StreamSupport.stream(first.spliterator(), false), StreamSupport.stream(second.spliterator(), false)).iterator();
+  private static Iterator<StoredRequest> concatRequests(
+      Iterable<StoredRequest> first, Iterable<StoredRequest> second) {
+    return Stream.concat(
+            StreamSupport.stream(first.spliterator(), false),
+            StreamSupport.stream(second.spliterator(), false))
+        .iterator();
   }
 
   /** An imported id replaces its rejection, since the imported state includes its effect. */

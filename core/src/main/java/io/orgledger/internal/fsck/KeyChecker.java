@@ -1,7 +1,6 @@
 package io.orgledger.internal.fsck;
 
 import io.orgledger.internal.base.MemoryBudget;
-import java.util.stream.Stream;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.head.StoredKeyLoader;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks heads, the pages that they reach, and the replay of each key from its log. */
@@ -39,8 +39,10 @@ final class KeyChecker {
   private long listingBytes;
 
   KeyChecker(CheckRun run, LogChecker logs, long memoryBytes) {
-    listingAccount = new MemoryBudget(memoryBytes / 2).getAccount("listings", MemoryBudget.Priority.REQUEST);
-    pageAccount = new MemoryBudget(memoryBytes / 2).getAccount("pages", MemoryBudget.Priority.REQUEST);
+    listingAccount =
+        new MemoryBudget(memoryBytes / 2).getAccount("listings", MemoryBudget.Priority.REQUEST);
+    pageAccount =
+        new MemoryBudget(memoryBytes / 2).getAccount("pages", MemoryBudget.Priority.REQUEST);
     this.run = run;
     this.logs = logs;
     stateStore =
@@ -79,7 +81,8 @@ final class KeyChecker {
         ObjectNames.PAGE_PREFIX + digits,
         pageNames ->
             run.store.listAll(
-                ObjectNames.HEAD_PREFIX + digits, headNames -> callback.accept(headNames, pageNames)));
+                ObjectNames.HEAD_PREFIX + digits,
+                headNames -> callback.accept(headNames, pageNames)));
   }
 
   /** Reports the objects that no partition lists, since their names do not start with a hash. */
@@ -191,7 +194,9 @@ final class KeyChecker {
     }
 
     private void verifyPages(
-        Head head, MemoryBudget.Reservation reservation, BiConsumer<Head, PageAuditor.Audit> callback) {
+        Head head,
+        MemoryBudget.Reservation reservation,
+        BiConsumer<Head, PageAuditor.Audit> callback) {
       try {
         stateStore.verifyPages(
             key,

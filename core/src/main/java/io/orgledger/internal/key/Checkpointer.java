@@ -1,10 +1,8 @@
 package io.orgledger.internal.key;
 
-import java.time.Duration;
-import java.util.OptionalLong;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.ConcurrencyLimiter;
@@ -15,9 +13,11 @@ import io.orgledger.internal.key.HeldKeyState.Event;
 import io.orgledger.internal.log.LogWriter;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.ObjectNames;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -179,7 +179,8 @@ final class Checkpointer {
     Set<HeldKey> dueKeys = new LinkedHashSet<>();
     long nowMillis = scheduler.getWallMillis();
     for (HeldKey held : keys) {
-      if (nowMillis >= held.idExpiryDueMillis || (held.checkpointDueNanos != null && nowNanos - held.checkpointDueNanos >= 0)) {
+      if (nowMillis >= held.idExpiryDueMillis
+          || (held.checkpointDueNanos != null && nowNanos - held.checkpointDueNanos >= 0)) {
         held.checkpointForced |= !held.isCheckpointing();
         dueKeys.add(held);
       }
@@ -275,7 +276,8 @@ final class Checkpointer {
     }
     if (requireNonNull(held.getListing().getState()).hasMerges()) {
       held.checkpointDueNanos =
-          scheduler.getNanos() + Math.min(MERGE_CHECKPOINT_DELAY_NANOS, settings.checkpointPeriodNanos());
+          scheduler.getNanos()
+              + Math.min(MERGE_CHECKPOINT_DELAY_NANOS, settings.checkpointPeriodNanos());
     }
   }
 }

@@ -116,10 +116,20 @@ public final class KeyTable {
     var backlog = new LogBacklog(settings, memory);
     evictor = new StateEvictor(keys.getKeys(), settings, memory, backlog, metrics);
     var loader =
-        new StateLoader(scheduler, log, headReads, stateStore, router, evictor, corruption, metrics);
+        new StateLoader(
+            scheduler, log, headReads, stateStore, router, evictor, corruption, metrics);
     checkpointer =
         new Checkpointer(
-            scheduler, log, heads, keys.getKeys(), evictor, loader, backlog, corruption, settings, metrics);
+            scheduler,
+            log,
+            heads,
+            keys.getKeys(),
+            evictor,
+            loader,
+            backlog,
+            corruption,
+            settings,
+            metrics);
     purger = new FleetPurger(scheduler, log, backgroundStore, router.getOutbox());
     eraser = new Eraser(lifetime, checkpointer, purger, metrics);
     var committer = new OutcomeCommitter(scheduler, log, router, this::onWrite);

@@ -2,13 +2,10 @@ package io.orgledger.internal.key;
 
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
-import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.routing.Refusals;
 import io.orgledger.internal.state.KeyState;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Bounds the heap of the keys' states, by unloading those that have been idle for longest. */

@@ -43,7 +43,8 @@ final class StateLoader {
       StateStore stateStore,
       Router router,
       StateEvictor evictor,
-      CorruptionReporter corruption, Metrics metrics) {
+      CorruptionReporter corruption,
+      Metrics metrics) {
     this.scheduler = scheduler;
     this.log = log;
     this.headReads = headReads;
@@ -125,7 +126,8 @@ final class StateLoader {
         throw new CorruptObjectException(
             ObjectNames.getHeadName(held.getKey()), "changed during its round");
       }
-      return StoredHead.decode(held.getKey(), found).replayDeltas(stateStore, List.of(held.getListing().encodeLoggedWrites()));
+      return StoredHead.decode(held.getKey(), found)
+          .replayDeltas(stateStore, List.of(held.getListing().encodeLoggedWrites()));
     } catch (CorruptObjectException e) {
       log.confirmOpen(() -> failBlockedCalls(held, String.valueOf(e.getMessage())));
       return null;

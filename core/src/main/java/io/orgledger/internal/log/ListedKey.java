@@ -1,11 +1,11 @@
 package io.orgledger.internal.log;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.orgledger.internal.base.CpuCache;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.base.WireBuffer;
@@ -203,7 +203,9 @@ public final class ListedKey {
         key,
         savedVersion);
     unloadedWrites =
-        newState != null || isCheckpointed() ? ByteString.EMPTY : encodeLoggedWrites().toByteString();
+        newState != null || isCheckpointed()
+            ? ByteString.EMPTY
+            : encodeLoggedWrites().toByteString();
     loggedDueMillis = getNextDueMillis();
     unloadedDelayStartMillis = getDelayStartMillis();
     stopStateWork();

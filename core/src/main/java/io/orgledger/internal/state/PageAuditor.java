@@ -1,10 +1,10 @@
 package io.orgledger.internal.state;
 
-import io.orgledger.internal.store.CorruptObjectException;
-import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.proto.PageReference;
+import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.state.KeyState.PageFailure;
+import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
 import java.util.HashSet;
 import java.util.Set;
@@ -47,7 +47,8 @@ public final class PageAuditor {
   }
 
   /** Estimates the heap of the pages that a verification of {@code snapshot} reads at once. */
-  public static long estimateVerificationBytes(String key, Snapshot snapshot) throws CorruptObjectException {
+  public static long estimateVerificationBytes(String key, Snapshot snapshot)
+      throws CorruptObjectException {
     Layout layout = Layout.decode(ObjectNames.getHeadName(key), snapshot);
     long totalBytes =
         Node.sumItems(layout.root().items().toList()).getStateBytes()

@@ -5,7 +5,6 @@ import static io.orgledger.internal.base.Invariants.checkInvariant;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
-import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.WireBuffer;
 import io.orgledger.internal.proto.CollisionSearch;
 import io.orgledger.internal.proto.Delta;
@@ -45,11 +44,7 @@ final class PagedKeyState implements KeyState {
   private @Nullable ErasureProgress erasure;
 
   PagedKeyState(
-      String key,
-      Snapshot snapshot,
-      PageStore pages,
-      PageLifecycle lifecycle,
-      long maxStateBytes)
+      String key, Snapshot snapshot, PageStore pages, PageLifecycle lifecycle, long maxStateBytes)
       throws CorruptObjectException {
     String headName = ObjectNames.getHeadName(key);
     Delta buffer = snapshot.getBuffer();
@@ -235,7 +230,8 @@ final class PagedKeyState implements KeyState {
   @Override
   public long estimateLargestPageBytes() {
     return Math.max(
-        layout.estimateLargestPageBytes(), Math.min(entries.getStateBytes(), StateSettings.MAX_VALUE_BYTES));
+        layout.estimateLargestPageBytes(),
+        Math.min(entries.getStateBytes(), StateSettings.MAX_VALUE_BYTES));
   }
 
   /** A clear of format 1 has no erasure mark, and needs only a checkpoint. */

@@ -78,8 +78,7 @@ public final class PagedStateStore implements StateStore {
 
   @Override
   public KeyState openState(String key, Snapshot snapshot) throws CorruptObjectException {
-    return new PagedKeyState(
-        key, snapshot, pages, createLifecycle(key), settings.maxStateBytes());
+    return new PagedKeyState(key, snapshot, pages, createLifecycle(key), settings.maxStateBytes());
   }
 
   private PageLifecycle createLifecycle(String key) {

@@ -1,10 +1,10 @@
 package io.orgledger.testkit.simulation.ledger;
 
-import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.api.Query;
 import io.orgledger.api.QueryResult;
 import io.orgledger.api.StoreAccessSettings;
 import io.orgledger.api.StoreReader;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.direct.DirectStoreReader;
 import io.orgledger.internal.direct.StoreWorker;
@@ -37,7 +37,14 @@ final class StoreInspector {
 
   /** Returns the product's store reader, running in a simulated process. */
   static StoreReader createReader(Scheduler process, ObjectStore store) {
-    var worker = new StoreWorker(process, store, Runnable::run, StoreAccessSettings.DEFAULT, new MemoryBudget(MemoryBudget.getLimitForHeap(512 << 20)).getAccount("store_access", MemoryBudget.Priority.REQUEST));
+    var worker =
+        new StoreWorker(
+            process,
+            store,
+            Runnable::run,
+            StoreAccessSettings.DEFAULT,
+            new MemoryBudget(MemoryBudget.getLimitForHeap(512 << 20))
+                .getAccount("store_access", MemoryBudget.Priority.REQUEST));
     return new DirectStoreReader(new StoreWorkers(List.of(worker), () -> {}));
   }
 

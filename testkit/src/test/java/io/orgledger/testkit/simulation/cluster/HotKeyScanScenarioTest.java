@@ -1,6 +1,5 @@
 package io.orgledger.testkit.simulation.cluster;
 
-import io.orgledger.internal.base.MemoryBudget;
 import static io.orgledger.testkit.simulation.cluster.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import io.orgledger.api.OutboxEntry;
 import io.orgledger.api.SavedRequest;
 import io.orgledger.api.StoreAccessSettings;
 import io.orgledger.api.Timer;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.direct.DirectStoreReader;
 import io.orgledger.internal.direct.StoreWorker;
 import io.orgledger.internal.direct.StoreWorkers;
@@ -76,7 +76,13 @@ class HotKeyScanScenarioTest {
     SimulatedProcess process = scenario.cluster.getReaderProcess();
     Executor slowExecutor = task -> scenario.world.schedule(VISITOR_DELAY.toNanos(), task);
     var worker =
-        new StoreWorker(process, process.getStore(), slowExecutor, StoreAccessSettings.DEFAULT, new MemoryBudget(MemoryBudget.getLimitForHeap(512 << 20)).getAccount("store_access", MemoryBudget.Priority.REQUEST));
+        new StoreWorker(
+            process,
+            process.getStore(),
+            slowExecutor,
+            StoreAccessSettings.DEFAULT,
+            new MemoryBudget(MemoryBudget.getLimitForHeap(512 << 20))
+                .getAccount("store_access", MemoryBudget.Priority.REQUEST));
     return new DirectStoreReader(new StoreWorkers(List.of(worker), () -> {})).scanKey(KEY, visitor);
   }
 

@@ -1,7 +1,5 @@
 package io.orgledger.testkit.simulation.cluster;
 
-import org.junit.jupiter.api.BeforeEach;
-import io.orgledger.testkit.simulation.model.Action;
 import static io.orgledger.testkit.simulation.cluster.Scenario.KEY;
 import static io.orgledger.testkit.simulation.cluster.Scenario.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,12 +9,12 @@ import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.testkit.simulation.cluster.SimulatedCluster.ClientWrite;
+import io.orgledger.testkit.simulation.model.Action;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The replicas have memory for the logged writes, but not for one state with a large buffer. */
 class UnloadedKeyScenarioTest {
@@ -32,7 +30,10 @@ class UnloadedKeyScenarioTest {
   @BeforeEach
   void fillHeads() {
     for (String key : KEYS) {
-      scenario.saveWrite(a, scenario.cluster.createWrite(key, Action.Kind.PUT, 9, STATE_BYTES, /* timestamped= */ true));
+      scenario.saveWrite(
+          a,
+          scenario.cluster.createWrite(
+              key, Action.Kind.PUT, 9, STATE_BYTES, /* timestamped= */ true));
     }
     scenario.world.runFor(TIMEOUT);
     assertThat(countLaterCheckpoints()).isZero();
@@ -115,9 +116,15 @@ class UnloadedKeyScenarioTest {
   private static ClusterSettings createSettings() {
     EngineSettings defaults = ClusterSettings.DEFAULT.engine();
     OwnershipSettings ownership =
-        defaults.ownership().withCheckpointPeriodNanos(CHECKPOINT_PERIOD.toNanos()).withMaxMemoryBytes(STATE_BYTES);
+        defaults
+            .ownership()
+            .withCheckpointPeriodNanos(CHECKPOINT_PERIOD.toNanos())
+            .withMaxMemoryBytes(STATE_BYTES);
     return new ClusterSettings(
-        new EngineSettings(ClusterSettings.TINY.engine().log(), ownership, defaults.state().withHeadBufferBytes(2 * STATE_BYTES)),
+        new EngineSettings(
+            ClusterSettings.TINY.engine().log(),
+            ownership,
+            defaults.state().withHeadBufferBytes(2 * STATE_BYTES)),
         ClusterSettings.DEFAULT.listInterval(),
         Duration.ZERO);
   }
