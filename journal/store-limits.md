@@ -36,9 +36,12 @@ The model queues all put bodies in order, and keeps those that have timed out, w
 | 700 KB/s | 40% of the writes fail | Not run | 234; 1,258 |
 | 500 KB/s | 61% fail | 61% fail | 413; 2,809 |
 
-While congested, a replica resends only a put that seems lost, its spills absorb no runs, and it merges runs as seldom as young ones. These were measured
+While congested, a replica sends no immediate hedge and resends a put only after twice the recent mean, its spills absorb no runs, and it merges runs as seldom as young ones. These were measured
 only together. The quantile alone was a wrong guess: it needs 13 puts to rise, and by then every put had timed out. A longer interval is not needed, since
 only one root put is in flight.
+
+The table's last column and the real runs below waited four times as long before that resend. A replica whose CPU is busy also counts as congested, and a straggler then stopped
+its commits for 0.8 s. With the shorter wait the three rows are 199; 1,235, 244; 1,330 and 469; 2,387.
 
 Three real replicas at 1,000 writes/s for 30 s, one run each on a busy machine:
 

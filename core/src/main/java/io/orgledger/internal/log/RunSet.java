@@ -83,7 +83,7 @@ final class RunSet {
     }
 
     boolean isDueForMerge(long newerBytes, long nowNanos, boolean isCongested) {
-      return isCongested || nowNanos - youngUntilNanos < 0
+      return (isCongested || nowNanos - youngUntilNanos < 0)
           ? YOUNG_SIZE_FACTOR * sizeBytes <= newerBytes
           : sizeBytes <= SIZE_RATIO * newerBytes;
     }

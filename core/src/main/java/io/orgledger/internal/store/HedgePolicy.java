@@ -23,8 +23,7 @@ public final class HedgePolicy {
   /** Twice the p99 of S3 Standard. Puts that often take longer queue, for the link or the CPU. */
   private static final double CONGESTED_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
-  /** A hedge would join that queue, so only a put that seems lost is then sent again. */
-  private static final int CONGESTED_DELAY_FACTOR = 4;
+  
 
   private final double fraction;
   private double delayNanos = MILLISECONDS.toNanos(60);
@@ -42,7 +41,8 @@ public final class HedgePolicy {
     if (++pendingCount > MAX_HEDGED_PUTS || fraction == 0) {
       return 0;
     }
-    return (long) (isCongested() ? CONGESTED_DELAY_FACTOR * getLatencyBoundNanos() : delayNanos);
+    // A hedge would join the queue, so it waits for at least twice the recent mean.
+ return (long) (isCongested() ? getLatencyBoundNanos() : delayNanos);
   }
 
   public boolean isCongested() {
