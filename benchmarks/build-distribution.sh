@@ -26,10 +26,12 @@ distribution=$temporary/cli/target/orgledger
 # placement.
 testkit=$root/testkit/src/main/java/io/orgledger/testkit
 cli=$root/cli/src/main/java/io/orgledger/cli
-mapfile -t sources < <(find "$testkit"/{bench,load} -name '*.java' ! -name KeyGroups.java)
+mapfile -t sources < <(find "$testkit"/{bench,load} "$root/emulator/src/main/java" -name '*.java' ! -name KeyGroups.java)
 classes=$temporary/benchmark-classes
 javac -nowarn -proc:none -encoding UTF-8 -cp "$distribution/lib/*" -d "$classes" "${sources[@]}" \
-  "$cli"/Bench*.java "$cli"/{Generator,Key,Report,Traffic,Workload}Options.java
+  "$cli"/Bench*.java "$cli"/StoreCommand.java \
+  "$cli"/{Generator,Key,Report,StoreLimit,Traffic,Workload}Options.java
+jar -uf "$distribution"/lib/orgledger-emulator-*.jar -C "$classes" io/orgledger/emulator
 jar -uf "$distribution"/lib/orgledger-testkit-*.jar -C "$classes" io/orgledger/testkit
 jar -uf "$distribution/lib/orgledger.jar" -C "$classes" io/orgledger/cli
 

@@ -12,6 +12,8 @@ import io.orgledger.testkit.bench.LoadRun;
 import io.orgledger.testkit.bench.Preloader;
 import io.orgledger.testkit.bench.RunResult;
 import io.orgledger.testkit.bench.Scenario;
+import io.orgledger.testkit.bench.StoreCertificate;
+import io.orgledger.testkit.bench.TlsRouting;
 import io.orgledger.testkit.bench.TotalsVerifier;
 import io.orgledger.testkit.bench.TotalsVerifier.Verification;
 import io.orgledger.testkit.cluster.CpuAffinity;
@@ -126,8 +128,10 @@ final class BenchCommand implements Callable<Integer> {
     if (workload.scenario.isDeploy()) {
       cluster.storeFlags.add("--audit");
     }
+    StoreCertificate certificate = null;
     if (storeLimits.s3LimitsEnabled && !cluster.storeOptions.isGiven()) {
-      cluster.enableStoreTls();
+      certificate = StoreCertificate.createCertificate(cluster.getDirectory());
+      cluster.storeFlags.addAll(certificate.getEmulatorFlags());
     }
     try (ProxyNetwork proxies = workload.scenario.isPartition() ? new ProxyNetwork() : null;
         Deployment deployment = cluster.startStore(modelName)) {
@@ -151,7 +155,9 @@ final class BenchCommand implements Callable<Integer> {
       if (setsLatency) {
         deployment.setLatencyModel(latencyModel);
       }
-      attachReplicas(deployment, requireNonNullElse(proxies, Routing.DIRECT));
+      Routing routing = requireNonNullElse(proxies, Routing.DIRECT);
+      attachReplicas(
+          deployment, certificate == null ? routing : new TlsRouting(routing, certificate));
       storeLimits.applyLimits(deployment);
       RunResult run = runLoad(loadRun, deployment, jobs);
       deployment.killReplicas();

@@ -7,7 +7,6 @@ import io.orgledger.testkit.cluster.LocalCluster;
 import io.orgledger.testkit.cluster.LocalStore;
 import io.orgledger.testkit.cluster.ProcessSettings;
 import io.orgledger.testkit.cluster.StoreAddress;
-import io.orgledger.testkit.cluster.StoreCertificate;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -100,7 +99,6 @@ final class ClusterOptions {
   CommandSpec spec;
 
   private @Nullable Path directory;
-  private @Nullable StoreCertificate storeCertificate;
 
   /** Accepts a value that is also a flag of this command, such as {@code --warm-up}. */
   static final class VerbatimConsumer implements IParameterConsumer {
@@ -117,12 +115,6 @@ final class ClusterOptions {
       directory = DataDirectory.createDirectory(requestedDirectory);
     }
     return directory;
-  }
-
-  /** Makes the replicas use TLS to the emulators, which must not have started. */
-  void enableStoreTls() throws IOException, InterruptedException {
-    storeCertificate = StoreCertificate.createCertificate(getDirectory());
-    storeFlags.addAll(storeCertificate.getEmulatorFlags());
   }
 
   /** Returns a deployment without replicas, on the given store or on new emulator processes. */
@@ -160,7 +152,7 @@ final class ClusterOptions {
     javaOptions.addAll(replicaJavaOptions);
     var settings = new ProcessSettings(launcher, javaOptions, replicaCpuLists, replicaFlags);
     var cluster = new LocalCluster(getDirectory(), deployment.getStore(), settings, routing);
-    cluster.setStoreCertificate(storeCertificate);
+
     deployment.startReplicas(cluster, replicaCount);
   }
 }

@@ -23,8 +23,6 @@ public final class HedgePolicy {
   /** Twice the p99 of S3 Standard. Puts that often take longer queue, for the link or the CPU. */
   private static final double CONGESTED_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
-  
-
   private final double fraction;
   private double delayNanos = MILLISECONDS.toNanos(60);
   private double averageNanos;
@@ -42,7 +40,7 @@ public final class HedgePolicy {
       return 0;
     }
     // A hedge would join the queue, so it waits for at least twice the recent mean.
- return (long) (isCongested() ? getLatencyBoundNanos() : delayNanos);
+    return (long) (isCongested() ? getLatencyBoundNanos() : delayNanos);
   }
 
   public boolean isCongested() {

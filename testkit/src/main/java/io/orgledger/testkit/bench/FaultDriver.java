@@ -108,7 +108,7 @@ final class FaultDriver {
   }
 
   private void partitionNetwork(Partition partition) throws InterruptedException {
-    ProxyNetwork network = (ProxyNetwork) getCluster().getRouting();
+    ProxyNetwork network = (ProxyNetwork) TlsRouting.removeTls(getCluster().getRouting());
     Set<String> side = new TreeSet<>();
     getCluster().getReplicas().subList(0, plan.faultyCount()).forEach(r -> side.add(r.getName()));
     network.cutLinks(partition.selectLinks(side, /* bridge= */ ""));

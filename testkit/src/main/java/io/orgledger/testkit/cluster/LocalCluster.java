@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Replica processes on one store. Faults are methods of {@link ServerProcess}. Thread safe. */
 public final class LocalCluster implements AutoCloseable {
@@ -23,7 +22,7 @@ public final class LocalCluster implements AutoCloseable {
   private final ProcessSettings settings;
   private final Routing routing;
   private final List<ServerProcess> processes = new CopyOnWriteArrayList<>();
-  private @Nullable StoreCertificate storeCertificate;
+
   private int nextNameIndex;
 
   /** Decides how a replica reaches the store, and how its peers reach it. */
@@ -44,11 +43,6 @@ public final class LocalCluster implements AutoCloseable {
     this.logDirectory = directory.resolve("logs");
     this.store = store;
     this.settings = settings;
-  }
-
-  /** Makes the replicas that start later use TLS to the store, unless this is null. */
-  public synchronized void setStoreCertificate(@Nullable StoreCertificate certificate) {
-    storeCertificate = certificate;
   }
 
   /** Starts replicas under new names, and waits until every replica's view has them all. */
@@ -81,9 +75,7 @@ public final class LocalCluster implements AutoCloseable {
     List<String> arguments = new ArrayList<>(List.of("replica", "--name", name));
     arguments.addAll(List.of("--listen", "127.0.0.1:" + peerPort));
     arguments.addAll(List.of("--http", url.getAuthority()));
-    List<String> storeFlags = routing.createFlags(name, peerPort, store);
-    arguments.addAll(
-        storeCertificate == null ? storeFlags : storeCertificate.secureFlags(storeFlags));
+    arguments.addAll(routing.createFlags(name, peerPort, store));
     arguments.addAll(flags);
     var replica =
         new ServerProcess(

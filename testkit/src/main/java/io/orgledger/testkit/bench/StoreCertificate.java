@@ -1,4 +1,4 @@
-package io.orgledger.testkit.cluster;
+package io.orgledger.testkit.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
