@@ -13,7 +13,6 @@ import io.orgledger.testkit.simulation.model.Action;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The replicas have memory for the logged writes, but not for one state with a large buffer. */
@@ -27,8 +26,7 @@ class UnloadedKeyScenarioTest {
   private final SimulatedReplica a = scenario.startReplica("a");
   private final SimulatedReplica b = scenario.startReplica("b");
 
-  @BeforeEach
-  void fillHeads() {
+  UnloadedKeyScenarioTest() {
     for (String key : KEYS) {
       scenario.saveWrite(
           a,
