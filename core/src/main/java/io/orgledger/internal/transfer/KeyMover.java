@@ -136,7 +136,6 @@ public final class KeyMover implements LocalKeys {
     takeovers =
         new TakeoverTable(
             scheduler,
-            transfers,
             placement,
             keys,
             custody,

@@ -15,9 +15,12 @@ import io.orgledger.internal.log.LogWriter;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.HandoffEvent;
+import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.state.PageMissException;
+import io.orgledger.internal.state.PagePins;
 import io.orgledger.internal.state.StateStore;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.HedgePolicy;
@@ -139,6 +142,17 @@ final class RoundStarter {
               callback.accept(stored == null ? null : addKey(stored, attempt));
             });
     return attempt;
+  }
+
+  /** Starts the reads of the request ids that {@code write} needs, while the head is put. */
+  void preloadRequestIds(KeyState finalState, Request write) {
+    PagePins pins = new PagePins();
+    try {
+      finalState.findRequest(write, scheduler.getWallMillis(), pins);
+    } catch (PageMissException e) {
+      // The write joins this load, and reports any failure.
+      finalState.loadPages(pins, unused -> {});
+    }
   }
 
   private HeldKey addKey(StoredHead stored, Attempt attempt) {

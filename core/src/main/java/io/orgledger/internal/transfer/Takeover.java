@@ -480,6 +480,10 @@ final class Takeover {
     if (!calls.isEmpty()) {
       attempt.onCallWaiting();
     }
+    calls.stream()
+        .filter(Call::isWrite)
+        .findFirst()
+        .ifPresent(write -> starter.preloadRequestIds(finalState, write.request));
   }
 
   private void onHeadPut(@Nullable HeldKey held) {

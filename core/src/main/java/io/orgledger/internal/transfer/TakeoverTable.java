@@ -42,7 +42,6 @@ final class TakeoverTable implements Takeover.Host {
   }
 
   private final Scheduler scheduler;
-  private final TransferScheduler transfers;
   private final LocalPlacement placement;
   private final KeyTable keys;
   private final Custody custody;
@@ -58,7 +57,6 @@ final class TakeoverTable implements Takeover.Host {
 
   TakeoverTable(
       Scheduler scheduler,
-      TransferScheduler transfers,
       LocalPlacement placement,
       KeyTable keys,
       Custody custody,
@@ -69,7 +67,6 @@ final class TakeoverTable implements Takeover.Host {
       Consumer<HeldKey> onKeyAdded,
       Metrics metrics) {
     this.scheduler = scheduler;
-    this.transfers = transfers;
     this.placement = placement;
     this.keys = keys;
     this.custody = custody;

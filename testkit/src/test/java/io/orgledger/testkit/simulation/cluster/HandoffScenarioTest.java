@@ -112,6 +112,30 @@ class HandoffScenarioTest {
   }
 
   @Test
+  void readsRequestIdsWhileHeadIsPut() {
+    Scenario paged = new Scenario(ClusterSettings.TINY);
+    SimulatedReplica a = paged.startReplica("a");
+    SimulatedReplica b = paged.startReplica("b");
+    for (int count = 0; count < 100; count++) {
+      paged.saveWrite(a, paged.cluster.createWrite(KEY, Kind.ADD, 0, 1, /* timestamped= */ false));
+    }
+    paged.waitForCheckpoint();
+    a.getProcess().crash();
+    List<Long> holdersAtPageRead = new ArrayList<>();
+    paged.store.setFaultSelector(
+        request -> {
+          if (request.isGet(ObjectNames.PAGE_PREFIX)) {
+            holdersAtPageRead.add(paged.getHead().getLogId());
+          }
+          return StoreFault.NONE;
+        });
+
+    paged.saveWrite(b, paged.cluster.createWrite(KEY, Kind.ADD, 0, 1, /* timestamped= */ false));
+
+    assertThat(holdersAtPageRead).startsWith(a.getLogId());
+  }
+
+  @Test
   void recoversManyKeysFromThrottledStoreWithoutDelayingOthers() {
     SimulatedReplica a = scenario.startReplica("a");
     SimulatedReplica b = scenario.startReplica("b");
