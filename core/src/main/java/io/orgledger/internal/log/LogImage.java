@@ -8,8 +8,6 @@ import io.orgledger.internal.proto.Listing;
 import io.orgledger.internal.proto.LogRecord;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.RecordBatch;
-import io.orgledger.internal.proto.RecordLocations;
-import io.orgledger.internal.proto.RecordRange;
 import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.proto.RunReference;
 import io.orgledger.internal.store.CorruptObjectException;
@@ -148,32 +146,7 @@ public final class LogImage {
             && listing.listing() == Listing.LISTING_RELEASED);
   }
 
-  /** Returns the root's deltas and the ranges of runs that hold the writes of {@code query}. */
-  public RecordLocations.Builder locateRecords(RecordQuery query) {
-    RecordLocations.Builder locations = RecordLocations.newBuilder();
-    for (RecordFragment fragment : getFragments(query.key())) {
-      long version = fragment.lastVersion();
-      if (fragment.round() != query.round() || version <= query.afterVersion()) {
-        continue;
-      }
-      if (fragment.delta() != null) {
-        locations.addDeltas(fragment.delta());
-      } else if (fragment.length() > 0) {
-        locations.addRanges(
-            RecordRange.newBuilder()
-                .setRunId(fragment.runId())
-                .setOffset(fragment.offset())
-                .setLength(fragment.length())
-                .setLastVersion(version));
-      } else {
-        // An empty delta lets the replay detect writes that the log no longer has.
-        locations.addDeltas(Delta.newBuilder().setAfterVersion(version).setLastVersion(version));
-      }
-    }
-    return locations;
-  }
-
-  private List<RecordFragment> getFragments(String key) {
+  List<RecordFragment> getFragments(String key) {
     List<RecordFragment> fragments = new ArrayList<>(rootFragments.getOrDefault(key, List.of()));
     long keyHash = Text.computeHash(key);
     runs.forEach(run -> run.collectFragments(key, keyHash, fragments));

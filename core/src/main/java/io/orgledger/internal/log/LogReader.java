@@ -172,7 +172,7 @@ public final class LogReader {
 
   private void readRanges(LogImage source, List<RecordQuery> queries, Consumer<Result> callback) {
     RecordReads records = new RecordReads(logId, store);
-    queries.forEach(query -> records.addQuery(query, source.locateRecords(query)));
+    queries.forEach(query -> records.addQuery(query, source.getFragments(query.key())));
     records.start(
         deltasByKey -> callback.accept(new Records(source, deltasByKey)),
         runName -> readRecords(queries, new MissingRun(runName, source.getEtag()), callback),

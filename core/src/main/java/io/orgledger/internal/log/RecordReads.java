@@ -3,8 +3,6 @@ package io.orgledger.internal.log;
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.LogRecord;
-import io.orgledger.internal.proto.RecordLocationsOrBuilder;
-import io.orgledger.internal.proto.RecordRange;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.StoreClient;
@@ -16,7 +14,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** Reads located records from the runs of one log, with one request for neighboring records. */
-public final class RecordReads {
+final class RecordReads {
   /** Two records this close together are read with one request. */
   private static final int MAX_RANGE_GAP_BYTES = 64 << 10;
 
@@ -24,32 +22,45 @@ public final class RecordReads {
   private final Map<String, List<Delta>> deltasByKey = new HashMap<>();
   private final List<StoredRecord> stored = new ArrayList<>();
 
-  private record StoredRecord(RecordQuery query, RecordRange range, List<Delta> deltas) {
+  private record StoredRecord(RecordQuery query, RecordFragment range, List<Delta> deltas) {
     long getRunId() {
-      return range.getRunId();
+      return range.runId();
     }
 
     long getStart() {
-      return range.getOffset();
+      return range.offset();
     }
 
     long getEnd() {
-      return range.getOffset() + range.getLength();
+      return range.offset() + range.length();
     }
   }
 
-  public RecordReads(long logId, StoreClient store) {
+  RecordReads(long logId, StoreClient store) {
     reads = new RangeReads(logId, store);
   }
 
-  public void addQuery(RecordQuery query, RecordLocationsOrBuilder locations) {
-    List<Delta> deltas = new ArrayList<>(locations.getDeltasList());
+  void addQuery(RecordQuery query, List<RecordFragment> fragments) {
+    List<Delta> deltas = new ArrayList<>();
     deltasByKey.put(query.key(), deltas);
-    locations.getRangesList().forEach(range -> stored.add(new StoredRecord(query, range, deltas)));
+    for (RecordFragment fragment : fragments) {
+      long version = fragment.lastVersion();
+      if (fragment.round() != query.round() || version <= query.afterVersion()) {
+        continue;
+      }
+      if (fragment.delta() != null) {
+        deltas.add(fragment.delta());
+      } else if (fragment.length() > 0) {
+        stored.add(new StoredRecord(query, fragment, deltas));
+      } else {
+        // An empty delta lets the replay detect writes that the log no longer has.
+        deltas.add(Delta.newBuilder().setAfterVersion(version).setLastVersion(version).build());
+      }
+    }
   }
 
   /** Runs exactly one callback; {@code onRead} gets each key's deltas in no particular order. */
-  public void start(
+  void start(
       Consumer<Map<String, List<Delta>>> onRead,
       Consumer<String> onMissingRun,
       Consumer<String> onDamage) {
@@ -85,11 +96,11 @@ public final class RecordReads {
       LogRecord record =
           ObjectFormat.RUN_RECORD.decode(
               runName,
-              bytes.substring(start, start + expected.range().getLength()),
+              bytes.substring(start, start + expected.range().length()),
               LogRecord.parser());
       if (!record.getKey().equals(expected.query().key())
           || record.getRound() != expected.query().round()
-          || record.getDelta().getLastVersion() != expected.range().getLastVersion()) {
+          || record.getDelta().getLastVersion() != expected.range().lastVersion()) {
         throw new CorruptObjectException(
             runName,
             "the record at offset " + expected.getStart() + " differs from its index entry");
