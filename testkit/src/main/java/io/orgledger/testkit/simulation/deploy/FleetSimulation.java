@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,7 @@ public final class FleetSimulation {
       long peerMessageCount,
       long putCount,
       long getCount,
+      long peakStoreRequestsPerSecond,
       BusyProfile busyProfile,
       @Nullable Deploy deploy) {}
 
@@ -143,6 +145,10 @@ public final class FleetSimulation {
     return world.getDigest();
   }
 
+  private long countStoreRequests() {
+    return Stream.of(Method.values()).mapToLong(world.getStore()::getRequestCount).sum();
+  }
+
   private Phase runPhase(String name, Runnable body, @Nullable Deploy deploy) {
     long startNanos = world.getNanos();
     long startMoveCount = fleet.getMoveCount();
@@ -153,6 +159,7 @@ public final class FleetSimulation {
     PhaseStatistics writes = load.startPhase();
     BusyProfile busyProfile = new BusyProfile(world, Long.MAX_VALUE);
     fleet.getReadyReplicas().forEach(replica -> busyProfile.addProcess(replica.getProcess()));
+    PeakRate storeRate = new PeakRate(world, this::countStoreRequests);
     body.run();
     busyProfile.stopSampling();
     return new Phase(
@@ -164,6 +171,7 @@ public final class FleetSimulation {
         world.getNetwork().getMessageCount() - startMessageCount,
         world.getStore().getRequestCount(Method.PUT) - startPutCount,
         world.getStore().getRequestCount(Method.GET) - startGetCount,
+        storeRate.stopSampling(),
         busyProfile,
         deploy);
   }

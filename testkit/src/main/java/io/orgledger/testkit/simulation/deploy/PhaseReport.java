@@ -29,7 +29,7 @@ public final class PhaseReport {
     text.append(
         String.format(
             Locale.ROOT,
-            "%s, %.1f s: %d failed writes, %d over 300 ms, %d over 1 s; %d key moves, %d seals, %d peer messages, %d PUT, %d GET%n",
+            "%s, %.1f s: %d failed writes, %d over 300 ms, %d over 1 s; %d key moves, %d seals, %d peer messages, %d PUT, %d GET, at most %d store requests/s%n",
             phase.name(),
             phase.duration().toMillis() / 1e3,
             writes.getFailedWriteCount(),
@@ -39,7 +39,8 @@ public final class PhaseReport {
             phase.sealCount(),
             phase.peerMessageCount(),
             phase.putCount(),
-            phase.getCount()));
+            phase.getCount(),
+            phase.peakStoreRequestsPerSecond()));
     appendLatencies("all", writes.getAllWrites());
     appendLatencies("first second, failed keys", writes.getFaultWrites());
     Deploy deploy = phase.deploy();
