@@ -7,6 +7,7 @@ import io.orgledger.internal.base.Text;
 import io.orgledger.internal.placement.Member.State;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.LogState;
+import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.model.Action;
 import java.time.Duration;
@@ -122,6 +123,65 @@ class FleetChangeScenarioTest {
         && (holder.isDraining()
             ? !holder.getProcess().isAlive()
             : keys.stream().noneMatch(key -> scenario.audit.isListed(holder.getLogId(), key)));
+  }
+
+  @ParameterizedTest(name = "recovererFails={0}, losesOnlyStore={1}")
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void recoversLogWhenOneSideFailsAtEachStep(boolean recovererFails, boolean losesOnlyStore) {
+    int stepIndex = 0;
+    while (failInRecoveryAtStep(recovererFails, losesOnlyStore, stepIndex)) {
+      stepIndex++;
+    }
+    assertThat(stepIndex).as("step count").isGreaterThanOrEqualTo(3);
+  }
+
+  /** Returns whether the victim has that many requests for heads and for the sealed log. */
+  private boolean failInRecoveryAtStep(
+      boolean recovererFails, boolean losesOnlyStore, int stepIndex) {
+    startScenario(Duration.ZERO);
+    keys = Scenario.findKeys("r0", "r1", "r2", "r3").limit(3).toList();
+    IntStream.range(0, 4).forEach(index -> entries.add(scenario.startReplica("r" + index)));
+    scenario.world.runFor(STABLE_PERIOD);
+    saveWriteToEachKey(TIMEOUT);
+    SimulatedReplica holder = entries.remove(0);
+    long logId = holder.getLogId();
+    holder.getProcess().crash();
+    long recovererLogId =
+        entries
+            .get(0)
+            .getEngine()
+            .getView()
+            .getPlacement()
+            .selectMembers(member -> member.logId() != logId)
+            .findPreferredOwner(logId)
+            .logId();
+    SimulatedReplica victim =
+        entries.stream()
+            .filter(replica -> !recovererFails || replica.getLogId() == recovererLogId)
+            .findFirst()
+            .orElseThrow();
+    entries.remove(victim);
+    boolean[] hasFailed = {false};
+    scenario.runAtRequest(
+        request ->
+            request.clientAddress().equals(victim.getAddress())
+                && scenario.audit.getRoot(logId).getState() != LogState.LOG_STATE_OPEN
+                && (request.name().startsWith(ObjectNames.HEAD_PREFIX)
+                    || request.name().equals(ObjectNames.getRootName(logId))
+                    || request.name().startsWith(ObjectNames.getRunPrefix(logId))),
+        stepIndex,
+        () -> {
+          hasFailed[0] = true;
+          if (losesOnlyStore) {
+            scenario.store.disconnectClient(victim.getAddress());
+          } else {
+            victim.getProcess().crash();
+          }
+        });
+    submitWrite(keys.get(0), TIMEOUT);
+
+    assertFleetRecovers();
+    return hasFailed[0];
   }
 
   @ParameterizedTest(name = "viewDelaySeconds={0}, keepsNames={1}")
@@ -275,8 +335,7 @@ class FleetChangeScenarioTest {
 
   /** Returns whether the only logs left have joined, and every key is at its route. */
   private boolean hasConverged() {
-    List<SimulatedReplica> replicas = scenario.cluster.getLiveReplicas();
-    View view = replicas.get(0).getEngine().getView();
+    View view = entries.get(0).getEngine().getView();
     return view.getMembers().stream()
             .allMatch(member -> member.state() == State.JOINED || member.state() == State.RETIRED)
         && keys.stream()
