@@ -10,7 +10,9 @@ import io.orgledger.api.InMemoryCluster;
 import io.orgledger.api.Replica;
 import io.orgledger.api.Write;
 import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.embedded.EmbeddedReplica;
 import io.orgledger.ledger.Ledger;
+import io.orgledger.ledger.entry.Entries;
 import io.orgledger.server.ApiClient.Answer;
 import io.orgledger.server.http.HttpMemory;
 import java.io.IOException;
@@ -145,9 +147,11 @@ class HttpMemoryTest {
     api.sendRequest("POST", path, "", "Idempotency-Key", "k").expectProblem(504, "unknown");
     api.sendRequest("GET", "/v1/orgs/a/invoices/i", "").expectProblem(429, "unavailable");
     api.sendWrite("POST", "/v1/orgs/b/invoices", "{'id':'i','currency':'USD'}").expectStatus(201);
-    otherWork.release();
 
+    otherWork.resize(budget.getWorkLimitBytes() / 10 * 8);
+    api.sendRequest("GET", "/v1/orgs/a/invoices/i", "").expectProblem(429, "unavailable");
     var paid = api.sendRequest("POST", path, "", "Idempotency-Key", "k").expectStatus(200);
+    otherWork.release();
     assertThat(paid.get("status").asText()).isEqualTo("paid");
     assertThat(paid.get("lines")).hasSize(250).containsOnly(ApiClient.toJson(line));
   }
@@ -161,6 +165,30 @@ class HttpMemoryTest {
 
     overloaded.set(false);
     checkThatOthersAreServed();
+  }
+
+  @Test
+  void countsLargeResultsAndServesOthersWhileTheirCallbacksAreBusy() {
+    putValue("a", "x".repeat(1_000_000)).expectStatus(200);
+    var replica = (EmbeddedReplica) cluster.getReplica(0);
+    int readCount = Runtime.getRuntime().availableProcessors() + 8;
+    Thread testThread = Thread.currentThread();
+    try {
+      for (int count = 0; count < readCount; count++) {
+        Object unused =
+            replica
+                .query("a", Entries.GET, "v")
+                .thenRun(
+                    () ->
+                        blockedOrgPermits.acquireUninterruptibly(
+                            Thread.currentThread().equals(testThread) ? 0 : 1));
+      }
+
+      checkThatOthersAreServed();
+      waitUntil(() -> replica.getMemoryBudget().getReservedBytes() > readCount * 1_000_000L);
+    } finally {
+      blockedOrgPermits.release(readCount);
+    }
   }
 
   @Test

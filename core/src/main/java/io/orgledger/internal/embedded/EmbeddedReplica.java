@@ -20,14 +20,12 @@ import io.orgledger.internal.embedded.SubmissionQueue.Submission;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
-import io.orgledger.internal.runtime.Callbacks;
 import io.orgledger.internal.runtime.ResultCallbacks;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -65,9 +63,7 @@ public final class EmbeddedReplica implements Replica {
     this.settings = settings;
     this.environment = environment;
     memory = new MemoryBudget(settings.engine().memoryBytes());
-    Executor executor =
-        Objects.requireNonNullElseGet(settings.callbackExecutor(), Callbacks::createPool);
-    callbackExecutor = callback -> Callbacks.execute(executor, callback);
+    callbackExecutor = new CallbackExecutor(settings.callbackExecutor());
   }
 
   /** Returns the budget that a server in front of this replica shares, also before the start. */
@@ -299,14 +295,20 @@ public final class EmbeddedReplica implements Replica {
   private <T> CompletableFuture<T> submitOne(
       Request request, Duration timeout, Function<Response, T> decoder) {
     CompletableFuture<T> future = new CompletableFuture<>();
-    // A task for each future, since a dependent action may wait for another future of its batch.
     enqueue(
         new Request[] {request},
         timeout,
         callbackExecutor,
-        (index, response) ->
-            resultCallbacks.continueOn(
-                callbackExecutor, () -> future.complete(decoder.apply(response))));
+        (index, response) -> {
+          Runnable completion = () -> future.complete(decoder.apply(response));
+          if (CallbackExecutor.isSmall(response.getResult().size())) {
+            // A task of its own, since a dependent action may wait for another future of its batch.
+            resultCallbacks.continueOn(callbackExecutor, completion);
+          } else {
+            // It is alone in its batch, which counts its memory until this returns.
+            completion.run();
+          }
+        });
     return future;
   }
 

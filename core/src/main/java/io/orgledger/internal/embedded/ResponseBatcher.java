@@ -83,7 +83,11 @@ public final class ResponseBatcher {
       loop.execute(flush);
     }
     Batch batch = batchesByExecutor.get(executor);
-    if (batch == null) {
+    int resultBytes = response.getResult().size();
+    if (!CallbackExecutor.isSmall(resultBytes) && executor instanceof CallbackExecutor futures) {
+      batch = new Batch(futures.selectBySize(resultBytes));
+      batches.add(batch);
+    } else if (batch == null) {
       batch = new Batch(executor);
       batchesByExecutor.put(executor, batch);
       batches.add(batch);

@@ -21,8 +21,12 @@ public final class Callbacks {
    * for further requests cannot exhaust it.
    */
   public static Executor createPool() {
+    return createPool(Math.max(MIN_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
+  }
+
+  public static Executor createPool(int threadCount) {
     return new ForkJoinPool(
-        Math.max(MIN_THREAD_COUNT, Runtime.getRuntime().availableProcessors()),
+        threadCount,
         pool -> {
           ForkJoinWorkerThread thread =
               ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);

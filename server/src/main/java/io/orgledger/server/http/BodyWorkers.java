@@ -9,6 +9,7 @@ import io.orgledger.internal.base.MemoryBudget.Reservation;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,8 @@ public final class BodyWorkers implements AutoCloseable {
 
   /** The queued bodies may hold the memory, so a wait without a timeout could deadlock. */
   private static final long MEMORY_TIMEOUT_MILLIS = 1000;
+
+  private static final long MAX_PAUSE_NANOS = MILLISECONDS.toNanos(250);
 
   private final HttpMemory memory;
   private final SizeClass medium;
@@ -41,7 +44,16 @@ public final class BodyWorkers implements AutoCloseable {
     long parsingBytes = (long) bodyBytes * PARSING_BYTES_PER_BODY_BYTE;
     sizeClass
         .executor()
-        .execute(() -> runWithMemory(sizeClass.account(), parsingBytes, handler, refusal));
+        .execute(
+            () -> {
+              long startNanos = System.nanoTime();
+              runWithMemory(sizeClass.account(), parsingBytes, handler, refusal);
+              if (bodyBytes > HttpMemory.MAX_MEDIUM_BYTES) {
+                // Saving a value costs more CPU than parsing it, so values would pile up in the
+                // core.
+                LockSupport.parkNanos(Math.min(MAX_PAUSE_NANOS, System.nanoTime() - startNanos));
+              }
+            });
   }
 
   @Override

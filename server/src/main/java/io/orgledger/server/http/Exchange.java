@@ -197,7 +197,11 @@ public final class Exchange {
     JsonWriter json =
         new JsonWriter(
             segment -> {
-              if (!reservation.tryResize(reservation.getByteCount() + segment.length)) {
+              long byteCount = reservation.getByteCount() + segment.length;
+              // A write is saved, so its answer goes before the requests that wait in the core.
+              if (!(isRead()
+                  ? reservation.tryResize(byteCount)
+                  : reservation.tryResizeIntoHeadroom(byteCount))) {
                 throw newAnswerRefusal();
               }
               segments.add(segment);
@@ -358,9 +362,12 @@ public final class Exchange {
     writer.sendContent(segments, /* isLast= */ true, isReserved);
   }
 
+  private boolean isRead() {
+    return request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
+  }
+
   private Problem newAnswerRefusal() {
-    HttpMethod method = request.method();
-    return method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD)
+    return isRead()
         ? HttpMemory.newRefusal()
         : new Problem(
             504,

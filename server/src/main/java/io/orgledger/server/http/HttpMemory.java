@@ -71,9 +71,9 @@ public final class HttpMemory {
         "the replica has no free memory for a request or answer of this size; nothing was applied");
   }
 
-  /** Returns whether a reservation was refused recently. */
+  /** Returns whether a reservation was refused recently, or the core now refuses large items. */
   boolean isContended() {
-    return System.nanoTime() - contentionEndNanos < 0;
+    return System.nanoTime() - contentionEndNanos < 0 || getFreeHeadroomFraction() < 1;
   }
 
   /** Only other connections can cause a refusal, because a probe needs a new connection. */
@@ -104,6 +104,13 @@ public final class HttpMemory {
   void recordRefusal() {
     refusalCount.incrementAndGet();
     contentionEndNanos = System.nanoTime() + CONTENTION_NANOS;
+  }
+
+  /** Returns the free memory as a fraction of what the largest items must leave free. */
+  private double getFreeHeadroomFraction() {
+    long limitBytes = budget.getWorkLimitBytes();
+    return (double) (limitBytes - budget.getReservedBytes())
+        / MemoryBudget.getHeadroomBytes(limitBytes, limitBytes);
   }
 
   private Account findAccount(long bufferBytes) {
@@ -140,6 +147,15 @@ public final class HttpMemory {
       }
       recordRefusal();
       return false;
+    }
+
+    /** Like {@link #tryResize}, but may take half of what large items leave for small ones. */
+    boolean tryResizeIntoHeadroom(long byteCount) {
+      if (getFreeHeadroomFraction() < 0.5) {
+        return tryResize(byteCount);
+      }
+      resize(byteCount);
+      return true;
     }
 
     /** Takes over {@code byteCount} bytes that the caller releases elsewhere. */
