@@ -293,7 +293,8 @@ public final class MemoryBudget {
     /** Adds {@code addedBytes} for an item whose whole size is {@code itemBytes}. */
     private boolean tryAddBytes(long addedBytes, long itemBytes) {
       long otherBytes = heldBytes.get() - Math.max(0, itemBytes - addedBytes);
-      if (priority == Priority.RECLAIM && otherBytes == 0) {
+      if ((priority == Priority.RECLAIM && otherBytes == 0)
+          || isWithinGuarantee(addedBytes, itemBytes)) {
         addBytes(addedBytes);
         return true;
       }
@@ -314,6 +315,13 @@ public final class MemoryBudget {
       heldBytes.addAndGet(addedBytes);
       triggerEvictionIfFull();
       return true;
+    }
+
+    /** Small requests go on while an oversized or forced reservation exceeds the limit. */
+    private boolean isWithinGuarantee(long addedBytes, long itemBytes) {
+      return priority == Priority.REQUEST
+          && !isLarge(itemBytes)
+          && heldBytes.get() + addedBytes <= workLimitBytes / 48;
     }
 
     private void addBytes(long byteCount) {

@@ -5,15 +5,16 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 /**
  * The admission rule of every queue that requests wait in. A burst is admitted. Once the queueing
  * delay has lasted, the queue is limited to what it serves within its maximum delay (Little's law).
- * Requests of keys that already have many pending are refused first, and do not count against the
- * others. Not thread-safe. journal/admission-control.md has the alternatives.
+ * Requests of a key that has a third of the pending ones are refused first, and do not count
+ * against the others. Not thread-safe. journal/admission-control.md has the alternatives.
  */
 public final class QueueLimit {
-  /** A request is heavy if its key already has this many pending. */
-  public static final int HEAVY_KEY_REQUEST_COUNT = 64;
+  private static final int MIN_HEAVY_KEY_REQUEST_COUNT = 64;
 
   /** Above what waits for one peer, or for takeovers, in a failover at the design load. */
   public static final int MIN_LIMIT = 1024;
+
+  private static final int MIN_HEAVY_LIMIT = MIN_LIMIT / 4;
 
   /** Spans several commits, whose answers arrive together. */
   private static final long WINDOW_NANOS = MILLISECONDS.toNanos(250);
@@ -33,35 +34,74 @@ public final class QueueLimit {
   private int requestCount;
   private int lightRequestCount;
   private long windowStartNanos;
+
+  /** The count has not been below {@link #MIN_LIMIT} in this window. */
+  private boolean windowHadBacklog;
+
   private long windowDepartureCount;
   private long windowDelayNanos;
   private long windowServiceNanos;
   private long delayedWindowCount;
   private double capacity;
+
+  /**
+   * The delay has exceeded its maximum during this congestion. Requests in service then count as
+   * queued, since their commits and answers wait for the same overloaded thread.
+   */
+  private boolean overloaded;
+
+  private long arrivalCount;
+
+  /** Estimates how many of the requests have left the queue, and await their outcome. */
   private int inServiceCount;
+
+  /** The queue is FIFO, so all requests up to this one have left it. */
+  private long lastDepartedSequence;
 
   public QueueLimit(long maxDelayNanos, long nowNanos) {
     this.maxDelayNanos = maxDelayNanos;
     windowStartNanos = nowNanos;
   }
 
-  /** Light requests get twice the limit, so that a server can refuse them first, unparsed. */
+  /**
+   * Returns whether a key with {@code keyRequestCount} of {@code totalCount} pending requests is
+   * heavy. The busiest key of a Zipf distribution is not: its refusal would help the others little.
+   */
+  public static boolean isHeavy(long keyRequestCount, long totalCount) {
+    return keyRequestCount >= Math.max(MIN_HEAVY_KEY_REQUEST_COUNT, totalCount / 3);
+  }
+
+  /**
+   * Heavy requests get half the capacity. Light ones get twice, so that a server can refuse them
+   * first, unparsed.
+   */
   public boolean admitsRequest(boolean isHeavy, long nowNanos) {
-    if (requestCount < MIN_LIMIT || !isCongested(nowNanos)) {
+    if (requestCount < MIN_HEAVY_LIMIT || !isCongested(nowNanos)) {
       return true;
     }
     return isHeavy
-        ? requestCount - inServiceCount < Math.max(MIN_LIMIT, capacity)
+        ? getBacklog(requestCount) < Math.max(MIN_HEAVY_LIMIT, capacity / 2)
         : getLightBacklog() < MIN_LIMIT + 2 * capacity;
   }
 
-  public void addRequests(int count, boolean isHeavy) {
-    requestCount += count;
-    lightRequestCount += isHeavy ? 0 : count;
+  /** Returns the sequence number of the last added request. */
+  public long addRequests(int count, boolean isHeavy) {
+    removeRequests(-count, isHeavy);
+    arrivalCount += count;
+    return arrivalCount;
   }
 
   public void removeRequests(int count, boolean isHeavy) {
-    addRequests(-count, isHeavy);
+    requestCount -= count;
+    lightRequestCount -= isHeavy ? 0 : count;
+    windowHadBacklog &= requestCount >= MIN_LIMIT;
+  }
+
+  /**
+   * Notes that no request up to {@code sequence} still waits, although some await their outcome.
+   */
+  public void advanceSequence(long sequence) {
+    lastDepartedSequence = Math.max(lastDepartedSequence, sequence);
   }
 
   /**
@@ -92,26 +132,41 @@ public final class QueueLimit {
 
   /** Returns how many light requests wait. */
   public int getLightBacklog() {
-    return Math.max(0, lightRequestCount - inServiceCount);
+    return getBacklog(lightRequestCount);
+  }
+
+  private int getBacklog(int pendingCount) {
+    return (int)
+        Math.max(0, Math.min(pendingCount - inServiceCount, arrivalCount - lastDepartedSequence));
   }
 
   private void advanceWindow(long nowNanos) {
     long elapsedNanos = nowNanos - windowStartNanos;
-    if (elapsedNanos < WINDOW_NANOS) {
+    // An overloaded peer may answer less often than once a window.
+    if (elapsedNanos < WINDOW_NANOS || (windowDepartureCount == 0 && windowHadBacklog)) {
       return;
     }
     boolean wasDelayed = windowDelayNanos > windowDepartureCount * (maxDelayNanos / 3);
-    long emptyWindowCount = elapsedNanos / WINDOW_NANOS - 1;
+    long emptyWindowCount = windowHadBacklog ? 0 : elapsedNanos / WINDOW_NANOS - 1;
     delayedWindowCount += (wasDelayed ? 1 : -1) - emptyWindowCount;
     delayedWindowCount = Math.max(0, Math.min(MAX_DELAYED_WINDOW_COUNT, delayedWindowCount));
     capacity =
         Math.max(
             (double) windowDepartureCount * maxDelayNanos / elapsedNanos,
             capacity * RATE_DECAY_FACTOR);
-    inServiceCount = (int) (windowServiceNanos / elapsedNanos);
+    overloaded =
+        windowDelayNanos > windowDepartureCount * maxDelayNanos
+            || (overloaded && delayedWindowCount > 0);
+    inServiceCount =
+        overloaded
+            ? 0
+            : (int)
+                Math.max(
+                    windowServiceNanos / elapsedNanos, (long) (inServiceCount * RATE_DECAY_FACTOR));
     windowStartNanos = nowNanos;
     windowDepartureCount = 0;
     windowDelayNanos = 0;
     windowServiceNanos = 0;
+    windowHadBacklog = requestCount >= MIN_LIMIT;
   }
 }

@@ -60,7 +60,7 @@ final class SubmissionAdmission {
   boolean tryAddDemand(Demand demand) {
     demand.heavy =
         demand.counterIndex != MIXED_KEYS_INDEX
-            && countsByKeyHash[demand.counterIndex] >= QueueLimit.HEAVY_KEY_REQUEST_COUNT;
+            && QueueLimit.isHeavy(countsByKeyHash[demand.counterIndex], limit.getRequestCount());
     if (!limit.admitsRequest(demand.heavy, demand.arrivalNanos)
         || !selectPool(demand).tryAddBytes(demand.totalBytes, demand.maxRequestBytes)) {
       return false;

@@ -13,6 +13,9 @@ final class LogBacklog {
   /** The state, and two of a spill, a merge and a checkpoint. */
   private static final int COPY_COUNT = 3;
 
+  /** Only the limit of the log refuses such a write, so large ones cannot cause its refusal. */
+  private static final int SMALL_WRITE_BYTES = 4 << 10;
+
   /** Keeps handoffs small. */
   private static final long MAX_KEY_LOG_BYTES = 24 << 20;
 
@@ -48,7 +51,8 @@ final class LogBacklog {
         || dueBytes + MemoryBudget.getHeadroomBytes(writeBytes, maxDueBytes) > maxDueBytes) {
       return false;
     }
-    if (dueBytes == 0 && writeBytes < settings.checkpointBytes()) {
+    if (writeBytes < SMALL_WRITE_BYTES
+        || (dueBytes == 0 && writeBytes < settings.checkpointBytes())) {
       return true;
     }
     boolean isAvailable = reservation.tryAddBytes(COPY_COUNT * writeBytes);

@@ -44,7 +44,7 @@ public final class AdmissionController {
   }
 
   boolean tryQueueForLoad(Call call) {
-    return (call.wasForwarded() || coldKeys.getRequestCount() < maxColdCallCount)
+    return (call.isResend() || coldKeys.getRequestCount() < maxColdCallCount)
         && tryQueueCall(call, coldKeys);
   }
 
@@ -65,10 +65,10 @@ public final class AdmissionController {
   /** The refusal of a resent write would make its outcome unknown, and shed no new load. */
   private boolean tryQueueCall(Call call, QueueLimit queue) {
     removeCall(call);
-    if (!call.wasForwarded() && !queue.admitsRequest(call.heavy, scheduler.getEventNanos())) {
+    if (!call.isResend() && !queue.admitsRequest(call.heavy, scheduler.getEventNanos())) {
       return false;
     }
-    queue.addRequests(1, call.heavy);
+    call.queueSequence = queue.addRequests(1, call.heavy);
     call.queue = queue;
     return true;
   }
@@ -77,6 +77,7 @@ public final class AdmissionController {
   void recordAnswer(Call call, long serviceNanos, long nowNanos) {
     if (call.queue != null) {
       long delayNanos = Math.max(0, nowNanos - call.sentNanos - serviceNanos);
+      call.queue.advanceSequence(call.queueSequence);
       call.queue.recordDepartures(1, delayNanos, serviceNanos, nowNanos);
       allPeers.recordDepartures(1, delayNanos, serviceNanos, nowNanos);
     }

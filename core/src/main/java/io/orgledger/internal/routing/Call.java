@@ -58,12 +58,15 @@ public final class Call {
   // The memory that the call holds in PendingCalls.
   long smallItemBytes;
   long largeItemBytes;
+  long writeResultBytes;
 
   /** Its key had many pending calls when it arrived. */
   boolean heavy;
 
   /** The queue of the {@link AdmissionController} that counts the call. */
   @Nullable QueueLimit queue;
+
+  long queueSequence;
 
   // What the holder has done for the call so far, which a reroute keeps.
   public int absentPageCount;
@@ -107,6 +110,11 @@ public final class Call {
   /** Returns whether this replica has forwarded the call before. */
   public boolean wasForwarded() {
     return attempt > 0;
+  }
+
+  /** Returns whether this replica or its sender has forwarded the call before. */
+  boolean isResend() {
+    return wasForwarded() || senderAttempt > 1;
   }
 
   /** Notes that the write is in this replica's state, and so may be saved (safety rule 5). */

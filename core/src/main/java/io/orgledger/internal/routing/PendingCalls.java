@@ -22,10 +22,14 @@ final class PendingCalls {
   /** A result is copied to a frame, or decoded and encoded again, on its way to the caller. */
   private static final int RESULT_COPY_COUNT = 3;
 
+  /** The result of a saved write ranks as an item of this size, ahead of new large work. */
+  private static final int WRITE_RESULT_ITEM_BYTES = 64 << 10;
+
   private final MemoryBudget memory;
   private final MemoryBudget.Account account;
   private final PooledReservation smallItems;
   private final PooledReservation largeItems;
+  private final PooledReservation writeResults;
   private final long[] bytesByKeyHash = new long[COUNTER_COUNT];
   private int callCount;
   private @Nullable Call first;
@@ -36,13 +40,13 @@ final class PendingCalls {
     account = memory.getAccount("requests", MemoryBudget.Priority.REQUEST);
     smallItems = new PooledReservation(account);
     largeItems = new PooledReservation(account.getLargeItemAccount());
+    writeResults =
+        new PooledReservation(memory.getAccount("write_results", MemoryBudget.Priority.REQUEST));
   }
 
   /** Adds {@code call} unless the replica or the key is at its limit. */
   boolean tryAdd(Call call) {
-    call.heavy =
-        bytesByKeyHash[getCounterIndex(call)]
-            >= (long) QueueLimit.HEAVY_KEY_REQUEST_COUNT * CALL_BYTES;
+    call.heavy = QueueLimit.isHeavy(bytesByKeyHash[getCounterIndex(call)] / CALL_BYTES, callCount);
     if (!tryReserve(
         call, CALL_BYTES + MemoryBudget.getArrayBytes(call.request.getInput().size()))) {
       return false;
@@ -61,7 +65,16 @@ final class PendingCalls {
   /** Counts a result that {@code call} retains, unless the replica or the key is at its limit. */
   boolean tryAddResult(Call call, int resultBytes) {
     long byteCount = RESULT_COPY_COUNT * MemoryBudget.getArrayBytes(resultBytes);
-    return byteCount < CALL_BYTES || call.isAnswered() || tryReserve(call, byteCount);
+    if (byteCount < CALL_BYTES || call.isAnswered()) {
+      return true;
+    }
+    if (!call.isWrite()) {
+      return tryReserve(call, byteCount);
+    }
+    boolean isAdded =
+        writeResults.tryAddBytes(byteCount, Math.min(byteCount, WRITE_RESULT_ITEM_BYTES));
+    call.writeResultBytes += isAdded ? byteCount : 0;
+    return isAdded;
   }
 
   private boolean tryReserve(Call call, long byteCount) {
@@ -90,6 +103,9 @@ final class PendingCalls {
     smallItems.removeBytes(call.smallItemBytes);
     if (call.largeItemBytes > 0) {
       largeItems.removeBytes(call.largeItemBytes);
+    }
+    if (call.writeResultBytes > 0) {
+      writeResults.removeBytes(call.writeResultBytes);
     }
     callCount--;
     if (call.previous == null) {

@@ -36,6 +36,11 @@ public final class Refusals {
 
   private Refusals() {}
 
+  static boolean isOverloaded(Response response) {
+    return response.getStatus() == Status.STATUS_UNAVAILABLE
+        && response.getErrorCode().equals(ErrorCodes.OVERLOADED);
+  }
+
   public static Response createReadTooLarge(long maxBytes) {
     return createUnavailable(
         ErrorCodes.OVERLOADED,

@@ -370,6 +370,11 @@ public final class Router {
       } else {
         delayCall(call);
       }
+    } else if (call.isWrite()
+        && call.unresolvedCount > 0
+        && Refusals.isOverloaded(answer.getResponse())) {
+      // The outcome would be unknown, so the call waits for an earlier attempt or the next resend.
+      return;
     } else if (latest || !(CallResponder.isRefusal(status) || status == Status.STATUS_UNKNOWN)) {
       forwardNanos.add(nowNanos - call.sentNanos);
       if (tryRetainResult(call, answer.getResponse())) {

@@ -62,6 +62,9 @@ class MemoryBudgetTest {
   @Test
   void grantsOneItemAboveTheLimit() {
     assertThat(fillAccount(jobs, 1000 * MEGABYTE)).hasSize(1);
+    assertThat(fillAccount(requests, 1024))
+        .as("small requests beside it")
+        .hasSizeBetween(4000, 5000);
   }
 
   @Test

@@ -45,7 +45,7 @@ class QueueLimitTest {
   @Test
   void doesNotCountRequestsThatWaitForASlowStore() {
     limit.addRequests(100_000, LIGHT);
-    serveRequests(1000, /* delayMillis= */ 50, /* serviceMillis= */ 950);
+    serveRequests(1000, /* delayMillis= */ 40, /* serviceMillis= */ 960);
 
     assertThat(limit.isCongested(nowNanos)).isTrue();
     assertThat(limit.admitsRequest(HEAVY, nowNanos)).isTrue();

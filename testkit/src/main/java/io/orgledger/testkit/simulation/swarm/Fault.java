@@ -14,6 +14,8 @@ enum Fault {
   STOP_AT_PUT,
   /** A client command or a timer blocks the protocol thread of each holder that runs it. */
   BLOCKING_COMMAND,
+  /** Other work reserves up to twice the memory budget of a replica. */
+  MEMORY_PRESSURE,
   DRAIN,
   JOIN,
   /** A second process starts with the name of one that still runs. */

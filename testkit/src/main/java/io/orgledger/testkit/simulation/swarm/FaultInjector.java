@@ -1,5 +1,6 @@
 package io.orgledger.testkit.simulation.swarm;
 
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.testkit.simulation.HeldRequest;
@@ -119,6 +120,7 @@ final class FaultInjector {
       case SLOWDOWN -> slowProcess(target.getProcess());
       case STOP_AT_PUT -> stopAtPutPrefix = sampler.sampleElement(OBJECT_PREFIXES);
       case BLOCKING_COMMAND -> blocking.injectFault(target);
+      case MEMORY_PRESSURE -> reserveMemory(target.getMemoryBudget());
       case DRAIN -> processes.drainReplica(target);
       case JOIN -> processes.startNewReplica();
       case DUPLICATE_NAME -> processes.startDuplicate(target);
@@ -142,6 +144,16 @@ final class FaultInjector {
       case PLACEMENT_CHURN -> startPlacementChurn();
       case FALSE_SEAL -> cluster.sendSeal(target.getLogId());
     }
+  }
+
+  private void reserveMemory(MemoryBudget memory) {
+    MemoryBudget.Reservation reservation =
+        memory
+            .getAccount("requests", MemoryBudget.Priority.REQUEST)
+            .selectBySize(sampler.sampleBoolean(0.5) ? 0 : Long.MAX_VALUE)
+            .createReservation();
+    reservation.resize(sampler.random().nextLong(2 * memory.getLimitBytes()));
+    scheduleUndo(reservation::release);
   }
 
   private void scheduleUndo(Runnable undo) {
