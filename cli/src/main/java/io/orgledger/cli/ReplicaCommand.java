@@ -58,7 +58,7 @@ final class ReplicaCommand implements Callable<Integer> {
       description = "The longest time from SIGTERM to the exit. Default: ${DEFAULT-VALUE}.")
   int drainTimeoutSeconds;
 
-  // The long warm-up is off by default because it misses the start-up target of 3 s on one core.
+  // The long warm-up is off by default because it misses the start-up target of 6 s on a slow core.
   // Turn it on for replicas that join with little CPU to spare (journal/warm-up.md).
   @Option(
       names = "--warm-up",

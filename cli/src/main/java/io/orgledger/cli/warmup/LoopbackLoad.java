@@ -13,7 +13,6 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpResponseExpectation;
 import io.vertx.core.http.PoolOptions;
 import java.net.URI;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,10 +36,10 @@ final class LoopbackLoad {
   private int sentCount;
   private int remainingCount;
 
-  LoopbackLoad(Vertx vertx, URI url, WarmUp.Size size, Duration timeout) {
+  LoopbackLoad(Vertx vertx, URI url, WarmUp.Size size, long deadlineNanos) {
     this.vertx = vertx;
     this.size = size;
-    deadlineNanos = System.nanoTime() + timeout.toNanos();
+    this.deadlineNanos = deadlineNanos;
     client =
         vertx.createHttpClient(
             new HttpClientOptions().setDefaultHost(url.getHost()).setDefaultPort(url.getPort()),
@@ -65,7 +64,8 @@ final class LoopbackLoad {
   }
 
   private void sendNextRequest(Promise<Void> loop) {
-    if (remainingCount == 0 || System.nanoTime() - deadlineNanos >= 0) {
+    // The first request links the write path, which is most of the gain.
+    if (remainingCount == 0 || (sentCount > 0 && System.nanoTime() - deadlineNanos >= 0)) {
       loop.complete();
       return;
     }

@@ -32,16 +32,23 @@ public final class WarmUp implements AutoCloseable {
   /** The amount of work. */
   public enum Size {
     /** Links every path, and passes the request thresholds that the launcher sets on one core. */
-    SHORT(12, 56, 6),
+    SHORT(12, 56, 6, Duration.ofMillis(2200)),
 
     /** Also passes the JVM's default thresholds, and opens more connections. */
-    LONG(300, 1200, 32);
+    LONG(300, 1200, 32, TIMEOUT);
 
     final int keyCount;
     final int requestCount;
     final int connectionCount;
 
-    Size(int keyCount, int requestCount, int connectionCount) {
+    /**
+     * No request is sent later than this after the warm-up's start. A slow core then compiles the
+     * rest as a standby, and is still ready within 6 s.
+     */
+    final Duration timeLimit;
+
+    Size(int keyCount, int requestCount, int connectionCount, Duration timeLimit) {
+      this.timeLimit = timeLimit;
       this.keyCount = keyCount;
       this.requestCount = requestCount;
       this.connectionCount = connectionCount;
@@ -56,7 +63,7 @@ public final class WarmUp implements AutoCloseable {
         "warming up: the replicas warm-up-1 and warm-up-2 are temporary, on a store in memory");
     WarmUp warmUp = new WarmUp();
     try {
-      warmUp.exercisePaths(size);
+      warmUp.exercisePaths(size, size.timeLimit);
     } catch (RuntimeException e) {
       LOG.warn("the warm-up failed, so the first requests will be slow: {}", e.toString());
     }
@@ -72,13 +79,14 @@ public final class WarmUp implements AutoCloseable {
   }
 
   /** Returns the temporary replica that holds all keys at the end. */
-  Replica exercisePaths(Size size) {
+  Replica exercisePaths(Size size, Duration timeLimit) {
+    long deadlineNanos = System.nanoTime() + timeLimit.toNanos();
     Vertx vertx = EventLoops.newVertx(1);
     closeActions.push(() -> EventLoops.waitFor(vertx.close()));
     StoreLocation store = LoopbackStore.start(vertx);
     Replica successor = startReplica("warm-up-1", store);
     Replica holder = startReplica("warm-up-2", store);
-    var load = new LoopbackLoad(vertx, startServer(holder), size, TIMEOUT);
+    var load = new LoopbackLoad(vertx, startServer(holder), size, deadlineNanos);
     EventLoops.waitFor(load.sendRequests(size.keyCount));
     Future<?> laterRequests = load.sendRequests(size.requestCount - size.keyCount);
     holder.handOffKeys(TIMEOUT);

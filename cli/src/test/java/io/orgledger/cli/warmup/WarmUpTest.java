@@ -12,7 +12,7 @@ final class WarmUpTest {
   @Test
   void savesWritesAndHandsOffKeys() {
     try (WarmUp warmUp = new WarmUp()) {
-      Replica successor = warmUp.exercisePaths(WarmUp.Size.SHORT);
+      Replica successor = warmUp.exercisePaths(WarmUp.Size.SHORT, java.time.Duration.ofSeconds(30));
 
       assertThat(successor.getRecentHandoffs().join())
           .extracting(Handoff::cause)
