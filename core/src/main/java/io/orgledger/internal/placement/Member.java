@@ -10,7 +10,7 @@ public record Member(long logId, String name, long generation, String address, S
     JOINING,
     /** It holds the keys that are placed on it. */
     JOINED,
-    /** It hands off its keys, and still gets their requests. */
+    /** It hands off its keys, and gets the requests of those that have not moved. */
     DRAINING,
     /** It gets no keys and no requests: its drain is complete, or its log is damaged. */
     LEAVING,

@@ -48,11 +48,21 @@ public final class Placement {
    * Returns the member with the lowest score above that of {@code name}, or null if there is none.
    */
   @Nullable Member findNextHigher(long keyHash, String name) {
-    long floor = computeScore(keyHash, Text.computeHash(name));
+    return findNext(keyHash, name, 0);
+  }
+
+  /** Returns the member with the highest score below that of {@code name}, or null. */
+  @Nullable Member findNextLower(long keyHash, String name) {
+    return findNext(keyHash, name, -1);
+  }
+
+  /** A {@code mask} of -1 complements the scores, which reverses their order. */
+  private @Nullable Member findNext(long keyHash, String name, long mask) {
+    long floor = computeScore(keyHash, Text.computeHash(name)) ^ mask;
     Member next = null;
     long nextScore = Long.MAX_VALUE;
     for (int index = 0; index < nameHashes.length; index++) {
-      long score = computeScore(keyHash, nameHashes[index]);
+      long score = computeScore(keyHash, nameHashes[index]) ^ mask;
       if (score > floor && score <= nextScore) {
         nextScore = score;
         next = members.get(index);
@@ -64,6 +74,11 @@ public final class Placement {
   /** Returns the placement on the matching members. Only the keys of the others move. */
   public Placement selectMembers(Predicate<Member> filter) {
     return new Placement(members.stream().filter(filter).toList());
+  }
+
+  static boolean outranks(long keyHash, String name, String otherName) {
+    return computeScore(keyHash, Text.computeHash(name))
+        > computeScore(keyHash, Text.computeHash(otherName));
   }
 
   /** Applies the SplitMix64 finalizer; scores compare as signed integers. */

@@ -19,45 +19,50 @@ public final class View {
           .thenComparing(Comparator.comparingLong(Member::generation).reversed())
           .thenComparingLong(Member::logId);
 
+  /**
+   * When most of a fleet is replaced at once, the few joined members would otherwise get the first
+   * attempts of all keys. With this bound, a member gets three times its share at most.
+   */
+  private static final int MAX_ROUTE_RANK = 2;
+
   public static final View EMPTY = new View(List.of());
 
   private final List<Member> members;
   private final Map<Long, Member> membersByLogId = new HashMap<>();
   private final Placement placement;
-  private final Placement routes;
-  private final Placement joined;
+  private final Placement holders;
   private final Set<Long> sealedLogIds = new TreeSet<>();
   private final long fingerprint;
 
   public View(Collection<Member> members) {
     this.members = members.stream().sorted(MEMBER_ORDER).toList();
     members.forEach(member -> membersByLogId.put(member.logId(), member));
-    Placement targets = placeOn(Member.State.JOINING, Member.State.JOINED);
+    holders = placeOn(View::mayHoldKeys);
+    Placement targets = holders.selectMembers(member -> member.state() != Member.State.DRAINING);
     placement =
         targets.getMembers().isEmpty()
-            ? placeOn(Member.State.STANDBY, Member.State.STANDBY)
+            ? placeOn(member -> member.state() == Member.State.STANDBY)
             : targets;
-    Placement holders = placeOn(Member.State.JOINED, Member.State.DRAINING);
-    routes =
-        holders.getMembers().isEmpty() || holders.getMembers().equals(placement.getMembers())
-            ? placement
-            : holders;
-    joined = routes == placement ? placement : placeOn(Member.State.JOINED, Member.State.JOINED);
     members.stream()
         .filter(member -> member.state() == Member.State.SEALED)
         .forEach(member -> sealedLogIds.add(member.logId()));
-    fingerprint = sumLogIds(placement) + 31 * sumLogIds(routes) + sealedLogIds.size();
+    fingerprint = hashMembers(placement) + 31 * hashMembers(holders) + sealedLogIds.size();
   }
 
-  private Placement placeOn(Member.State first, Member.State second) {
-    return new Placement(
-        members.stream()
-            .filter(member -> member.state() == first || member.state() == second)
-            .toList());
+  private Placement placeOn(Predicate<Member> filter) {
+    return new Placement(members.stream().filter(filter).toList());
   }
 
-  private static long sumLogIds(Placement placement) {
-    return placement.getMembers().stream().mapToLong(Member::logId).sum();
+  private static boolean mayHoldKeys(Member member) {
+    return member.state() == Member.State.JOINING
+        || member.state() == Member.State.JOINED
+        || member.state() == Member.State.DRAINING;
+  }
+
+  private static long hashMembers(Placement placement) {
+    return placement.getMembers().stream()
+        .mapToLong(member -> member.logId() * (2L * member.state().name().hashCode() + 1))
+        .sum();
   }
 
   /** Returns the member that a key moves to, and that takes it over if it has no holder. */
@@ -66,33 +71,41 @@ public final class View {
   }
 
   /**
-   * Returns the member that gets a request's first attempt: the winner among those that hold their
-   * keys. It forwards the request if the key has moved, so a joiner sees only requests for the keys
-   * that it holds.
+   * Returns the member that gets a request's first attempt: the best joined one. Joining and
+   * draining members, whose cores are the busiest, then get only the requests that it cannot serve.
    */
   public @Nullable Member findRoute(long keyHash) {
-    return routes.findPreferredOwner(keyHash);
+    Member route = holders.findPreferredOwner(keyHash);
+    for (int rank = 0; rank < MAX_ROUTE_RANK; rank++) {
+      Member lower =
+          route == null || route.state() == Member.State.JOINED
+              ? null
+              : holders.findNextLower(keyHash, route.name());
+      if (lower == null) {
+        break;
+      }
+      route = lower;
+    }
+    return route != null ? route : findTarget(keyHash);
   }
 
   /**
-   * Returns where the member {@code logId} sends a first attempt for a key that it does not hold. A
-   * key leaves a draining member for the best other one, and then only moves to members with higher
-   * scores, so the attempt follows that path. The target may be a joiner that does not have the key
-   * yet.
+   * Returns where the member {@code logId} sends a first attempt for a key that neither it nor
+   * {@code senderLogId} holds. From the route, the attempt visits the members with higher scores,
+   * lowest first, and ends at the target, which looks the holder up.
    */
-  public @Nullable Member findNextHop(long keyHash, long logId) {
+  public @Nullable Member findNextHop(long keyHash, long logId, long senderLogId) {
     Member self = findMember(logId);
-    Member firstHolder = joined.findPreferredOwner(keyHash);
-    if (joined == placement || self == null || firstHolder == null) {
+    Member next = findRoute(keyHash);
+    if (self == null || next == null) {
       return findTarget(keyHash);
     }
-    boolean isOnPath =
-        self.equals(firstHolder)
-            || (self.state() == Member.State.JOINING && joined.getRank(keyHash, self.name()) == 0);
-    if (!isOnPath) {
-      return firstHolder;
+    if (mayHoldKeys(self) && !Placement.outranks(keyHash, next.name(), self.name())) {
+      next = holders.findNextHigher(keyHash, self.name());
     }
-    Member next = placement.findNextHigher(keyHash, self.name());
+    if (next != null && next.logId() == senderLogId) {
+      next = holders.findNextHigher(keyHash, next.name());
+    }
     return next != null ? next : findTarget(keyHash);
   }
 

@@ -5,11 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orgledger.internal.base.Text;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -105,13 +104,13 @@ class ViewTest {
     "STANDBY, JOINED, 1, 1",
     "JOINING, JOINED, 0, 1",
     "JOINED, JOINED, 0, 0",
-    "DRAINING, JOINED, 1, 0",
+    "DRAINING, JOINED, 1, 1",
     "LEAVING, JOINED, 1, 1",
     "SEALED, JOINED, 1, 1",
     "STANDBY, STANDBY, 0, 0",
     "STANDBY, DRAINING, 0, 1",
-    "JOINING, JOINING, 0, 0",
-    "DRAINING, JOINING, 1, 0"
+    "JOINING, JOINING, 0, 1",
+    "DRAINING, JOINING, 1, 1"
   })
   void findsTargetAndRouteFromStates(
       Member.State winnerState, Member.State otherState, int targetRank, int routeRank) {
@@ -128,22 +127,52 @@ class ViewTest {
     assertThat(view.findRoute(keyHash)).isEqualTo(ranked.get(routeRank));
   }
 
-  @Test
-  void followsEarlierHoldersOfKeyBeforeReachingNewestJoiner() {
+  @ParameterizedTest
+  @CsvSource({
+    "JOINING JOINING JOINED JOINED, 2 1 0",
+    "JOINING DRAINING JOINED JOINED, 2 1 0",
+    "DRAINING JOINED JOINED JOINED, 1 0 1",
+    "DRAINING JOINING JOINED JOINED, 2 1 0 1",
+    "STANDBY DRAINING LEAVING JOINED, 3 1 3",
+    "JOINING JOINING JOINING JOINED, 2 1 0",
+    "STANDBY DRAINING LEAVING LEAVING, 1 0"
+  })
+  void visitsPossibleHoldersOfKeyAndEndsAtTarget(String statesByRank, String expectedRanks) {
     long keyHash = 7;
-    Placement placement = new View(createMembers(5)).getPlacement();
-    List<Member> ranked = new ArrayList<>(placement.getMembers());
-    ranked.sort(Comparator.comparingInt(member -> placement.getRank(keyHash, member.name())));
-    Member newestJoiner = ranked.get(0).withState(Member.State.JOINING);
-    Member draining = ranked.get(1).withState(Member.State.DRAINING);
-    Member joiner = ranked.get(2).withState(Member.State.JOINING);
-    Member joined = ranked.get(3);
-    View view = new View(List.of(newestJoiner, draining, joiner, joined, ranked.get(4)));
+    Placement placement = new View(createMembers(4)).getPlacement();
+    List<Member> members = new ArrayList<>();
+    for (Member member : placement.getMembers()) {
+      String state = statesByRank.split(" ", -1)[placement.getRank(keyHash, member.name())];
+      members.add(member.withState(Member.State.valueOf(state)));
+    }
+    View view = new View(members);
 
-    assertThat(
-            Stream.iterate(view.findRoute(keyHash), hop -> view.findNextHop(keyHash, hop.logId()))
-                .limit(5))
-        .containsExactly(draining, joined, joiner, newestJoiner, newestJoiner);
+    List<String> ranks = new ArrayList<>();
+    long senderLogId = 0;
+    for (Member hop = view.findRoute(keyHash); hop.logId() != senderLogId && ranks.size() < 9; ) {
+      ranks.add(String.valueOf(placement.getRank(keyHash, hop.name())));
+      Member next = view.findNextHop(keyHash, hop.logId(), senderLogId);
+      senderLogId = hop.logId();
+      hop = next;
+    }
+
+    assertThat(String.join(" ", ranks)).isEqualTo(expectedRanks);
+  }
+
+  @Test
+  void routesAtMostThreeSharesToOnlyJoinedMember() {
+    List<Member> members = createMembers(100);
+    Member joined = members.get(0);
+    members.replaceAll(
+        member -> member.equals(joined) ? member : member.withState(Member.State.JOINING));
+    View view = new View(members);
+
+    long routedCount =
+        IntStream.range(0, 100_000)
+            .filter(index -> joined.equals(view.findRoute(Text.computeHash("org-" + index))))
+            .count();
+
+    assertThat(routedCount).isBetween(2_800L, 3_200L);
   }
 
   private static String findOwnerName(View view, String key) {

@@ -123,6 +123,24 @@ class StandbyScenarioTest {
   }
 
   @Test
+  void connectsEveryPairOfMembersAfterColdStart() {
+    Set<List<String>> links = new HashSet<>();
+    scenario
+        .world
+        .getNetwork()
+        .setDropFilter(
+            (source, target, message) -> {
+              links.add(List.of(source, target));
+              return false;
+            });
+
+    startReplicas(50);
+    scenario.world.runFor(Duration.ofSeconds(22));
+
+    assertThat(links.size()).isEqualTo(50 * 49);
+  }
+
+  @Test
   void takesKeysAtOnceWhenAllOtherMembersDrain() {
     List<SimulatedReplica> replicas = startFleet(3);
     List<String> keys = IntStream.range(0, 100).mapToObj(index -> "key-" + index).toList();
