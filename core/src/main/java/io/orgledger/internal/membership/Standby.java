@@ -71,12 +71,15 @@ final class Standby {
     return clock.getTicksSince(startTick) >= standbyTicks ? Member.State.JOINING : null;
   }
 
-  /** Too few members have joined to serve the fleet's requests, or to forward them. */
+  /**
+   * Too few members take keys to serve the fleet's requests. Joiners count among those, or a quick
+   * deploy would end their joins early and give each its whole load without its keys.
+   */
   private boolean isColdStart() {
     int balance = 0;
     for (Member member : table.getRing().values()) {
-      balance += member.state().compareTo(Member.State.JOINED) < 0 ? 1 : 0;
-      balance -= member.state() == Member.State.JOINED ? 1 : 0;
+      balance += member.state() == Member.State.STANDBY ? 1 : 0;
+      balance -= member.state() == Member.State.JOINING || member.state() == Member.State.JOINED ? 1 : 0;
     }
     return balance >= 0;
   }
