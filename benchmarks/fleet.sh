@@ -166,8 +166,8 @@ print_report() {
     "${flags[@]}" "$directory"/*/part.json | tee "$run_directory/report.txt"
 }
 
-# A fleet of over 64 replicas takes more joins in a minute than an eighth of its size for a cold
-# start, and then routes differently from a deploy.
+# At c3e1efa, a fleet of over 64 replicas takes more joins in a minute than an eighth of its size
+# for a cold start, and then routes differently from a deploy.
 check_restart_interval() {
   ((replica_count <= 64 || (60 / restart_interval + 1) * 8 <= replica_count)) ||
     fail "RESTART_INTERVAL=$restart_interval s would look like a cold start to $replica_count" \

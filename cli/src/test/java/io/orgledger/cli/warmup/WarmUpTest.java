@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.api.Handoff;
 import io.orgledger.api.Replica;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -12,7 +13,7 @@ final class WarmUpTest {
   @Test
   void savesWritesAndHandsOffKeys() {
     try (WarmUp warmUp = new WarmUp()) {
-      Replica successor = warmUp.exercisePaths(WarmUp.Size.SHORT, java.time.Duration.ofSeconds(30));
+      Replica successor = warmUp.exercisePaths(WarmUp.Size.SHORT, Duration.ofSeconds(30));
 
       assertThat(successor.getRecentHandoffs().join())
           .extracting(Handoff::cause)

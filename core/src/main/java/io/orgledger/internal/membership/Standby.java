@@ -79,7 +79,8 @@ final class Standby {
     int balance = 0;
     for (Member member : table.getRing().values()) {
       balance += member.state() == Member.State.STANDBY ? 1 : 0;
-      balance -= member.state() == Member.State.JOINING || member.state() == Member.State.JOINED ? 1 : 0;
+      balance -=
+          member.state() == Member.State.JOINING || member.state() == Member.State.JOINED ? 1 : 0;
     }
     return balance >= 0;
   }

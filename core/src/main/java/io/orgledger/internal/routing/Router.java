@@ -281,7 +281,9 @@ public final class Router {
     }
     long logId = localKeys == null ? 0 : localKeys.getLogId();
     Member route = call.hopCount == 0 ? view.findRoute(call.keyHash) : null;
-    return route != null && route.logId() != logId ? route : view.findNextHop(call.keyHash, logId, call.senderLogId);
+    return route != null && route.logId() != logId
+        ? route
+        : view.findNextHop(call.keyHash, logId, call.senderLogId);
   }
 
   /** Returns a peer's call to it, and retries a local one shortly. */

@@ -141,6 +141,37 @@ class StandbyScenarioTest {
   }
 
   @Test
+  void keepsStatesWhileHalfOfFleetIsStarting() {
+    List<SimulatedReplica> replicas = startFleet(2);
+    writeKeys(replicas.get(0), findKeysOfJoiner(replicas, 200));
+    SimulatedReplica joiner = scenario.startReplica("joiner");
+    scenario.waitUntil(() -> getState(joiner, joiner) == State.JOINING);
+
+    SimulatedReplica standby = scenario.startReplica("standby");
+    scenario.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(getState(joiner, joiner)).isEqualTo(State.JOINING);
+    assertThat(getState(standby, standby)).isEqualTo(State.STANDBY);
+  }
+
+  @Test
+  void sendsDrainingMemberNoRequestForKeyThatHasMoved() {
+    List<SimulatedReplica> replicas = startFleet(3);
+    SimulatedReplica draining = replicas.get(0);
+    List<String> keys = Scenario.findKeys("r0", "r1", "r2").limit(1000).toList();
+    writeKeys(draining, keys);
+    draining.drain(Duration.ofSeconds(20));
+    scenario.world.runFor(Duration.ofMillis(500));
+    List<String> movedKeys = keys.stream().filter(replicas.get(1)::holdsKey).toList();
+
+    writeKeys(replicas.get(2), movedKeys);
+
+    assertThat(movedKeys).isNotEmpty();
+    assertThat(getState(replicas.get(2), draining)).isEqualTo(State.DRAINING);
+    assertThat(draining.getMetric("forwards_total")).isZero();
+  }
+
+  @Test
   void takesKeysAtOnceWhenAllOtherMembersDrain() {
     List<SimulatedReplica> replicas = startFleet(3);
     List<String> keys = IntStream.range(0, 100).mapToObj(index -> "key-" + index).toList();
