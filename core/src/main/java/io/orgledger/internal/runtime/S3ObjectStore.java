@@ -286,11 +286,12 @@ final class S3ObjectStore implements ObjectStore {
 
     ContextInternal context = loop.getStoreContext();
     S3Exchange exchange = new S3Exchange(context, client, addresses);
+    boolean isRootPut = requestKey instanceof PutKey put && ObjectNames.isRootName(put.name());
     // Inside compose and map, an exception becomes a failure, so the callback always runs.
     context.runOnContext(
         unused ->
             Future.succeededFuture(requestFactory)
-                .compose(factory -> signer.signRequestAsync(factory.get().build(), body))
+                .compose(factory -> signer.signRequestAsync(factory.get().build(), body, isRootPut))
                 .compose(signed -> exchange.sendRequest(signed, requestKey, body, timeoutMillis))
                 .map(reply -> parseOutcome(reply, replyParser, failureMapper))
                 .otherwise(

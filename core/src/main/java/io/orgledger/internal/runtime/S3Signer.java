@@ -36,8 +36,8 @@ final class S3Signer {
   /** The SDK's providers cache, and renew at least a minute before their credentials expire. */
   private static final long REFRESH_INTERVAL_MILLIS = 2_000;
 
-  /** Without the optimizing compiler, SHA-256 takes 14 ms for this many bytes. */
-  private static final int MAX_INLINE_PAYLOAD_BYTES = 1 << 20;
+  /** Without the optimizing compiler, SHA-256 takes 4 ms for this many bytes. */
+  private static final int MAX_INLINE_PAYLOAD_BYTES = 256 << 10;
 
   private final AwsV4HttpSigner signer = AwsV4HttpSigner.create();
   private final WarningLog warningLog = new WarningLog(S3Signer.class);
@@ -87,11 +87,16 @@ final class S3Signer {
         .request();
   }
 
-  /** Signs a large body on a worker thread, so that its hash delays no commit. */
-  Future<SdkHttpRequest> signRequestAsync(SdkHttpRequest request, ByteString body) {
+  /**
+   * Signs a large body on a worker thread, so that its hash delays no commit. Unless {@code
+   * isUrgent}, one body is hashed at a time, or the workers would take most of a single core.
+   */
+  Future<SdkHttpRequest> signRequestAsync(
+      SdkHttpRequest request, ByteString body, boolean isUrgent) {
     return body.size() <= MAX_INLINE_PAYLOAD_BYTES
         ? Future.succeededFuture(signRequest(request, body.isEmpty() ? null : body::newInput))
-        : context.executeBlocking(() -> signRequest(request, body::newInput), /* ordered= */ false);
+        : context.executeBlocking(
+            () -> signRequest(request, body::newInput), /* ordered= */ !isUrgent);
   }
 
   private void scheduleRefresh() {
@@ -101,7 +106,7 @@ final class S3Signer {
   private void refreshCredentials() {
     try {
       context
-          .executeBlocking(provider::resolveCredentials)
+          .executeBlocking(provider::resolveCredentials, /* ordered= */ false)
           .onSuccess(renewed -> credentials = renewed)
           .onFailure(e -> warningLog.logWarning("cannot renew AWS credentials: {}", e.toString()))
           .onComplete(result -> scheduleRefresh());

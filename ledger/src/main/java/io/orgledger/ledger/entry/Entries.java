@@ -64,7 +64,13 @@ public final class Entries {
     if (entry == null) {
       throw Rejections.newNotFound("entry", name);
     }
-    return entry.toBuilder().setName(name).build();
+    return toResult(entry, name);
+  }
+
+  private static ApplicationEntry toResult(ApplicationEntry stored, String name) {
+    // A message keeps the form that was read last. Encoding text would take three times as long.
+    Object unused = stored.getValueJsonBytes();
+    return stored.toBuilder().setName(name).build();
   }
 
   private static Page listEntries(StateView view, PageRequest request) {
@@ -89,8 +95,8 @@ public final class Entries {
   }
 
   private static ApplicationEntry decodeEntry(Entry entry) {
-    return Codecs.APPLICATION_ENTRY.decode(entry.value()).toBuilder()
-        .setName(entry.name().substring(EntryNames.APPLICATION_PREFIX.length()))
-        .build();
+    return toResult(
+        Codecs.APPLICATION_ENTRY.decode(entry.value()),
+        entry.name().substring(EntryNames.APPLICATION_PREFIX.length()));
   }
 }
