@@ -60,3 +60,9 @@ machines; with `curl`, a replica machine polls nothing in the measured period, e
 `--replica-launcher` runs old replicas under today's client and store reader, which stops working with each new format or handshake.
 `build-distribution.sh` instead compiles today's `bench` and `load` packages against the old jars, and replaces those classes. Copying the
 sources into the old tree would also have needed the old chaos and simulation code to compile against them.
+
+## Page GETs on a store of format 1
+
+A store that c3e1efa had preloaded cost about 3 more page GETs a second per replica. They come from the benchmark's 1% of owner reads.
+One replica with 5,000 keys made 185 page GETs in 30 s on such a store, 76 and 85 on one that the new build had preloaded, and none on either with `--reads 0`.
+By the code, a read looks for meters under the ledger's prefix and without it. In a key of format 1 those names fall in the first and the last leaf, and in a new key both in the last.
