@@ -155,12 +155,11 @@ class RegressionScenarioTest {
   }
 
   @Test
-  void refusesColdKeysWithoutQueueingWhileMemoryIsFull() {
-    Scenario scenario =
-        new Scenario(createSettings(ClusterSettings.DEFAULT, 1 << 20, Integer.MAX_VALUE));
+  void refusesColdKeysWithoutQueueingWhileTheirBacklogLasts() {
+    Scenario scenario = new Scenario(ClusterSettings.DEFAULT);
     SimulatedReplica a = scenario.startReplica("a");
-    submitSweep(scenario, a, "first-", 8000, 14_000);
-    scenario.waitUntil(() -> a.getMetric("refused_requests_total{reason=\"overloaded\"}") > 0);
+    submitSweep(scenario, a, "first-", 16_000, 10);
+    scenario.world.runFor(Duration.ofMillis(1500));
 
     List<Call> calls = submitSweep(scenario, a, "second-", 2000, 10);
     scenario.world.runFor(Duration.ofMillis(20));
