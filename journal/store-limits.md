@@ -71,3 +71,16 @@ has no TLS, and gave these p99s in ms with seed 1:
 | --- | --- | --- | --- | --- |
 | Without limits | 139 | 161 | 162 | 347; 322 |
 | `--s3-limits` | 139 | 161 | 165 | 370; 368 |
+
+## All limits together
+
+Six real replicas at 2,250 writes/s ran with and without `bench --s3-limits` at the same time, on a machine with a load average of 33 to 64 on 32 cores:
+
+| p99, ms | Without | With |
+| --- | --- | --- |
+| Before the fault | 134; 139; 128; 132 | 135; 142; 138; 142 |
+| Handoff | 434 | 369 |
+| First second after a kill | 375; 514; 387 | 541; 426; 688 |
+
+The kill misses the target of 1.15 times in two of three pairs. The handshakes of the takeovers' new connections are the likely cause, but no profile was taken.
+Before the shorter wait for a resend, the ratios were 1.21 for a handoff, and 1.63 and 1.03 for a kill. At a load average near 100 they were 1.09, 0.86 and 1.69 for a kill.
