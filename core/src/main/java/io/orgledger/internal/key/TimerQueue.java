@@ -18,6 +18,7 @@ import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.PagePins;
 import io.orgledger.internal.state.WriteRefusedException;
 import io.orgledger.internal.store.ObjectNames;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -94,6 +96,9 @@ final class TimerQueue {
 
   /** Keys whose due outbox entries wait for a slot. They are queued only for their other work. */
   private final Map<String, HeldKey> keysAwaitingSlot = new HashMap<>();
+
+  /** The firings whose pages are loaded. */
+  private final Queue<Runnable> continuations = new ArrayDeque<>();
 
   /** The latest wall time that an overdue key got as its position in the queue. */
   private long latestOverdueMillis;
@@ -206,7 +211,8 @@ final class TimerQueue {
   }
 
   private void scheduleWake() {
-    boolean hasWaitingKeys = !backlog.isEmpty() || !keysAwaitingSlot.isEmpty();
+    boolean hasWaitingKeys =
+        !backlog.isEmpty() || !keysAwaitingSlot.isEmpty() || !continuations.isEmpty();
     if (queue.isEmpty() && !hasWaitingKeys && delayedKeys.isEmpty()) {
       return;
     }
@@ -237,6 +243,9 @@ final class TimerQueue {
       List.copyOf(queue).forEach(this::updateKey);
     }
     long deadlineNanos = scheduler.getNanos() + MAX_TURN_NANOS;
+    while (!continuations.isEmpty() && scheduler.getNanos() - deadlineNanos < 0) {
+      continuations.remove().run();
+    }
     int backlogCount = fireKeys(this::pollBacklog, backlogMemory, getBacklogShare(), deadlineNanos);
     fireKeys(this::pollGrantedKey, queueMemory, MAX_FIRINGS_PER_TURN, deadlineNanos);
     fireKeys(this::pollQueue, queueMemory, MAX_FIRINGS_PER_TURN - backlogCount, deadlineNanos);
@@ -346,7 +355,7 @@ final class TimerQueue {
       } else {
         suspendedKeys.add(held);
         loader.loadPages(
-            held, state, pins, failure -> finishLoad(held, pins, memory, failure == null));
+            held, state, pins, failure -> queueContinuation(held, pins, memory, failure == null));
         return;
       }
     }
@@ -375,6 +384,13 @@ final class TimerQueue {
     } else {
       suspendKey(held, SHORT_RETRY_MILLIS);
     }
+  }
+
+  /** Loads that end together would otherwise run their commands back to back, outside any turn. */
+  private void queueContinuation(HeldKey held, PagePins pins, Reservation memory, boolean loaded) {
+    memory.resize(Math.max(LOAD_RESERVATION_BYTES, pins.getRequiredBytes()));
+    continuations.add(() -> finishLoad(held, pins, memory, loaded));
+    scheduleWake();
   }
 
   private void finishLoad(HeldKey held, PagePins pins, Reservation memory, boolean loaded) {
