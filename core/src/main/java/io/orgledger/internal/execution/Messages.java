@@ -39,14 +39,18 @@ public final class Messages {
         newRequest(write.key(), write.command(), write.input())
             .setIdHigh(requestId.fingerprintHigh())
             .setIdLow(requestId.fingerprintLow())
-            // Otherwise a retry that expects a stored result would decode an empty one.
-            .setRequestHash(write.storesResult() ? write.requestHash() : ~write.requestHash())
+            .setRequestHash(toStoredHash(write.requestHash(), write.storesResult()))
             .setDiscardsResult(!write.storesResult())
             .setSubmissionId(submissionId);
     if (requestId.timestampMillis() != null) {
       request.setIdTimestampMillis(requestId.timestampMillis());
     }
     return request.build();
+  }
+
+  /** Keeps a retry that expects a stored result from matching a write that has none. */
+  static long toStoredHash(long requestHash, boolean storesResult) {
+    return storesResult ? requestHash : ~requestHash;
   }
 
   public static <I> Request encodeQuery(String key, Query<I, ?> query, I input) {

@@ -15,6 +15,7 @@ import io.orgledger.internal.state.PageMissException;
 import io.orgledger.internal.state.PagePins;
 import io.orgledger.internal.state.RequestLookup;
 import io.orgledger.internal.state.WriteRefusedException;
+import io.orgledger.internal.state.WriteTooLargeException;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 
@@ -104,7 +105,8 @@ final class RequestRunner {
         hash ->
             state.findRequest(request.toBuilder().setRequestHash(hash).build(), nowMillis, pins);
     for (long hash : renamedCommands.listRequestHashes(request)) {
-      if (findWithHash.apply(hash) instanceof RequestLookup.Duplicate duplicate) {
+      long storedHash = Messages.toStoredHash(hash, !request.getDiscardsResult());
+      if (findWithHash.apply(storedHash) instanceof RequestLookup.Duplicate duplicate) {
         return duplicate;
       }
     }
@@ -131,6 +133,9 @@ final class RequestRunner {
           state,
           ErrorCodes.OVERLOADED,
           "the replica has no memory for the write");
+    } catch (WriteTooLargeException e) {
+      return Outcomes.createError(
+          Status.STATUS_UNAVAILABLE, round, state, ErrorCodes.LIMIT_EXCEEDED, e.getMessage());
     } catch (RejectedException e) {
       // Nobody retries the library's own requests after a rejection.
       if (command.isReserved() || !ErrorCodes.isSavedRejection(Writes.truncateError(e.getCode()))) {

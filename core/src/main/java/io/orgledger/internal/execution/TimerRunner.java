@@ -6,6 +6,7 @@ import io.orgledger.api.RejectedException;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.proto.StoredTimer;
 import io.orgledger.internal.state.PagePins;
+import io.orgledger.internal.state.WriteTooLargeException;
 
 /**
  * Fires timers. Each firing is one write: the command's changes with the removal of the timer, or
@@ -69,6 +70,9 @@ final class TimerRunner {
         return true;
       } catch (QuarantinedException e) {
         error = ErrorCodes.QUARANTINED + ": " + e.getMessage();
+      } catch (WriteTooLargeException e) {
+        maxBackoffMillis = MAX_FAILURE_BACKOFF_MILLIS;
+        error = ErrorCodes.LIMIT_EXCEEDED + ": " + e.getMessage();
       } catch (RejectedException e) {
         maxBackoffMillis = MAX_FAILURE_BACKOFF_MILLIS;
         error = e.getCode() + ": " + e.getMessage();

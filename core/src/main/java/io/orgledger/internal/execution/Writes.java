@@ -7,6 +7,7 @@ import io.orgledger.internal.state.PageMissException;
 import io.orgledger.internal.state.PagePins;
 import io.orgledger.internal.state.StoredRequest;
 import io.orgledger.internal.state.WriteRefusedException;
+import io.orgledger.internal.state.WriteTooLargeException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +42,10 @@ final class Writes {
                       request, request.getDiscardsResult() ? ByteString.EMPTY : result));
       try {
         transaction.applyWithinLimits(result, requests, pins);
-      } catch (RejectedException | PageMissException | WriteRefusedException e) {
+      } catch (RejectedException
+          | PageMissException
+          | WriteRefusedException
+          | WriteTooLargeException e) {
         throw e;
       } catch (RuntimeException e) {
         command.reportFatalError(e);

@@ -49,8 +49,9 @@ final class SizeLimits {
       }
     }
     if (addedBytes + result.size() > maxWriteBytes) {
-      return describe("the write", addedBytes + result.size(), maxWriteBytes)
-          + " that applies since the store has refused an object as too large";
+      throw new WriteTooLargeException(
+          describe("the write", addedBytes + result.size(), maxWriteBytes)
+              + " that applies since the store has refused an object as too large");
     }
     if (!mutations.isEmpty() && mutations.get(0) == Mutation.CLEAR) {
       return findTotalViolation(addedBytes);

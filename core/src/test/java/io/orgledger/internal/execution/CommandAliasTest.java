@@ -8,6 +8,8 @@ import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.RequestId;
+import io.orgledger.api.Write;
+import io.orgledger.api.WriteResult;
 import io.orgledger.api.WriteResult.Status;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,6 +38,15 @@ class CommandAliasTest {
         }
       }
     }
+  }
+
+  @Test
+  void recognizesRetryUnderAnotherNameOfWriteWithoutStoredResult() {
+    deploy(DEBIT);
+    assertThat(submitUnstored(createCommand("debit"), 5).status()).isEqualTo(Status.SAVED);
+
+    assertThat(submitUnstored(CHARGE, 5).status()).isEqualTo(Status.DUPLICATE);
+    assertThat(submitUnstored(CHARGE, 6).errorCode()).isEqualTo(ErrorCodes.ID_CONFLICT);
   }
 
   @Test
@@ -82,6 +93,11 @@ class CommandAliasTest {
         .isThrownBy(() -> application.addCommand(createCommand("refund").withAlias("charge")))
         .withMessageContaining("alias charge");
     application.addCommand(WITHDRAW);
+  }
+
+  private WriteResult<Long> submitUnstored(Command<Long, Long> command, long cents) {
+    Write<Long> write = Write.of(RunnerFixture.KEY, ID, command, cents).withoutStoredResult();
+    return Messages.decodeWriteResult(fixture.run(Messages.encodeWrite(write)), Codec.LONG);
   }
 
   private void deploy(Command<Long, Long> command) {

@@ -42,11 +42,21 @@ class SizeLimitTest {
 
       assertThat(putValue(replica, "large", LARGE_VALUE).errorMessage()).contains("too large");
 
-      assertThat(putValue(replica, "large", LARGE_VALUE).errorCode())
-          .isEqualTo(ErrorCodes.LIMIT_EXCEEDED);
       assertThat(putValue(replica, "after", "small").requireValue()).isEqualTo(2);
+      assertThat(putValue(replica, "large", LARGE_VALUE))
+          .extracting(WriteResult::status, WriteResult::errorCode)
+          .containsExactly(WriteResult.Status.UNAVAILABLE, ErrorCodes.LIMIT_EXCEEDED);
       assertThat(replica.getMetrics().join())
           .containsEntry("seals_total{reason=\"unhealthy\"}", 1L);
+
+      // A new process has no write size limit, and the refusal must not have used the request id.
+      proxy.setMaxBodyBytes(Long.MAX_VALUE);
+      replica.close();
+      try (Replica successor =
+          JoinTest.newBuilder(proxy.getEndpoint().toString(), "b").addCommand(PUT).build()) {
+        successor.start();
+        assertThat(putValue(successor, "large", LARGE_VALUE).requireValue()).isEqualTo(3);
+      }
     }
   }
 
