@@ -347,7 +347,9 @@ public final class MemoryBudget {
       generation = account.generation;
     }
 
-    public long getByteCount() {
+    public Account getAccount() { return account; }
+
+public long getByteCount() {
       return byteCount;
     }
 

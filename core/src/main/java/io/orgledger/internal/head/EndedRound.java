@@ -107,7 +107,14 @@ public final class EndedRound {
     return etag;
   }
 
-  Head getHead() {
+  /** Returns the size of the head and the records. */
+public long getSizeBytes() {
+long sizeBytes = head.getSerializedSize();
+for (Delta delta : deltas) { sizeBytes += delta.getSerializedSize(); }
+return sizeBytes;
+}
+
+Head getHead() {
     return head;
   }
 

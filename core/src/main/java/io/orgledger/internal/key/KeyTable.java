@@ -41,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 public final class KeyTable {
   private static final int BUSIEST_KEY_COUNT = 10;
 
+/** A head that carries more writes is checkpointed at once, or every load would read them. */
+private static final int MAX_CARRIED_BYTES = 1 << 20;
+
   private final Scheduler scheduler;
   private final LogWriter log;
   private final Router router;
@@ -198,7 +201,8 @@ public final class KeyTable {
     timers.updateKey(held);
     pausedKeys.addKey(held, /* imported= */ event.getCause().equals("imported"));
     eraser.updateKey(held);
-    history.recordTakeover(event);
+    if (head.getSnapshot().getBuffer().getSerializedSize() > MAX_CARRIED_BYTES) { checkpointer.forceCheckpoint(held); }
+history.recordTakeover(event);
     return held;
   }
 

@@ -13,12 +13,19 @@ import org.jspecify.annotations.Nullable;
  * is protected only once a point read uses it again, so scans, flushes and retries evict no filter.
  * Each segment is a FIFO queue; in the protected one, a page that was used since it was queued is
  * queued again.
+ * Large values have a third segment, with at most an eighth of the cache.
  */
 final class PageCache {
   /** Heap of an address, a map entry and a page's object headers. */
   private static final int ENTRY_OVERHEAD_BYTES = 220;
 
-  private final Segment probation = new Segment();
+  /** G1 never moves an array of this size, so many of them would fragment the heap. */
+private static final int LARGE_VALUE_BYTES = 512 << 10;
+
+
+
+private final Segment largeValues = new Segment();
+private final Segment probation = new Segment();
   private final Segment protectedPages = new Segment();
   private final long maxBytes;
   private final MemoryBudget memory;
@@ -79,7 +86,10 @@ final class PageCache {
     return limitBytes / 8 * 7;
   }
 
-  private static long getWeight(Page page) {
+  private static boolean isLargeValue(PageAddress address) {
+return address.kind() == PageAddress.Kind.VALUE && address.length() >= LARGE_VALUE_BYTES; }
+
+private static long getWeight(Page page) {
     return MemoryBudget.getArrayBytes(page.getHeapBytes()) + ENTRY_OVERHEAD_BYTES;
   }
 
@@ -88,7 +98,10 @@ final class PageCache {
     if (handle != null) {
       return protect ? handle.usePage() : handle.page;
     }
-    handle = probation.handles.get(address);
+    if (isLargeValue(address)) {
+handle = largeValues.handles.get(address);
+return handle == null ? null : handle.page; }
+handle = probation.handles.get(address);
     Page page = handle == null ? null : handle.page;
     if (page != null && protect) {
       put(address, page, protectedPages);
@@ -118,14 +131,15 @@ final class PageCache {
     if (getWeight(page) > getProtectedLimitBytes(getLimitBytes())) {
       return;
     }
-    segment.add(address, page);
+    (isLargeValue(address) ? largeValues : segment).add(address, page);
     evictExcess();
   }
 
   private void evictExcess() {
     long limitBytes = getLimitBytes();
     long protectedLimitBytes = getProtectedLimitBytes(limitBytes);
-    while (protectedPages.sizeBytes > protectedLimitBytes) {
+    while (largeValues.sizeBytes > limitBytes - protectedLimitBytes) { largeValues.remove(largeValues.getEldest()); }
+while (protectedPages.sizeBytes > protectedLimitBytes) {
       PageAddress eldest = protectedPages.getEldest();
       Handle handle = requireNonNull(protectedPages.handles.get(eldest));
       if (handle.used) {
@@ -143,11 +157,12 @@ final class PageCache {
   }
 
   void remove(PageAddress address) {
-    probation.remove(address);
+largeValues.remove(address);
+probation.remove(address);
     protectedPages.remove(address);
   }
 
   long getSizeBytes() {
-    return probation.sizeBytes + protectedPages.sizeBytes;
+    return probation.sizeBytes + largeValues.sizeBytes + protectedPages.sizeBytes;
   }
 }

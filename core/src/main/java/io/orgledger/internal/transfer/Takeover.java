@@ -1,5 +1,6 @@
 package io.orgledger.internal.transfer;
 
+import io.orgledger.internal.base.MemoryBudget;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -37,6 +38,11 @@ import org.jspecify.annotations.Nullable;
 final class Takeover {
   /** The heap of a takeover without its offers and its head. */
   static final int BASE_BYTES = 1024;
+
+private static final int MAX_UNRESERVED_BYTES = 64 << 10;
+
+/** The replayed state, its snapshot, and the encoded head. */
+private static final int HEAD_COPY_COUNT = 3;
 
   private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(10);
   private static final Backoff RETRY_NANOS =
@@ -89,6 +95,7 @@ final class Takeover {
   private final String key;
   private final Host host;
   private final Reservation memory;
+private @Nullable Reservation headMemory;
   private final Scheduler scheduler;
   private final TransferScheduler transfers;
   private final LocalPlacement placement;
@@ -284,7 +291,8 @@ final class Takeover {
     } else if (state.hasSlot() && !newState.hasSlot()) {
       transfers.releaseSlot();
     }
-    state = newState;
+    if (headMemory != null && newState != State.WRITING_HEAD) { headMemory.release(); headMemory = null; }
+state = newState;
     stepNumber++;
     attempt = null;
   }
@@ -460,7 +468,22 @@ final class Takeover {
     removeCalls().forEach(call -> router.forwardCall(call, logId, true));
   }
 
-  private void takeOver(EndedRound ended) {
+  /** The slots bound the memory of small keys. A large one waits for its own, without a slot. */
+private void takeOver(EndedRound ended) {
+long sizeBytes = MemoryBudget.getArrayBytes(ended.getSizeBytes());
+if (sizeBytes <= MAX_UNRESERVED_BYTES) { putHead(ended); return; }
+transitionTo(State.QUEUED);
+memory.resize(BASE_BYTES + sizeBytes);
+int expectedStepNumber = stepNumber;
+long copyBytes = HEAD_COPY_COUNT * sizeBytes;
+memory.getAccount().getLargeItemAccount().reserveAsync(copyBytes, scheduler::execute, reservation -> {
+if (stepNumber != expectedStepNumber) { reservation.release(); return; }
+headMemory = reservation;
+if (placement.isDraining() && offers.isEmpty()) { finish(null, router::route); } else { putHead(ended); }
+});
+}
+
+private void putHead(EndedRound ended) {
     KeyState finalState;
     try {
       finalState = starter.replayRecords(ended);
