@@ -329,7 +329,7 @@ public final class MemoryBudget {
       reservedBytes.addAndGet(byteCount);
       if (byteCount > 0) {
         triggerEvictionIfFull();
-      } else if (hasWaiters) {
+      } else if (byteCount < 0 && hasWaiters) {
         MemoryBudget.this.grantWaiters();
       }
     }
@@ -347,9 +347,11 @@ public final class MemoryBudget {
       generation = account.generation;
     }
 
-    public Account getAccount() { return account; }
+    public Account getAccount() {
+      return account;
+    }
 
-public long getByteCount() {
+    public long getByteCount() {
       return byteCount;
     }
 

@@ -108,13 +108,15 @@ public final class EndedRound {
   }
 
   /** Returns the size of the head and the records. */
-public long getSizeBytes() {
-long sizeBytes = head.getSerializedSize();
-for (Delta delta : deltas) { sizeBytes += delta.getSerializedSize(); }
-return sizeBytes;
-}
+  public long getSizeBytes() {
+    long sizeBytes = head.getSerializedSize();
+    for (Delta delta : deltas) {
+      sizeBytes += delta.getSerializedSize();
+    }
+    return sizeBytes;
+  }
 
-Head getHead() {
+  Head getHead() {
     return head;
   }
 

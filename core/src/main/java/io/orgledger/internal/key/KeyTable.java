@@ -41,8 +41,8 @@ import org.jspecify.annotations.Nullable;
 public final class KeyTable {
   private static final int BUSIEST_KEY_COUNT = 10;
 
-/** A head that carries more writes is checkpointed at once, or every load would read them. */
-private static final int MAX_CARRIED_BYTES = 1 << 20;
+  /** A head that carries more writes is checkpointed at once, or every load would read them. */
+  private static final int MAX_CARRIED_BYTES = 1 << 20;
 
   private final Scheduler scheduler;
   private final LogWriter log;
@@ -201,8 +201,10 @@ private static final int MAX_CARRIED_BYTES = 1 << 20;
     timers.updateKey(held);
     pausedKeys.addKey(held, /* imported= */ event.getCause().equals("imported"));
     eraser.updateKey(held);
-    if (head.getSnapshot().getBuffer().getSerializedSize() > MAX_CARRIED_BYTES) { checkpointer.forceCheckpoint(held); }
-history.recordTakeover(event);
+    if (head.getSnapshot().getBuffer().getSerializedSize() > MAX_CARRIED_BYTES) {
+      checkpointer.forceCheckpoint(held);
+    }
+    history.recordTakeover(event);
     return held;
   }
 

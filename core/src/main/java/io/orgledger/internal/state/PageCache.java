@@ -12,20 +12,17 @@ import org.jspecify.annotations.Nullable;
  * A segmented cache in what the memory budget has left. A page enters the probationary segment and
  * is protected only once a point read uses it again, so scans, flushes and retries evict no filter.
  * Each segment is a FIFO queue; in the protected one, a page that was used since it was queued is
- * queued again.
- * Large values have a third segment, with at most an eighth of the cache.
+ * queued again. Large values have a third segment, with at most an eighth of the cache.
  */
 final class PageCache {
   /** Heap of an address, a map entry and a page's object headers. */
   private static final int ENTRY_OVERHEAD_BYTES = 220;
 
   /** G1 never moves an array of this size, so many of them would fragment the heap. */
-private static final int LARGE_VALUE_BYTES = 512 << 10;
+  private static final int LARGE_VALUE_BYTES = 512 << 10;
 
-
-
-private final Segment largeValues = new Segment();
-private final Segment probation = new Segment();
+  private final Segment largeValues = new Segment();
+  private final Segment probation = new Segment();
   private final Segment protectedPages = new Segment();
   private final long maxBytes;
   private final MemoryBudget memory;
@@ -87,9 +84,10 @@ private final Segment probation = new Segment();
   }
 
   private static boolean isLargeValue(PageAddress address) {
-return address.kind() == PageAddress.Kind.VALUE && address.length() >= LARGE_VALUE_BYTES; }
+    return address.kind() == PageAddress.Kind.VALUE && address.length() >= LARGE_VALUE_BYTES;
+  }
 
-private static long getWeight(Page page) {
+  private static long getWeight(Page page) {
     return MemoryBudget.getArrayBytes(page.getHeapBytes()) + ENTRY_OVERHEAD_BYTES;
   }
 
@@ -99,9 +97,10 @@ private static long getWeight(Page page) {
       return protect ? handle.usePage() : handle.page;
     }
     if (isLargeValue(address)) {
-handle = largeValues.handles.get(address);
-return handle == null ? null : handle.page; }
-handle = probation.handles.get(address);
+      handle = largeValues.handles.get(address);
+      return handle == null ? null : handle.page;
+    }
+    handle = probation.handles.get(address);
     Page page = handle == null ? null : handle.page;
     if (page != null && protect) {
       put(address, page, protectedPages);
@@ -138,8 +137,10 @@ handle = probation.handles.get(address);
   private void evictExcess() {
     long limitBytes = getLimitBytes();
     long protectedLimitBytes = getProtectedLimitBytes(limitBytes);
-    while (largeValues.sizeBytes > limitBytes - protectedLimitBytes) { largeValues.remove(largeValues.getEldest()); }
-while (protectedPages.sizeBytes > protectedLimitBytes) {
+    while (largeValues.sizeBytes > limitBytes - protectedLimitBytes) {
+      largeValues.remove(largeValues.getEldest());
+    }
+    while (protectedPages.sizeBytes > protectedLimitBytes) {
       PageAddress eldest = protectedPages.getEldest();
       Handle handle = requireNonNull(protectedPages.handles.get(eldest));
       if (handle.used) {
@@ -157,8 +158,8 @@ while (protectedPages.sizeBytes > protectedLimitBytes) {
   }
 
   void remove(PageAddress address) {
-largeValues.remove(address);
-probation.remove(address);
+    largeValues.remove(address);
+    probation.remove(address);
     protectedPages.remove(address);
   }
 

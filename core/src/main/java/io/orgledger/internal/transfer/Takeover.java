@@ -1,11 +1,11 @@
 package io.orgledger.internal.transfer;
 
-import io.orgledger.internal.base.MemoryBudget;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Backoff;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.MemoryBudget.Reservation;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.head.EndedRound;
@@ -39,10 +39,10 @@ final class Takeover {
   /** The heap of a takeover without its offers and its head. */
   static final int BASE_BYTES = 1024;
 
-private static final int MAX_UNRESERVED_BYTES = 64 << 10;
+  private static final int MAX_UNRESERVED_BYTES = 64 << 10;
 
-/** The replayed state, its snapshot, and the encoded head. */
-private static final int HEAD_COPY_COUNT = 3;
+  /** The replayed state, its snapshot, and the encoded head. */
+  private static final int HEAD_COPY_COUNT = 3;
 
   private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(10);
   private static final Backoff RETRY_NANOS =
@@ -95,7 +95,7 @@ private static final int HEAD_COPY_COUNT = 3;
   private final String key;
   private final Host host;
   private final Reservation memory;
-private @Nullable Reservation headMemory;
+  private @Nullable Reservation headMemory;
   private final Scheduler scheduler;
   private final TransferScheduler transfers;
   private final LocalPlacement placement;
@@ -291,8 +291,11 @@ private @Nullable Reservation headMemory;
     } else if (state.hasSlot() && !newState.hasSlot()) {
       transfers.releaseSlot();
     }
-    if (headMemory != null && newState != State.WRITING_HEAD) { headMemory.release(); headMemory = null; }
-state = newState;
+    if (headMemory != null && newState != State.WRITING_HEAD) {
+      headMemory.release();
+      headMemory = null;
+    }
+    state = newState;
     stepNumber++;
     attempt = null;
   }
@@ -469,21 +472,37 @@ state = newState;
   }
 
   /** The slots bound the memory of small keys. A large one waits for its own, without a slot. */
-private void takeOver(EndedRound ended) {
-long sizeBytes = MemoryBudget.getArrayBytes(ended.getSizeBytes());
-if (sizeBytes <= MAX_UNRESERVED_BYTES) { putHead(ended); return; }
-transitionTo(State.QUEUED);
-memory.resize(BASE_BYTES + sizeBytes);
-int expectedStepNumber = stepNumber;
-long copyBytes = HEAD_COPY_COUNT * sizeBytes;
-memory.getAccount().getLargeItemAccount().reserveAsync(copyBytes, scheduler::execute, reservation -> {
-if (stepNumber != expectedStepNumber) { reservation.release(); return; }
-headMemory = reservation;
-if (placement.isDraining() && offers.isEmpty()) { finish(null, router::route); } else { putHead(ended); }
-});
-}
+  private void takeOver(EndedRound ended) {
+    long sizeBytes = MemoryBudget.getArrayBytes(ended.getSizeBytes());
+    if (sizeBytes <= MAX_UNRESERVED_BYTES) {
+      putHead(ended);
+      return;
+    }
+    transitionTo(State.QUEUED);
+    memory.resize(BASE_BYTES + sizeBytes);
+    int expectedStepNumber = stepNumber;
+    long copyBytes = HEAD_COPY_COUNT * sizeBytes;
+    memory
+        .getAccount()
+        .getLargeItemAccount()
+        .reserveAsync(
+            copyBytes,
+            scheduler::execute,
+            reservation -> {
+              if (stepNumber != expectedStepNumber) {
+                reservation.release();
+                return;
+              }
+              headMemory = reservation;
+              if (placement.isDraining() && offers.isEmpty()) {
+                finish(null, router::route);
+              } else {
+                putHead(ended);
+              }
+            });
+  }
 
-private void putHead(EndedRound ended) {
+  private void putHead(EndedRound ended) {
     KeyState finalState;
     try {
       finalState = starter.replayRecords(ended);

@@ -60,6 +60,14 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void grantsAWaiterForNoBytesOnce() {
+    List<Reservation> grants = new ArrayList<>();
+    checkpoints.reserveAsync(0, Runnable::run, grants::add);
+
+    assertThat(grants).hasSize(1);
+  }
+
+  @Test
   void grantsOneItemAboveTheLimit() {
     assertThat(fillAccount(jobs, 1000 * MEGABYTE)).hasSize(1);
     assertThat(fillAccount(requests, 1024))

@@ -1,7 +1,5 @@
 package io.orgledger.testkit.format;
 
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.internal.base.MemoryBudget;
@@ -22,7 +20,9 @@ import io.orgledger.testkit.simulation.cluster.ClusterSettings;
 import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -190,33 +190,48 @@ class MemoryBoundTest {
   }
 
   @Test
-void takesOverKeysWithLargeLoggedWritesAFewAtATime() {
-replica = startReplica("a", 320 * MEGABYTE);
-// No checkpoint completes, so the values stay in the log.
-bucket.world.getStore().setFaultSelector(request -> request.isPut(ObjectNames.PAGE_PREFIX) ? StoreFault.FAIL : StoreFault.NONE);
-int keyCount = 10;
-for (int index = 0; index < keyCount; index++) { putEntry("org-" + index, 1_500_000); }
-replica.getProcess().crash();
-Set<String> headNames = new HashSet<>();
-bucket.world.getStore().setFaultSelector(request -> {
-if (!request.isPut(ObjectNames.HEAD_PREFIX)) { return StoreFault.NONE; }
-headNames.add(request.name());
-return StoreFault.FAIL; });
+  void takesOverKeysWithLargeLoggedWritesAFewAtATime() {
+    replica = startReplica("a", 320 * MEGABYTE);
+    // No checkpoint completes, so the values stay in the log.
+    bucket
+        .world
+        .getStore()
+        .setFaultSelector(
+            request -> request.isPut(ObjectNames.PAGE_PREFIX) ? StoreFault.FAIL : StoreFault.NONE);
+    int keyCount = 10;
+    for (int index = 0; index < keyCount; index++) {
+      putEntry("org-" + index, 1_500_000);
+    }
+    replica.getProcess().crash();
+    Set<String> headNames = new HashSet<>();
+    bucket
+        .world
+        .getStore()
+        .setFaultSelector(
+            request -> {
+              if (!request.isPut(ObjectNames.HEAD_PREFIX)) {
+                return StoreFault.NONE;
+              }
+              headNames.add(request.name());
+              return StoreFault.FAIL;
+            });
 
-SimulatedReplica successor = startReplica("b", 64 * MEGABYTE);
-for (int index = 0; index < keyCount; index++) {
-GoldenBucket.startRequest(successor, createPut("org-" + index, "second", 10), GoldenBucket.TIMEOUT, response -> {});
-}
-bucket.world.waitUntil(() -> !headNames.isEmpty(), Duration.ofMinutes(2));
-bucket.world.runFor(Duration.ofSeconds(1));
+    SimulatedReplica successor = startReplica("b", 64 * MEGABYTE);
+    for (int index = 0; index < keyCount; index++) {
+      GoldenBucket.startRequest(
+          successor, createPut("org-" + index, "second", 10), GoldenBucket.TIMEOUT, response -> {});
+    }
+    bucket.world.waitUntil(() -> !headNames.isEmpty(), Duration.ofMinutes(2));
+    bucket.world.runFor(Duration.ofSeconds(1));
 
-// Each needs 2 MB while it waits and 6 MB more for its put, of the 28 MB for large items.
-assertThat(headNames).hasSizeBetween(1, 3);
-bucket.world.getStore().heal();
-bucket.world.waitUntil(() -> successor.getMetric("checkpoints_total") == keyCount, Duration.ofMinutes(2));
-}
+    // Each needs 2 MB while it waits and 6 MB more for its put, of the 28 MB for large items.
+    assertThat(headNames).hasSizeBetween(1, 3);
+    bucket.world.getStore().heal();
+    bucket.world.waitUntil(
+        () -> successor.getMetric("checkpoints_total") == keyCount, Duration.ofMinutes(2));
+  }
 
-private SimulatedReplica startReplica(String name, long memoryBytes) {
+  private SimulatedReplica startReplica(String name, long memoryBytes) {
     EngineSettings defaults = ClusterSettings.DEFAULT.engine();
     return bucket.startReplica(
         name,
