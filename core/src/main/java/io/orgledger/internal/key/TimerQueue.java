@@ -51,7 +51,7 @@ final class TimerQueue {
   private static final long LOAD_RESERVATION_BYTES = 1 << 20;
 
   /** Due keys beyond this many go to the backlog. */
-  private static final int MAX_DUE_KEYS = 128;
+  private static final int MAX_DUE_KEYS = 512;
 
   /** The backlog's share of a turn. It grows only to drain within {@link #BACKLOG_NANOS}. */
   private static final int MIN_BACKLOG_FIRINGS_PER_TURN = 2;

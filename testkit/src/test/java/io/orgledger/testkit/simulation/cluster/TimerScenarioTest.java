@@ -20,7 +20,7 @@ class TimerScenarioTest {
     List<String> keys = setTimers(2_000, 0);
     scenario.world.advanceWallClocks(Duration.ofHours(1));
     scenario.world.runFor(Duration.ofSeconds(2));
-    assertThat(countPending(keys)).isBetween(1_400L, 1_700L);
+    assertThat(countPending(keys)).isBetween(1_000L, 1_500L);
 
     scenario.saveWrite(
         replica, scenario.cluster.createWrite("late", Action.Kind.SET_TIMER, 0, 500, false));
