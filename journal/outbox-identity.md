@@ -20,4 +20,4 @@ These were compared by argument. `findOutboxEntry(id)` and paging by id had to k
 | Name it by id, then outbox | An id may contain any separator, and stored names have no escaping |
 | One record for each id, with the other outboxes' entries inside | Chosen: stored entries are already in this form |
 
-The cost is that an attempt rewrites the messages that share its id.
+The cost is that an attempt rewrites the records that share its id.

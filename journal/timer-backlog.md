@@ -40,3 +40,33 @@ its three runs was also the one that waited longest for the host's CPUs. The per
 as long, which by itself lowers a percentile; the row for the whole run is free of that.
 
 Keys that each have many missed runs, as after a long stop of the fleet, can still fire 2,000 times a second.
+
+## Invoices with usage
+
+Those jobs billed no usage. One with 20 meters loads about two pages, and most of its work ran in the callback of that load, outside any
+limit. `benchmarks/failover.sh month-end`, three replicas with two cores each, on a busy machine whose load average is in brackets. The noise
+is larger than most differences, so only the alternating runs of the second and third row are comparable.
+
+| Change | Write p99 during the jobs | Worst of the first seconds | Lateness p99 |
+| --- | --- | --- | --- |
+| The day index alone | 655 ms (about 50), 258 (38) | 434 in the second run | 25, 18 s |
+| A backlog of 2 firings a turn; invoice classes in the class archive; the memory budget | 436 (59), 191 (35) | 749, 313 | 30, 26 s |
+| Firings continue inside a turn, which ends after 5 ms | 172 (39), 185 (60) | 173, 214 | 30, 30 s |
+| 512 keys before the backlog | 179 (19) | 234 | 27 s |
+
+The last change is for crashes. In `jobs-kill` the moved keys' lateness p99 was 2,265 ms before it (88) and 1,761 ms after (34). In `jobs` it is 11 ms.
+
+With one of the three killed, every invoice was exact, no replica exited and lateness p99 was 31 s, but write p99 was 496 ms (20). That misses
+200 ms. It includes the writes that wait for their takeover, and the survivors then hold 7,500 keys each.
+
+## One key, and large jobs
+
+| Problem | Cause and change | Before | After |
+| --- | --- | --- | --- |
+| 20,000 jobs of one key, due together | A key was queued again at a later millisecond than its turn compared with | 83 a second | 240 |
+| | The rate in a later run, after the next change. Jobs of one millisecond still pass each other's tombstones | | 495 |
+| Catch-up of one job | The limit guards against a clock that is ahead, so runs that are due by the store's clock skip it | 8 a second | 430 |
+| | Each search of the queue passed the tombstones of all fired timers, and now starts at the key's due time | | 1,640 |
+| 200 keys with 8 webhook jobs of 250 KB | Loads and attempts reserve memory. I expected that to suffice | Out of memory | Out of memory |
+| | The log's backlog and pinned pages reserve too | | Delivered in 28 s; 8 of 148 writes to another key refused |
+| | A firing leaves three times the backlog's headroom of a request | | Delivered in 53 s; none of 535 refused, in two runs |

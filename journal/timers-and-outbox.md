@@ -28,3 +28,16 @@ must not stop the others. These choices were made by argument; no alternative wa
   but resuming would be a write of unbounded size.
 - **An import stores its content hash as an entry.** The head's nonce could hold it, but the first
   takeover replaces that, and a repeated import would then report a conflict.
+
+## Isolation and bytes
+
+A silent receiver took all 256 slots of a replica, and blocking handlers took the threads that deliver results (`OutboxIsolationTest`).
+
+- **Each outbox has its own slots, memory account, threads and due queue.** Slots alone leave a key's one queue blocked at its front, and
+  skipping in it costs a scan of the blocked entries for each firing. A thread per attempt was the alternative to a pool per outbox, but a timeout
+  frees the slot and not the thread.
+- **Keys wait for a slot in order.** They used to poll every 100 ms, which took the firings of all other keys.
+- **A large payload has an entry of its own**, as has the progress of a large job. A job of 250 KB with 300 missed runs and a receiver that
+  refuses connections uploaded 1,349 MB for 823 attempts in 70 s. It now uploads 256 MB for 1,805: its 75 MB of messages, in the log, merges and pages.
+- **An answer without an idempotency key is not stored.** Only a resend between replicas needs it, and the server then reads the resource. Reading
+  it after every write would double the latency. Putting 1,600 jobs of 250 KB uploaded 2,489 MB before and 1,250 MB after.
