@@ -1,5 +1,6 @@
 package io.orgledger.testkit.simulation.cluster;
 
+import io.orgledger.internal.base.MemoryBudget;
 import static io.orgledger.testkit.simulation.cluster.Scenario.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,6 +33,18 @@ class MassFailureScenarioTest {
         .world
         .getNetwork()
         .setDropFilter((source, target, message) -> message.getOwnership().getOffersCount() > 0);
+
+    crashUnderLoad();
+
+    assertThat(sumMetric("late_offers_total")).isPositive();
+  }
+
+  @Test
+  void readsLogItselfWithoutMemoryForOfferedRecords() {
+    for (SimulatedReplica survivor : survivors) {
+      MemoryBudget memory = survivor.getMemoryBudget();
+      memory.getAccount("takeovers", MemoryBudget.Priority.LOAD).createReservation().resize(memory.getWorkLimitBytes() / 2);
+    }
 
     crashUnderLoad();
 
