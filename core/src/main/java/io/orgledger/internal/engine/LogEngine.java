@@ -32,6 +32,7 @@ import io.orgledger.internal.transfer.KeyMover;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -75,7 +76,7 @@ public final class LogEngine implements Engine {
   private final WriteSizeLimit writeSizeLimit;
   private final RoundHistory history;
   private final KeyTable.Factory keyTables;
-  private final KeyMover.Factory movers;
+  private final BiFunction<LogWriter, KeyTable, KeyMover> moverFactory;
   private final UploadGate uploads;
   private final StoreScheduler stores;
   private final Metrics metrics;
@@ -145,17 +146,20 @@ public final class LogEngine implements Engine {
             settings.ownership(),
             memory,
             metrics);
-    movers =
-        new KeyMover.Factory(
-            scheduler,
-            stores,
-            membership,
-            router,
-            stateStore,
-            settings.ownership(),
-            () -> firstRound.getAsLong(),
-            metrics,
-            memory);
+    moverFactory =
+        (writer, keys) ->
+            new KeyMover(
+                writer,
+                keys,
+                scheduler,
+                stores,
+                membership,
+                router,
+                stateStore,
+                settings.ownership(),
+                () -> firstRound.getAsLong(),
+                metrics,
+                memory);
   }
 
   /** Sets the source of the lowest round of a new key, before the start. */
@@ -353,7 +357,7 @@ public final class LogEngine implements Engine {
       uploads.setLog(writer);
       writer.setReachability(reachability);
       KeyTable keys = keyTables.createTable(writer, self.name(), membership::getView);
-      KeyMover mover = movers.createMover(self, writer, keys);
+      KeyMover mover = moverFactory.apply(writer, keys);
       current = new OpenLog(writer, keys, mover);
       writer.commitRoot(
           () -> {

@@ -15,7 +15,6 @@ import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.log.LogReaderCache;
 import io.orgledger.internal.log.LogWriter;
 import io.orgledger.internal.membership.Membership;
-import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Acquired;
 import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.proto.OwnershipMessage;
@@ -54,58 +53,29 @@ public final class KeyMover implements LocalKeys {
   private final TakeoverTable takeovers;
   private final Recoverer recoverer;
 
-  /** Assembles the mover of each log that a replica opens. */
-  public static final class Factory {
-    private final Scheduler scheduler;
-    private final StoreScheduler stores;
-    private final Membership membership;
-    private final Router router;
-    private final StateStore stateStore;
-    private final OwnershipSettings settings;
-    private final LongSupplier firstRound;
-    private final Metrics metrics;
-    private final MemoryBudget.Account takeoverMemory;
-
-    public Factory(
-        Scheduler scheduler,
-        StoreScheduler stores,
-        Membership membership,
-        Router router,
-        StateStore stateStore,
-        OwnershipSettings settings,
-        LongSupplier firstRound,
-        Metrics metrics,
-        MemoryBudget memory) {
-      this.scheduler = scheduler;
-      this.stores = stores;
-      this.membership = membership;
-      this.router = router;
-      this.stateStore = stateStore;
-      this.settings = settings;
-      this.firstRound = firstRound;
-      this.metrics = metrics;
-      takeoverMemory = memory.getAccount("takeovers", MemoryBudget.Priority.LOAD);
-    }
-
-    public KeyMover createMover(Member self, LogWriter log, KeyTable keys) {
-      takeoverMemory.releaseAll();
-      return new KeyMover(this, self, log, keys);
-    }
-  }
-
-  private KeyMover(Factory factory, Member self, LogWriter log, KeyTable keys) {
+  public KeyMover(
+      LogWriter log,
+      KeyTable keys,
+      Scheduler replicaScheduler,
+      StoreScheduler stores,
+      Membership membership,
+      Router router,
+      StateStore stateStore,
+      OwnershipSettings settings,
+      LongSupplier firstRound,
+      Metrics metrics,
+      MemoryBudget budget) {
     this.log = log;
     this.keys = keys;
-    router = factory.router;
+    this.router = router;
+    this.membership = membership;
     Lifetime lifetime = log.getLifetime();
-    scheduler = new ScopedScheduler(factory.scheduler, lifetime);
-    membership = factory.membership;
-    StateStore stateStore = factory.stateStore;
-    OwnershipSettings settings = factory.settings;
-    Metrics metrics = factory.metrics;
+    scheduler = new ScopedScheduler(replicaScheduler, lifetime);
+    var takeoverMemory = budget.getAccount("takeovers", MemoryBudget.Priority.LOAD);
+    takeoverMemory.releaseAll();
     PeerOutbox outbox = router.getOutbox();
-    var store = factory.stores.createClient(Priority.TAKEOVER, lifetime);
-    var backgroundStore = factory.stores.createClient(Priority.BACKGROUND, lifetime);
+    var store = stores.createClient(Priority.TAKEOVER, lifetime);
+    var backgroundStore = stores.createClient(Priority.BACKGROUND, lifetime);
     var heads = new HeadStore(store, scheduler.getRandom());
     logReaders = new LogReaderCache(store, settings.maxLogBytes());
     var corruption = new CorruptionReporter(metrics);
@@ -113,7 +83,7 @@ public final class KeyMover implements LocalKeys {
     var acknowledger = new OfferAcknowledger(scheduler, outbox);
     var retirer = new LogRetirer(backgroundStore, membership, corruption, metrics);
 
-    placement = new LocalPlacement(self, membership::getView);
+    placement = new LocalPlacement(log.getLogId(), membership::getView);
 
     custody = new Custody(scheduler, placement, log, outbox, settings.maxOfferBytes());
     sender = new HandoffSender(scheduler, transfers, placement, keys, custody, outbox, metrics);
@@ -124,22 +94,14 @@ public final class KeyMover implements LocalKeys {
         new RoundReader(store, logReaders, membership, settings.maxDirectlyReadLogs(), metrics);
     var starter =
         new RoundStarter(
-            scheduler,
-            placement,
-            log,
-            heads,
-            stateStore,
-            keys,
-            custody,
-            factory.firstRound,
-            metrics);
+            scheduler, placement, log, heads, stateStore, keys, custody, firstRound, metrics);
     takeovers =
         new TakeoverTable(
             scheduler,
             placement,
             keys,
             custody,
-            factory.takeoverMemory,
+            takeoverMemory,
             acknowledger,
             corruption,
             (key, host, memory) ->

@@ -7,17 +7,17 @@ import java.util.function.Supplier;
 
 /** Where keys belong, as one open log sees it. */
 final class LocalPlacement {
-  private final Member self;
+  private final long localLogId;
   private final Supplier<View> view;
   private boolean draining;
 
-  LocalPlacement(Member self, Supplier<View> view) {
-    this.self = self;
+  LocalPlacement(long localLogId, Supplier<View> view) {
+    this.localLogId = localLogId;
     this.view = view;
   }
 
   long getLogId() {
-    return self.logId();
+    return localLogId;
   }
 
   View getView() {

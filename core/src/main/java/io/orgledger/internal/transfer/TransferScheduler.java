@@ -4,10 +4,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
-import java.util.ArrayDeque;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The only place that decides when keys move, for drains, joins and crashes alike. Tasks start in
@@ -52,7 +50,6 @@ final class TransferScheduler {
   private final CpuPacer pacer;
   private final Queue<TimedTask> requestTasks = new PriorityQueue<>();
   private final Queue<TimedTask> deadlineTasks = new PriorityQueue<>();
-  private final Queue<Task> backgroundTasks = new ArrayDeque<>();
   private long nextSequence;
   private int usedSlotCount;
   private boolean dispatchScheduled;
@@ -77,8 +74,7 @@ final class TransferScheduler {
   }
 
   void submitInBackground(Task task) {
-    backgroundTasks.add(task);
-    scheduleDispatch();
+    submitWithDeadline(Long.MAX_VALUE / 2, task);
   }
 
   void beginSlowStart() {
@@ -100,13 +96,9 @@ final class TransferScheduler {
     return oldest == null ? 0 : NANOSECONDS.toMillis(scheduler.getNanos() - oldest.nanos());
   }
 
-  private boolean hasPacedTasks() {
-    return !deadlineTasks.isEmpty() || !backgroundTasks.isEmpty();
-  }
-
   /** A separate event, since tasks submit tasks and release slots. */
   private void scheduleDispatch() {
-    if (!dispatchScheduled && (!requestTasks.isEmpty() || hasPacedTasks())) {
+    if (!dispatchScheduled && (!requestTasks.isEmpty() || !deadlineTasks.isEmpty())) {
       dispatchScheduled = true;
       scheduler.execute(
           () -> {
@@ -123,15 +115,14 @@ final class TransferScheduler {
         return;
       }
       boolean isPaced = requestTasks.isEmpty();
-      Task task = isPaced ? pollPacedTask() : requestTasks.remove().task();
-      if (task == null) {
+      if (isPaced && !mayStartPacedTask()) {
         break;
       }
-      int keyCount = task.start();
+      int keyCount = (isPaced ? deadlineTasks : requestTasks).remove().task().start();
       startedCount += keyCount;
       pacer.consumePermits(isPaced ? keyCount : 0);
     }
-    if (!tickScheduled && hasPacedTasks() && usedSlotCount < SLOT_COUNT) {
+    if (!tickScheduled && !deadlineTasks.isEmpty() && usedSlotCount < SLOT_COUNT) {
       tickScheduled = true;
       scheduler.schedule(
           CpuPacer.TICK_NANOS,
@@ -142,15 +133,8 @@ final class TransferScheduler {
     }
   }
 
-  private @Nullable Task pollPacedTask() {
-    if (!hasPacedTasks()) {
-      return null;
-    }
-    boolean hasPermit = pacer.hasPermit();
+  private boolean mayStartPacedTask() {
     TimedTask earliest = deadlineTasks.peek();
-    if (earliest != null && (hasPermit || scheduler.getNanos() - earliest.nanos() >= 0)) {
-      return deadlineTasks.remove().task();
-    }
-    return hasPermit ? backgroundTasks.poll() : null;
+    return earliest != null && (pacer.hasPermit() || scheduler.getNanos() - earliest.nanos() >= 0);
   }
 }

@@ -1,9 +1,9 @@
 package io.orgledger.testkit.simulation.cluster;
 
-import io.orgledger.internal.base.MemoryBudget;
 import static io.orgledger.testkit.simulation.cluster.Scenario.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.internal.base.MemoryBudget;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -43,7 +43,10 @@ class MassFailureScenarioTest {
   void readsLogItselfWithoutMemoryForOfferedRecords() {
     for (SimulatedReplica survivor : survivors) {
       MemoryBudget memory = survivor.getMemoryBudget();
-      memory.getAccount("takeovers", MemoryBudget.Priority.LOAD).createReservation().resize(memory.getWorkLimitBytes() / 2);
+      memory
+          .getAccount("takeovers", MemoryBudget.Priority.LOAD)
+          .createReservation()
+          .resize(memory.getWorkLimitBytes() / 2);
     }
 
     crashUnderLoad();
