@@ -81,3 +81,5 @@ So the client sends the hint itself, over the connection that it already has to 
 of 4 logs in 3 s, which bounds the reads that false suspicions can add.
 
 On 100 machines, three pauses had a first-second p99 of 1.47 to 1.61 s before, and nine had 1.35 to 1.57 s afterwards. In the first run with hints, 1,517 of 1,521 prefetches were used.
+
+A prefetch has since become [a state of the takeover](crash-takeover.md), and also runs after a kill.

@@ -142,5 +142,4 @@ The scenarios give the successor a load of 90%, so that its pace is the minimum.
 - The slowest write of a deploy misses its 0.75 s, in the first second of a join.
 - Succession was not built. Whether 400 machines need it is not measured.
 - The standby compiles only the paths that forward. The command's own warm-up covers the rest; an embedded replica has none.
-- The loss of a third at 400 replicas misses its target of 3 s in the simulator, and a pause its 1.5 s.
-- A crash takeover still has up to six serial round trips.
+- Crashes, the remaining modes and the size of the code continue in [crash-takeover.md](crash-takeover.md).
