@@ -68,9 +68,10 @@ public final class Entries {
   }
 
   private static ApplicationEntry toResult(ApplicationEntry stored, String name) {
-    // A message keeps the form that was read last. Encoding text would take three times as long.
-    Object unused = stored.getValueJsonBytes();
-    return stored.toBuilder().setName(name).build();
+    ApplicationEntry.Builder result = stored.toBuilder().setName(name);
+    // A builder keeps the form that was read last. Encoding text would take three times as long.
+    Object unused = result.getValueJsonBytes();
+    return result.build();
   }
 
   private static Page listEntries(StateView view, PageRequest request) {
