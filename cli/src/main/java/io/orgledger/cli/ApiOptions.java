@@ -1,6 +1,6 @@
 package io.orgledger.cli;
 
-import io.orgledger.internal.base.Urls;
+import io.orgledger.internal.runtime.Urls;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;

@@ -1,7 +1,7 @@
 package io.orgledger.api;
 
 import io.orgledger.internal.base.Text;
-import io.orgledger.internal.base.Urls;
+import io.orgledger.internal.runtime.Urls;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;

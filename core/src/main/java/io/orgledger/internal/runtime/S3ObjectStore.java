@@ -5,7 +5,6 @@ import io.netty.util.NetUtil;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.api.StoreLocation.Shard;
 import io.orgledger.internal.base.Metrics;
-import io.orgledger.internal.base.Urls;
 import io.orgledger.internal.runtime.S3Exchange.Reply;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;

@@ -2,7 +2,7 @@ package io.orgledger.server.webhook;
 
 import io.orgledger.api.Empty;
 import io.orgledger.api.Outbox.Delivery;
-import io.orgledger.internal.base.Urls;
+import io.orgledger.internal.runtime.Urls;
 import io.orgledger.json.InvoiceJson;
 import io.orgledger.json.JsonFields;
 import io.orgledger.json.JsonLimitException;

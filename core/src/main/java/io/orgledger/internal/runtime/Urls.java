@@ -1,4 +1,4 @@
-package io.orgledger.internal.base;
+package io.orgledger.internal.runtime;
 
 import java.net.MalformedURLException;
 import java.net.URI;
