@@ -33,6 +33,11 @@ partial result, or a rejection that would be saved for good.
 An invariant violation and `System.exit` leave time to store the entry. `-XX:+ExitOnOutOfMemoryError` leaves none, so a run that has allocated an eighth of the heap
 gets a provisional entry, which its process ignores and removes if it survives.
 
+At first other replicas obeyed that entry at once. But allocation is not retention: reading an 8 MB entry, or billing 10,000 meters, passes the threshold too.
+With two clients reading such an entry, one `kill -9` of the holder left every entry read of that organization at 503 until a release. So a provisional entry now applies
+only if it replaces one that another process left within a day, and a run that survives removes both. After the change the same kill quarantined nothing, and a timer that fills
+the heap cost two of five processes, where it had cost one (one run each). Two kills in turn, the second during the successor's first such run, still quarantine a correct operation.
+
 A run that ends the process at once is not contained. Its name would have to leave the process before each run:
 
 | Option, none built | Cost |
@@ -53,7 +58,7 @@ to 30 keys, the faulty one included, and none of those writes failed. One run ea
 | A command that spins for 3 s | 2 | 2 | 2.7 |
 | 50 commands that sleep for 200 ms | 1 | 0 | 1.7 |
 | A timer that calls `System.exit` | 1 | 1 | 1.0 |
-| A timer that fills the heap with small objects; with arrays of 100 KB | 1; 1 | 1; 1 | 1.4; 1.6 |
+| A timer that fills the heap with small objects; with arrays of 100 KB | 1; 1, before entries needed a second exit | 1; 1 | 1.4; 1.6 |
 | An innocent timer under SIGSTOP for 3.9 s: not quarantined | 1 | 1 | 1.8 |
 
 The protocol thread took 2,407 to 2,630 ns of CPU for a write in `InMemoryCluster`, against 2,424 to 2,587 ns before, in four concurrent pairs of runs.

@@ -11,6 +11,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orgledger.internal.base.Invariants;
+import io.orgledger.internal.direct.DirectQuarantine;
+import io.orgledger.internal.proto.QuarantineEntry;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -150,6 +152,24 @@ class QuarantineTest {
   }
 
   @Test
+  void allocatingCommandIsQuarantinedOnlyAfterTwoProcessesHaveExitedInIt() {
+    fault = () -> {};
+    addProvisionalEntry(/* processId= */ 2, Duration.ofDays(2));
+    addProvisionalEntry(/* processId= */ 4, Duration.ZERO);
+    addProvisionalEntry(/* processId= */ 4, Duration.ZERO);
+    Replica replica = addReplica();
+
+    save(replica, KEY, faulty, Empty.INSTANCE);
+    assertThat(cluster.getQuarantine().listItems()).isEmpty();
+
+    addProvisionalEntry(/* processId= */ 6, Duration.ZERO);
+    cluster.stop(replica);
+
+    assertThat(submitFaulty(addReplica()).errorCode()).isEqualTo(ErrorCodes.QUARANTINED);
+    waitForItem("faulty");
+  }
+
+  @Test
   void blockedReplicaIsNotReadyAndTimesOutRequests() {
     fault = unblocked::join;
     Replica replica = addReplica();
@@ -189,6 +209,18 @@ class QuarantineTest {
     cluster.advanceClock(Duration.ofSeconds(30));
     addReplica();
     waitUntil("the timer has fired", () -> readStoredSum(cluster, KEY) == 1);
+  }
+
+  /** Stores what a process leaves if it exits during a run that has allocated much. */
+  private void addProvisionalEntry(long processId, Duration age) {
+    QuarantineEntry entry =
+        QuarantineEntry.newBuilder()
+            .setKey(KEY)
+            .setOperation("faulty")
+            .setTimeMillis(System.currentTimeMillis() - age.toMillis())
+            .setProvisionalProcessId(processId)
+            .build();
+    ((DirectQuarantine) cluster.getQuarantine()).addEntry(entry).join();
   }
 
   private Empty runFault() {

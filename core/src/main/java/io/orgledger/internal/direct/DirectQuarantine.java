@@ -105,7 +105,7 @@ public final class DirectQuarantine implements Quarantine {
   private static List<QuarantineEntry> waitForEntries(
       CompletableFuture<List<QuarantineEntry>> future) {
     try {
-      return future.join();
+      return future.join().stream().filter(QuarantineObject::isEffective).toList();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }

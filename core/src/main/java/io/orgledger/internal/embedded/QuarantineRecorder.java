@@ -7,6 +7,7 @@ import io.orgledger.internal.base.Text;
 import io.orgledger.internal.direct.DirectQuarantine;
 import io.orgledger.internal.direct.StoreWorkers;
 import io.orgledger.internal.proto.QuarantineEntry;
+import io.orgledger.internal.quarantine.QuarantineObject;
 import io.orgledger.internal.quarantine.QuarantineTable;
 import io.orgledger.internal.quarantine.Run;
 import io.orgledger.internal.runtime.Callbacks;
@@ -16,7 +17,9 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,7 +59,7 @@ final class QuarantineRecorder {
   /** Starts to store an entry whose reason is that {@code run} had {@code effect}. */
   QuarantineEntry addEntry(Run run, String effect, Throwable stack) {
     QuarantineEntry entry = newEntry(run, effect, stack).build();
-    submitChange(quarantine -> quarantine.addEntry(entry));
+    submitTask(() -> applyChange(quarantine -> quarantine.addEntry(entry)));
     executor.execute(
         () ->
             LOG.error(
@@ -68,22 +71,36 @@ final class QuarantineRecorder {
     return entry;
   }
 
-  /** Starts to store an entry that applies only to other processes. */
-  QuarantineEntry addProvisionalEntry(Run run, String effect, Throwable stack) {
+  /**
+   * Starts to store an entry that applies only to other processes, and only if another process has
+   * left one too. Returns the action that removes both.
+   */
+  Runnable addProvisionalEntry(Run run, String effect, Throwable stack) {
     QuarantineEntry entry = newEntry(run, effect, stack).setProvisionalProcessId(processId).build();
-    submitChange(quarantine -> quarantine.addEntry(entry));
-    executor.execute(
-        () ->
-            LOG.warn(
-                "{} on key \"{}\" allocates much of the heap, and is quarantined if this process"
-                    + " exits during the run",
-                run.operation(),
-                Text.escapeForLog(run.key())));
-    return entry;
-  }
 
-  void removeEntry(QuarantineEntry entry) {
-    submitChange(quarantine -> quarantine.removeEntries(entry::equals));
+    // Runs can be shorter than the store requests, so the entry of an ended run is not stored.
+    AtomicBoolean isPending = new AtomicBoolean(true);
+    submitTask(
+        () -> {
+          if (isPending.getAndSet(false)) {
+            LOG.warn(
+                "{} on key \"{}\" allocates much of the heap, and is quarantined if two"
+                    + " processes in turn exit during such a run",
+                run.operation(),
+                Text.escapeForLog(run.key()));
+            applyChange(quarantine -> quarantine.addEntry(entry));
+          }
+        });
+
+    Predicate<QuarantineEntry> isOwn =
+        other ->
+            other.getProvisionalProcessId() == processId
+                && QuarantineObject.matches(other, run.key(), run.operation());
+    return () -> {
+      if (!isPending.getAndSet(false)) {
+        submitTask(() -> applyChange(quarantine -> quarantine.removeEntries(isOwn)));
+      }
+    };
   }
 
   /** Applies a result of {@link #addEntry} here before a poll has read it. Protocol thread only. */
@@ -110,10 +127,10 @@ final class QuarantineRecorder {
                 .toList());
   }
 
-  private synchronized void submitChange(Function<DirectQuarantine, CompletableFuture<?>> change) {
+  private synchronized void submitTask(Runnable task) {
     lastChange =
         lastChange
-            .thenRunAsync(() -> applyChange(change), executor)
+            .thenRunAsync(task, executor)
             .exceptionally(
                 error -> {
                   LOG.error("cannot store a change of the quarantine", error);

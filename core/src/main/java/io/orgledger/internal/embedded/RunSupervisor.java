@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * replica, exits the JVM, or exhausts the heap.
  *
  * <p>A JVM may exit at its first {@link OutOfMemoryError}. A run that allocates much therefore gets
- * a provisional entry ahead of that, which is removed if the run ends without the error.
+ * a provisional entry ahead of that, which is removed if the run ends without the error. Correct
+ * runs allocate that much too, so the entry applies only after the exits of two processes.
  */
 final class RunSupervisor {
   private static final long SUSPECT_ALLOCATION_BYTES = Runtime.getRuntime().maxMemory() / 8;
@@ -31,7 +32,7 @@ final class RunSupervisor {
   // Guarded by this.
   private @Nullable Suspect suspect;
 
-  private record Suspect(Run run, QuarantineEntry provisionalEntry) {}
+  private record Suspect(Run run, Runnable entryRemoval) {}
 
   RunSupervisor(RunGuard guard, QuarantineRecorder recorder, long timeoutNanos) {
     this.guard = guard;
@@ -64,7 +65,7 @@ final class RunSupervisor {
     Run run = guard.findCurrentRun();
     accountant.recordSample(run);
     if (suspect != null && !suspect.run().equals(run)) {
-      recorder.removeEntry(suspect.provisionalEntry());
+      suspect.entryRemoval().run();
       suspect = null;
     }
     if (run == null) {

@@ -12,6 +12,7 @@ import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreClient.Superseded;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -25,6 +26,9 @@ public final class QuarantineObject {
 
   /** A late entry can cost a further holder. */
   private static final long HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(150);
+
+  /** Exits that are further apart do not confirm a provisional entry. */
+  private static final long UNCONFIRMED_EXPIRY_MILLIS = Duration.ofDays(1).toMillis();
 
   private final Scheduler scheduler;
   private final StoreClient store;
@@ -47,19 +51,32 @@ public final class QuarantineObject {
     return entry.getKey().equals(key) && entry.getOperation().equals(operation);
   }
 
+  /** Returns false for the provisional entry of one process, which may merely have been killed. */
+  public static boolean isEffective(QuarantineEntry entry) {
+    return entry.getProvisionalProcessId() == 0 || entry.getConfirmed();
+  }
+
   public void readEntries(Callback callback) {
     updateEntries(entries -> {}, callback);
   }
 
   /** Adds {@code entry}, unless its key and operation have one that is not provisional. */
   public void addEntry(QuarantineEntry entry, Callback callback) {
+    long processId = entry.getProvisionalProcessId();
     Predicate<QuarantineEntry> isSame =
         other -> matches(other, entry.getKey(), entry.getOperation());
     updateEntries(
         entries -> {
+          long expiryMillis = entry.getTimeMillis() - UNCONFIRMED_EXPIRY_MILLIS;
+          entries.removeIf(other -> !isEffective(other) && other.getTimeMillis() < expiryMillis);
+          boolean isConfirmed =
+              processId != 0
+                  && entries.stream()
+                      .anyMatch(isSame.and(other -> other.getProvisionalProcessId() != processId));
+
           entries.removeIf(isSame.and(other -> other.getProvisionalProcessId() != 0));
           if (entries.stream().noneMatch(isSame)) {
-            entries.add(entry);
+            entries.add(entry.toBuilder().setConfirmed(isConfirmed).build());
           }
         },
         callback);
