@@ -90,6 +90,21 @@ class EntriesApiTest {
     api.sendRequest("GET", path + "&limit=1001", "").expectProblem(400, "invalid");
   }
 
+  @Test
+  void checksManyConditionsOnALargeEntryWithinTheCommandTimeout() {
+    String value = "\u00e9".repeat(2_000_000);
+    applyTransaction("conditions", "", "{'type':'put','name':'v','value':'" + value + "'}")
+        .expectStatus(200);
+    String conditions =
+        "{'name':'v','exists':true},".repeat(998)
+            + "{'name':'absent','exists':true},{'name':'v','exists':false}";
+
+    Answer answer = applyTransaction("conditions", conditions, "{'type':'delete','name':'v'}");
+
+    answer.expectProblem(409, "condition_failed");
+    assertThat(answer.response().body()).contains("conditions[998]");
+  }
+
   private Answer applyTransaction(String org, String conditions, String operations) {
     return api.sendWrite(
         "POST",

@@ -163,7 +163,8 @@ public final class QuarantineTable {
   }
 
   private void indexEntry(QuarantineEntry entry) {
-    if (QuarantineObject.isEffective(entry) && (!entry.getConfirmed() || entry.getProvisionalProcessId() != processId)) {
+    if (QuarantineObject.isEffective(entry)
+        && (!entry.getConfirmed() || entry.getProvisionalProcessId() != processId)) {
       entriesByOperation
           .computeIfAbsent(entry.getOperation(), unused -> new HashMap<>())
           .put(entry.getKey(), entry);

@@ -22,7 +22,9 @@ import io.orgledger.ledger.value.JsonTexts;
 import io.orgledger.ledger.value.Rejections;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Conditional, atomic changes to the application's entries. */
@@ -73,9 +75,7 @@ public final class Transactions {
       Transaction transaction, TransactionRequest request) {
     checkRequest(request);
     transaction.prefetch(listReadNames(request));
-    for (int index = 0; index < request.getConditionsCount(); index++) {
-      checkCondition(transaction, index, request.getConditions(index));
-    }
+    checkConditions(transaction, request.getConditionsList());
     TransactionResult.Builder result = TransactionResult.newBuilder();
     for (EntryOperation operation : request.getOperationsList()) {
       String name = operation.getName();
@@ -105,19 +105,43 @@ public final class Transactions {
     return names;
   }
 
-  private static void checkCondition(StateView view, int index, Condition condition) {
-    ApplicationEntry entry = Entries.findEntry(view, condition.getName());
-    long version = entry == null ? 0 : entry.getVersion();
-    if ((condition.hasExists() && condition.getExists() != (entry != null))
-        || (condition.hasVersion() && condition.getVersion() != version)
-        || (condition.hasEqualsJson()
-            && (entry == null || !areEqual(entry.getValueJson(), condition.getEqualsJson())))) {
-      throw newFailure(
-          condition.getName(),
-          "fails conditions["
-              + index
-              + (entry == null ? "]: it does not exist" : "]: it exists, at version " + version));
+  /** Reports the first failed condition. Decodes each entry once, since it may have 8 MiB. */
+  private static void checkConditions(StateView view, List<Condition> conditions) {
+    Map<String, List<Integer>> indexesByName = new LinkedHashMap<>();
+    for (int index = 0; index < conditions.size(); index++) {
+      indexesByName
+          .computeIfAbsent(conditions.get(index).getName(), unused -> new ArrayList<>())
+          .add(index);
     }
+
+    RejectedException failure = null;
+    int failedIndex = conditions.size();
+    for (var group : indexesByName.entrySet()) {
+      if (group.getValue().get(0) > failedIndex) {
+        break;
+      }
+      ApplicationEntry entry = Entries.findEntry(view, group.getKey());
+      for (int index : group.getValue()) {
+        if (index < failedIndex && !isSatisfied(conditions.get(index), entry)) {
+          String cause =
+              entry == null ? "it does not exist" : "it exists, at version " + entry.getVersion();
+          failure = newFailure(group.getKey(), "fails conditions[" + index + "]: " + cause);
+          failedIndex = index;
+        }
+      }
+    }
+
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  private static boolean isSatisfied(Condition condition, @Nullable ApplicationEntry entry) {
+    long version = entry == null ? 0 : entry.getVersion();
+    return (!condition.hasExists() || condition.getExists() == (entry != null))
+        && (!condition.hasVersion() || condition.getVersion() == version)
+        && (!condition.hasEqualsJson()
+            || (entry != null && areEqual(entry.getValueJson(), condition.getEqualsJson())));
   }
 
   /** Equates a number with its canonical string, which is the form that an addition stores. */
