@@ -41,6 +41,7 @@ class ArchitectureTest {
           "quarantine",
           "execution",
           "placement",
+          "stream",
           "log",
           "head",
           "membership",

@@ -84,6 +84,9 @@ final class DeploySimulationOptions {
       description = "Give the store the request rates of one S3 partition, and stragglers.")
   boolean s3LimitsEnabled;
 
+  @Option(names = "--commit-stream", description = "Turn the commit stream on.")
+  boolean commitStreamEnabled;
+
   private final List<Phase> phases = new ArrayList<>();
   private long startNanos;
 
@@ -94,7 +97,11 @@ final class DeploySimulationOptions {
             spec,
             () ->
                 new FleetSettings(
-                    replicaCount, keysPerReplica, writesPerReplicaSecond, maxViewDelay));
+                    replicaCount,
+                    keysPerReplica,
+                    writesPerReplicaSecond,
+                    maxViewDelay,
+                    commitStreamEnabled));
     int restarts =
         restartCount != null ? restartCount : Math.min(DEFAULT_RESTART_COUNT, replicaCount);
     Flags.checkUsage(

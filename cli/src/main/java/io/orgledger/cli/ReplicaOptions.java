@@ -95,6 +95,17 @@ final class ReplicaOptions {
   @Nullable Long commitIntervalMillis;
 
   @Option(
+      names = "--commit-stream",
+      description = "Save writes through a stream that replicas share; cheaper in a fleet.")
+  boolean commitStreamEnabled;
+
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description = "The availability zone. Only replicas of one zone share a commit stream.")
+  String zone = "";
+
+  @Option(
       names = "--checkpoint-period",
       paramLabel = "SECONDS",
       description = "The mean time between a key's checkpoints. Default: 1800.")
@@ -119,6 +130,8 @@ final class ReplicaOptions {
             .setName(name)
             .setListenAddress(listenAddress)
             .setSingleHost(singleHost)
+            .setCommitStreamEnabled(commitStreamEnabled)
+            .setZone(zone)
             .setMaxViewDelay(Duration.ofMillis(maxViewDelayMillis));
     if (standbyMillis != null) {
       builder.setStandbyDuration(Duration.ofMillis(standbyMillis));

@@ -11,9 +11,11 @@ import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.log.LogSettings;
 import io.orgledger.internal.membership.MembershipSettings;
 import io.orgledger.internal.state.StateSettings;
+import io.orgledger.internal.stream.StreamSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -49,6 +51,8 @@ public final class ReplicaBuilder {
   private Duration commandTimeout = Duration.ofSeconds(1);
   private long slowCommandNanos = ExecutionSettings.DEFAULT.slowCommandNanos();
   private int maxConcurrentDeliveries = ExecutionSettings.DEFAULT.maxConcurrentDeliveries();
+  private boolean commitStreamEnabled;
+  private String zone = "";
   private LogSettings logSettings = LogSettings.DEFAULT;
   private OwnershipSettings ownershipSettings =
       OwnershipSettings.forHeap(Runtime.getRuntime().maxMemory());
@@ -215,6 +219,24 @@ public final class ReplicaBuilder {
   }
 
   /**
+   * Sets whether this replica saves writes through a commit stream that a group of replicas shares.
+   * In a fleet that costs a fraction of the store requests, and lowers the p99 of writes
+   * (journal/commit-stream.md). It is off by default until an independent check of the guarantees
+   * has passed with faults aimed at stream writers. Turn it on for four or more replicas whose bill
+   * is mostly root puts. Replicas with different values can share a bucket.
+   */
+  public ReplicaBuilder setCommitStreamEnabled(boolean commitStreamEnabled) {
+    this.commitStreamEnabled = commitStreamEnabled;
+    return this;
+  }
+
+  /** Sets the availability zone. Only replicas of one zone share a commit stream. Default: none. */
+  public ReplicaBuilder setZone(String zone) {
+    this.zone = Objects.requireNonNull(zone, "zone");
+    return this;
+  }
+
+  /**
    * Sets the mean time after which a key's logged writes are folded into its head. A shorter period
    * gives a smaller log and costs more store requests. Default: 30 minutes.
    */
@@ -300,7 +322,7 @@ public final class ReplicaBuilder {
         maxViewDelay,
         new ExecutionSettings(slowCommandNanos, maxConcurrentDeliveries),
         new EngineSettings(
-            logSettings,
+            logSettings.withStream(commitStreamEnabled ? StreamSettings.forZone(zone) : null),
             ownershipSettings,
             StateSettings.DEFAULT.withCacheBytes(pageCacheBytes),
             memoryBudgetBytes));

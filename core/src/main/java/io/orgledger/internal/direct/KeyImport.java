@@ -15,9 +15,12 @@ import io.orgledger.internal.head.VacantState;
 import io.orgledger.internal.log.RootRegister;
 import io.orgledger.internal.log.RootRegister.StoredRoot;
 import io.orgledger.internal.proto.Snapshot;
+import io.orgledger.internal.proto.StreamBatch;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.StoredRequest;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.stream.SlotScan;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -177,7 +180,19 @@ final class KeyImport {
     } else {
       sealAttempted = true;
       awaitedRootEtag = null;
-      new RootRegister(operation.session.client).sealRoot(root, "import", 0, swap -> loadKey());
+      sealLog(root);
+    }
+  }
+
+  private void sealLog(StoredRoot root) {
+    StoreClient client = operation.session.client;
+    Consumer<List<StreamBatch>> putSeal =
+        batches -> new RootRegister(client).sealRoot(root, batches, "import", 0, swap -> loadKey());
+    if (root.root().hasAttachment()) {
+      new SlotScan(client, root.root())
+          .fenceSlots(new SlotScan.Callback(putSeal, operation::failAsCorrupt));
+    } else {
+      putSeal.accept(List.of());
     }
   }
 

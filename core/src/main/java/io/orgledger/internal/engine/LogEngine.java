@@ -14,12 +14,15 @@ import io.orgledger.internal.log.UploadGate;
 import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
+import io.orgledger.internal.proto.AttachmentId;
 import io.orgledger.internal.proto.HandoffEvent;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.Reachability;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.proto.StreamMessage;
 import io.orgledger.internal.quarantine.QuarantineTable;
 import io.orgledger.internal.routing.Router;
 import io.orgledger.internal.state.PagedStateStore;
@@ -28,6 +31,9 @@ import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreScheduler;
 import io.orgledger.internal.store.StoreScheduler.Priority;
+import io.orgledger.internal.stream.SlotScan;
+import io.orgledger.internal.stream.StreamPeers;
+import io.orgledger.internal.stream.StreamService;
 import io.orgledger.internal.transfer.KeyMover;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,6 +85,7 @@ public final class LogEngine implements Engine {
   private final BiFunction<LogWriter, KeyTable, KeyMover> moverFactory;
   private final UploadGate uploads;
   private final StoreScheduler stores;
+  private final StreamService streams;
   private final Metrics metrics;
   private final MemoryBudget memory;
   private final List<Runnable> stopCallbacks = new ArrayList<>();
@@ -96,6 +103,18 @@ public final class LogEngine implements Engine {
   private boolean leaving;
 
   private record OpenLog(LogWriter writer, KeyTable keys, KeyMover mover) {}
+
+  private record MembershipPeers(Membership membership) implements StreamPeers {
+    @Override
+    public View getView() {
+      return membership.getView();
+    }
+
+    @Override
+    public void sendMessage(long logId, StreamMessage.Builder message) {
+      membership.send(logId, OwnershipMessage.newBuilder().setStream(message).build());
+    }
+  }
 
   /** Creates the engine; {@code membership} uses the store directly, so a seal never waits. */
   public LogEngine(
@@ -116,6 +135,14 @@ public final class LogEngine implements Engine {
     metrics.setMemoryBudget(memory);
     uploads = new UploadGate(store, scheduler);
     stores = new StoreScheduler(uploads, scheduler, metrics);
+    streams =
+        new StreamService(
+            scheduler,
+            stores,
+            new MembershipPeers(membership),
+            settings.log().stream(),
+            memory,
+            metrics);
     BooleanSupplier isRunning = () -> state != State.STOPPED;
     router = new Router(scheduler, membership, memory, metrics);
     stateStore =
@@ -353,7 +380,8 @@ public final class LogEngine implements Engine {
       }
       closeLog();
       LogWriter writer =
-          new LogWriter(self.logId(), scheduler, stores, settings.log(), memory, metrics, this);
+          new LogWriter(
+              self.logId(), scheduler, stores, streams, settings.log(), memory, metrics, this);
       uploads.setLog(writer);
       writer.setReachability(reachability);
       KeyTable keys = keyTables.createTable(writer, self.name(), membership::getView);
@@ -436,7 +464,21 @@ public final class LogEngine implements Engine {
 
     @Override
     public void onMessage(long senderLogId, OwnershipMessage message) {
-      router.onMessage(senderLogId, message);
+      if (message.hasStream()) {
+        streams.onMessage(senderLogId, message.getStream());
+      } else {
+        router.onMessage(senderLogId, message);
+      }
+    }
+
+    @Override
+    public void closeAttachment(AttachmentId attachment) {
+      streams.requestClose(attachment);
+    }
+
+    @Override
+    public void fenceAttachment(Root root, StoreClient store, SlotScan.Callback callback) {
+      streams.fenceAttachment(root, store, callback);
     }
 
     @Override

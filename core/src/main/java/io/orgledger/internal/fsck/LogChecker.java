@@ -12,6 +12,7 @@ import io.orgledger.internal.proto.RunReference;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.stream.SegmentCollector;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,10 +26,11 @@ import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Checks roots and runs, and that each log's member object and heads exist. */
+/** Checks roots, runs and slots, and that each log's member object and heads exist. */
 final class LogChecker {
   private static final Pattern OBJECT_NAME =
-      Pattern.compile(ObjectNames.LOG_PREFIX + "([0-9a-f]{16})/(root|run-[0-9]+)");
+      Pattern.compile(
+          ObjectNames.LOG_PREFIX + "([0-9a-f]{16})/(root|run-[0-9]+|slot-[0-9]+-[0-9]+)");
 
   private final CheckRun run;
   private final Set<Long> checkedLogIds = new HashSet<>();
@@ -69,12 +71,14 @@ final class LogChecker {
     return runNames;
   }
 
-  /** Checks a log once. {@code listedRuns} were listed before this call. */
-  void checkLog(long logId, List<String> listedRuns, Runnable onDone) {
+  /** Checks a log once. The runs and slots {@code listedNames} were listed before this call. */
+  void checkLog(long logId, List<String> listedNames, Runnable onDone) {
     if (!checkedLogIds.add(logId)) {
       onDone.run();
       return;
     }
+    List<String> listedRuns =
+        listedNames.stream().filter(name -> !ObjectNames.isSlotName(name)).toList();
     run.logCount++;
     run.runCount += listedRuns.size();
     readRoot(
@@ -82,7 +86,10 @@ final class LogChecker {
         onDone,
         root -> {
           if (root.getState() == LogState.LOG_STATE_RETIRED) {
-            run.collectObjects(listedRuns, "its log is retired", onDone);
+            run.collectObjects(
+                listedRuns,
+                "its log is retired",
+                () -> collectSegments(logId, listedNames, onDone));
             return;
           }
           Set<String> referenced = getRunNames(root);
@@ -92,6 +99,15 @@ final class LogChecker {
                   name -> run.report(Finding.Kind.UNREFERENCED, name, "its log is not retired"));
           checkRuns(root, onDone);
         });
+  }
+
+  private void collectSegments(long retiredLogId, List<String> listedNames, Runnable onDone) {
+    new SegmentCollector(run.store)
+        .findGarbage(
+            retiredLogId,
+            listedNames,
+            segments -> run.collectObjects(segments, "no root names its stream", onDone),
+            onDone);
   }
 
   private static Set<String> getRunNames(Root root) {

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One round of one key in this replica's log. Its versions satisfy {@code base <= saved <= logged
- * <= current}: the head holds the base, an accepted root the saved, and a sent root the logged one.
+ * <= current}: the head holds the base, an accepted batch the saved, and a sent batch the logged
+ * one.
  */
 public final class ListedKey {
   /** Bounds the size of a cached record, whose encoding may be wasted. */
@@ -267,6 +268,10 @@ public final class ListedKey {
     return listing;
   }
 
+  Listing getLoggedListing() {
+    return requireNonNull(loggedListing);
+  }
+
   long getLoggedVersion() {
     return loggedVersion;
   }
@@ -412,11 +417,11 @@ public final class ListedKey {
     loggedVersion = version;
   }
 
-  /** Notes that the store has accepted the root in flight. */
-  void markSaved() {
-    savedVersion = loggedVersion;
-    if (savedListing != loggedListing) {
-      savedListing = loggedListing;
+  /** Notes that the store has accepted a batch with this listing and version. */
+  void markSaved(Listing batchListing, long version) {
+    savedVersion = version;
+    if (savedListing != batchListing) {
+      savedListing = batchListing;
     }
   }
 

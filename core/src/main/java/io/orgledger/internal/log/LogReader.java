@@ -4,12 +4,12 @@ import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.proto.RunReference;
 import io.orgledger.internal.store.CorruptObjectException;
-import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.NotModified;
 import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.stream.StreamReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +27,7 @@ public final class LogReader {
   private final long logId;
   private final String rootName;
   private final StoreClient store;
+  private final StreamReader stream;
   private Map<Long, RunDirectory> runIndexes = new HashMap<>();
   private List<Consumer<Result>> nextReaders = new ArrayList<>();
   private @Nullable LogImage image;
@@ -48,6 +49,7 @@ public final class LogReader {
   public LogReader(long logId, StoreClient store) {
     this.logId = logId;
     this.store = store;
+    stream = new StreamReader(logId, store);
     rootName = ObjectNames.getRootName(logId);
   }
 
@@ -111,7 +113,8 @@ public final class LogReader {
   }
 
   private void readRoot(@Nullable MissingRun missing, Consumer<Result> callback) {
-    LogImage cached = image;
+    // The log of an attached root grows while that root stays unchanged.
+    LogImage cached = image == null || image.getRoot().hasAttachment() ? null : image;
     store.get(
         cached == null ? GetRequest.of(rootName) : GetRequest.ifChanged(rootName, cached.getEtag()),
         result -> {
@@ -122,19 +125,16 @@ public final class LogReader {
           } else if (missing != null && missing.rootEtag().equals(found.etag())) {
             callback.accept(missing.toResult());
           } else {
-            readIndexes(found, callback);
+            stream.extendRoot(
+                found,
+                new StreamReader.Callback(
+                    (root, etag) -> readIndexes(root, etag, callback),
+                    reason -> callback.accept(new Unreadable(reason))));
           }
         });
   }
 
-  private void readIndexes(Found rootObject, Consumer<Result> callback) {
-    Root root;
-    try {
-      root = ObjectFormat.decodeRoot(logId, rootObject.body());
-    } catch (CorruptObjectException e) {
-      callback.accept(new Unreadable(String.valueOf(e.getMessage())));
-      return;
-    }
+  private void readIndexes(Root root, String etag, Consumer<Result> callback) {
     Map<Long, RunDirectory> indexes = new HashMap<>();
     RangeReads reads = new RangeReads(logId, store);
     for (RunReference run : root.getRunsList()) {
@@ -155,9 +155,9 @@ public final class LogReader {
         () -> {
           List<RunDirectory> runs =
               root.getRunsList().stream().map(run -> indexes.get(run.getRunId())).toList();
-          callback.accept(replaceImage(root, rootObject.etag(), runs));
+          callback.accept(replaceImage(root, etag, runs));
         },
-        runName -> readRoot(new MissingRun(runName, rootObject.etag()), callback),
+        runName -> readRoot(new MissingRun(runName, etag), callback),
         reason -> callback.accept(new Unreadable(reason)));
   }
 

@@ -2,6 +2,9 @@ package io.orgledger.internal.log;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.orgledger.internal.stream.StreamSettings;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Intervals and sizes of the commit path; journal/commit-path.md has their measurements.
  *
@@ -11,6 +14,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * @param maxAbsorbedBytes size up to which a spill also replaces the newest runs
  * @param maxRootRecordBytes size above which a key's new writes are saved in a run, not the root
  * @param mergeIntervalNanos least time between two merges of runs
+ * @param stream the policy of the commit stream; null for root commits alone
  */
 public record LogSettings(
     long commitIntervalNanos,
@@ -18,14 +22,50 @@ public record LogSettings(
     int spillBytes,
     int maxAbsorbedBytes,
     int maxRootRecordBytes,
-    long mergeIntervalNanos) {
+    long mergeIntervalNanos,
+    @Nullable StreamSettings stream) {
   public static final LogSettings DEFAULT =
       new LogSettings(
           MILLISECONDS.toNanos(50), 0.1, 32 << 10, 256 << 10, 64 << 10, MILLISECONDS.toNanos(500));
 
+  /** Creates settings for root commits alone. */
+  public LogSettings(
+      long commitIntervalNanos,
+      double hedgeFraction,
+      int spillBytes,
+      int maxAbsorbedBytes,
+      int maxRootRecordBytes,
+      long mergeIntervalNanos) {
+    this(
+        commitIntervalNanos,
+        hedgeFraction,
+        spillBytes,
+        maxAbsorbedBytes,
+        maxRootRecordBytes,
+        mergeIntervalNanos,
+        null);
+  }
+
+  public LogSettings withStream(@Nullable StreamSettings settings) {
+    return new LogSettings(
+        commitIntervalNanos,
+        hedgeFraction,
+        spillBytes,
+        maxAbsorbedBytes,
+        maxRootRecordBytes,
+        mergeIntervalNanos,
+        settings);
+  }
+
   public LogSettings withCommitIntervalNanos(long nanos) {
     return new LogSettings(
-        nanos, hedgeFraction, spillBytes, maxAbsorbedBytes, maxRootRecordBytes, mergeIntervalNanos);
+        nanos,
+        hedgeFraction,
+        spillBytes,
+        maxAbsorbedBytes,
+        maxRootRecordBytes,
+        mergeIntervalNanos,
+        stream);
   }
 
   public LogSettings withHedgeFraction(double fraction) {
@@ -35,7 +75,8 @@ public record LogSettings(
         spillBytes,
         maxAbsorbedBytes,
         maxRootRecordBytes,
-        mergeIntervalNanos);
+        mergeIntervalNanos,
+        stream);
   }
 
   public LogSettings withSpillBytes(int bytes) {
@@ -45,6 +86,7 @@ public record LogSettings(
         bytes,
         maxAbsorbedBytes,
         maxRootRecordBytes,
-        mergeIntervalNanos);
+        mergeIntervalNanos,
+        stream);
   }
 }

@@ -1,6 +1,7 @@
 package io.orgledger.internal.log;
 
 import static io.orgledger.internal.base.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.base.CpuCache;
@@ -12,11 +13,14 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.WireBuffer;
 import io.orgledger.internal.log.RootRegister.StoredRoot;
 import io.orgledger.internal.log.RunBuilder.DeferredWrites;
+import io.orgledger.internal.log.UnsavedBatch.LoggedKey;
+import io.orgledger.internal.log.UnsavedBatch.PendingWrite;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.Listing;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Reachability;
 import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.proto.RunReference;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.HedgePolicy;
@@ -28,6 +32,8 @@ import io.orgledger.internal.store.ObjectStore.NotModified;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreScheduler;
 import io.orgledger.internal.store.StoreScheduler.Priority;
+import io.orgledger.internal.stream.StreamSender;
+import io.orgledger.internal.stream.StreamService;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +43,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Saves the writes of all of a replica's keys with one conditional put of the root at a time
- * (safety rule 1). After {@link #close}, or once the log is found sealed, no callback runs.
+ * (safety rule 1), or through a stream while the log is attached to one. After {@link #close}, or
+ * once the log is found sealed, no callback runs.
  */
 public final class LogWriter {
   /** Beyond this size of the root's batches, all new writes wait for a spill. */
@@ -58,6 +65,12 @@ public final class LogWriter {
   private final HedgePolicy hedging;
   private final RunSet runSet;
   private final RecordPurger purger;
+  private final StreamService streams;
+
+  /** Null if the commit stream is off. */
+  private final @Nullable StreamSender stream;
+
+  private final Queue<UnsavedBatch> unsavedBatches = new ArrayDeque<>();
 
   private final Metrics.Counter commitCount;
   private final DurationHistogram commitDurations;
@@ -71,6 +84,7 @@ public final class LogWriter {
   private List<Runnable> confirmCallbacks = new ArrayList<>();
   private Reachability reachability = Reachability.getDefaultInstance();
   private Scheduler.@Nullable Cancellable timer;
+  private Scheduler.@Nullable Cancellable sendTimer;
   private StoredRoot savedRoot;
   private StoreClient.@Nullable PendingSwap rootSwap;
 
@@ -81,8 +95,18 @@ public final class LogWriter {
   private boolean confirming;
   private boolean nextCommitUrgent;
 
-  /** Listed for each commit: a reference from the long-lived key would dirty a card per write. */
-  private record PendingWrite(ListedKey key, long version, Runnable onSaved) {}
+  private final class StreamListener implements StreamSender.Listener {
+    @Override
+    public void onBatchesSaved(long batchNumber) {
+      completeBatches(batchNumber);
+    }
+
+    @Override
+    public void onStateChanged() {
+      runSet.setStreaming(isStreaming());
+      scheduleCommit();
+    }
+  }
 
   /** Receives the end of the log. */
   public interface Listener {
@@ -100,6 +124,7 @@ public final class LogWriter {
       long logId,
       Scheduler scheduler,
       StoreScheduler stores,
+      StreamService streams,
       LogSettings settings,
       MemoryBudget memory,
       Metrics metrics,
@@ -133,6 +158,11 @@ public final class LogWriter {
               scheduleCommit();
             });
     purger = new RecordPurger(logId, scheduler, stores, lifetime, runSet, this::commitRoot);
+    this.streams = streams;
+    stream = streams.openLog(logId);
+    if (stream != null) {
+      stream.setListener(new StreamListener());
+    }
     commitCount = metrics.getCounter("log_commits_total");
     commitDurations = new DurationHistogram(metrics, "log_commit_duration");
     savedWriteCount = metrics.getCounter("saved_writes_total");
@@ -215,7 +245,13 @@ public final class LogWriter {
       return;
     }
     recentlyOpenCallbacks.add(task);
-    if (!committing && !confirming) {
+    if (committing || confirming) {
+      return;
+    }
+    if (isStreaming()) {
+      // A batch could not confirm it, since the task may be the put of that batch's segment.
+      startConfirmation(requireNonNull(savedRoot.etag()));
+    } else {
       confirmOpen(() -> {});
     }
   }
@@ -230,7 +266,7 @@ public final class LogWriter {
    * its earlier rounds have left custody.
    */
   public void purgeRecords(Map<String, Long> versionsByKey, Runnable onPurged) {
-    purger.purgeRecords(versionsByKey, onPurged);
+    purger.purgeRecords(versionsByKey, () -> streams.purgeSegments(onPurged));
   }
 
   /** Starts the next commit without a pause, and hedges it and the running one at once. */
@@ -262,9 +298,10 @@ public final class LogWriter {
 
   public void close() {
     if (lifetime.isActive()) {
+      lifetime.close();
       purger.collectAfterClose();
+      streams.closeLog();
     }
-    lifetime.close();
     cancelTimer();
   }
 
@@ -276,15 +313,49 @@ public final class LogWriter {
     scheduleCommit();
   }
 
+  private boolean isStreaming() {
+    return stream != null && stream.isSending();
+  }
+
+  private boolean hasNewRecords() {
+    return !dirtyKeys.isEmpty() || !storedDeferredWrites.isEmpty();
+  }
+
   private boolean needsCommit() {
-    return !dirtyKeys.isEmpty() || !commitCallbacks.isEmpty() || !storedDeferredWrites.isEmpty();
+    return !commitCallbacks.isEmpty()
+        || (hasNewRecords() && !isStreaming())
+        || (stream != null && stream.isRootDue());
+  }
+
+  private boolean needsConfirmation() {
+    return !confirmCallbacks.isEmpty() && !confirming;
+  }
+
+  private void sendBatch() {
+    sendTimer = null;
+    if (isStreaming() && hasNewRecords()) {
+      nextCommitUrgent = false;
+      appendBatch().confirmCallbacks.addAll(confirmCallbacks);
+      confirmCallbacks.clear();
+      runSet.startMaintenance();
+    } else if (isStreaming() && needsConfirmation()) {
+      startConfirmation(requireNonNull(savedRoot.etag()));
+    }
+    scheduleCommit();
   }
 
   private void scheduleCommit() {
+    if (stream != null
+        && sendTimer == null
+        && stream.isSending()
+        && (hasNewRecords() || needsConfirmation())) {
+      sendTimer =
+          scheduler.schedule(nextCommitUrgent ? 0 : stream.getSendDelayNanos(), this::sendBatch);
+    }
     if (committing || !lifetime.isActive() || timer != null) {
       return;
     }
-    if (needsCommit() || (!confirmCallbacks.isEmpty() && !confirming)) {
+    if (needsCommit() || (needsConfirmation() && !isStreaming())) {
       long nowNanos = scheduler.getNanos();
       long delayNanos =
           Math.max(
@@ -305,6 +376,10 @@ public final class LogWriter {
       timer.cancel();
       timer = null;
     }
+    if (sendTimer != null) {
+      sendTimer.cancel();
+      sendTimer = null;
+    }
   }
 
   private void startRequest() {
@@ -312,17 +387,15 @@ public final class LogWriter {
     String rootEtag = savedRoot.etag();
     if (needsCommit() || rootEtag == null) {
       startCommit();
-    } else {
+    } else if (needsConfirmation()) {
       startConfirmation(rootEtag);
     }
   }
 
   private void startCommit() {
     committing = true;
-    List<PendingWrite> writes = pendingWrites;
-    pendingWrites = new ArrayList<>();
-    pacer.recordStart(writes.size(), scheduler.getNanos());
-    List<ListedKey> keys = appendBatch();
+    pacer.recordStart(pendingWrites.size(), scheduler.getNanos());
+    UnsavedBatch batch = appendBatch();
     List<Runnable> callbacks = commitCallbacks;
     callbacks.addAll(confirmCallbacks);
     commitCallbacks = new ArrayList<>();
@@ -333,6 +406,9 @@ public final class LogWriter {
             .setSequence(savedRoot.root().getSequence() + 1)
             .setReachability(reachability);
     List<String> droppedRuns = runSet.fillRoot(builder);
+    if (stream != null) {
+      stream.fillRoot(builder);
+    }
     Root root = builder.build();
     rootSwap =
         register.commitRoot(
@@ -354,9 +430,11 @@ public final class LogWriter {
               pacer.recordEnd(scheduler.getNanos());
               commitCount.increment();
               commitDurations.recordNanos(latencyNanos);
-              savedWriteCount.add(writes.size());
+              if (stream != null) {
+                stream.onRootSaved(root);
+              }
               runSet.deleteRuns(droppedRuns);
-              completeWrites(keys, writes);
+              completeBatches(batch.number);
               committing = false;
               runCallbacks(callbacks, pacer.getLastStartNanos());
             });
@@ -379,44 +457,35 @@ public final class LogWriter {
         && pacer.getDelayNanos(writeCount, scheduler.getNanos()) < 0;
   }
 
-  /** Answers the writes in order of arrival, and before the callback of their round's release. */
-  private void completeWrites(List<ListedKey> keys, List<PendingWrite> writes) {
-    keys.forEach(ListedKey::markSaved);
-    for (int i = 0; i < writes.size() && lifetime.isActive(); i++) {
-      if (i % CpuCache.GROUP_SIZE == 0) {
-        touchWrites(writes.subList(i, Math.min(writes.size(), i + CpuCache.GROUP_SIZE)));
+  /** Completes the batches up to {@code batchNumber}, which a root or segments have saved. */
+  private void completeBatches(long batchNumber) {
+    while (lifetime.isActive()
+        && !unsavedBatches.isEmpty()
+        && unsavedBatches.element().number <= batchNumber) {
+      UnsavedBatch batch = unsavedBatches.remove();
+      savedWriteCount.add(batch.getWriteCount());
+      batch.completeWrites(lifetime);
+      if (stream != null) {
+        runCallbacks(batch.confirmCallbacks, batch.startNanos);
       }
-      PendingWrite write = writes.get(i);
-      write.key().pendingWriteCount--;
-      // The write of a deferred key goes on waiting, for a run.
-      write.key().runAfterSave(write.version(), write.onSaved());
-    }
-    for (int i = 0; i < keys.size() && lifetime.isActive(); i++) {
-      keys.get(i).runSavedCallbacks();
     }
   }
 
-  private static void touchWrites(List<PendingWrite> writes) {
-    int sum = 0;
-    for (PendingWrite write : writes) {
-      sum += write.key().pendingWriteCount;
-    }
-    CpuCache.consumeValue(sum);
-  }
-
-  /** Adds the dirty keys' records to the root's batches, and returns the keys that it advances. */
-  private List<ListedKey> appendBatch() {
-    List<ListedKey> advancedKeys = new ArrayList<>(dirtyKeys.size());
+  /** Adds the dirty keys' records to the root's batches, and sends them if the log is attached. */
+  private UnsavedBatch appendBatch() {
+    List<LoggedKey> advancedKeys = new ArrayList<>(dirtyKeys.size());
     for (DeferredWrites writes : storedDeferredWrites) {
       ListedKey key = writes.key();
       if (key.deferred && writes.lastVersion() > key.getLoggedVersion()) {
         key.deferred = false;
         key.markLogged(Listing.LISTING_ACQUIRED, writes.lastVersion());
-        advancedKeys.add(key);
+        advancedKeys.add(new LoggedKey(key));
         markDirty(key);
       }
     }
     storedDeferredWrites.clear();
+    // Only runs have the large writes, and the saved root may not reference them (rule 13).
+    List<RunReference> runs = advancedKeys.isEmpty() ? List.of() : runSet.getReferences();
     List<ListedKey> keys = dirtyKeys;
     dirtyKeys = new ArrayList<>();
     Batch batch = new Batch(keys.size());
@@ -430,7 +499,7 @@ public final class LogWriter {
       boolean wasDeferred = key.deferred;
       boolean isRootFull = runSet.getBatchBytes() + batch.getSizeBytes() > MAX_ROOT_BYTES;
       if (batch.addKey(key, isRootFull ? 0 : settings.maxRootRecordBytes(), recordCache)) {
-        advancedKeys.add(key);
+        advancedKeys.add(new LoggedKey(key));
       }
       if (key.deferred && !wasDeferred) {
         runSet.deferKey(key);
@@ -441,7 +510,13 @@ public final class LogWriter {
       batch.trimCapacity();
       runSet.addBatch(batch);
     }
-    return advancedKeys;
+    long number =
+        stream == null ? 0 : stream.appendBatch(batch.getBytes(), runs, pendingWrites.size());
+    UnsavedBatch unsaved =
+        new UnsavedBatch(number, scheduler.getNanos(), advancedKeys, pendingWrites);
+    pendingWrites = new ArrayList<>();
+    unsavedBatches.add(unsaved);
+    return unsaved;
   }
 
   private void startConfirmation(String etag) {
@@ -465,7 +540,8 @@ public final class LogWriter {
 
   /** Continues after a request that began at {@code startNanos} has shown the log open. */
   private void runCallbacks(List<Runnable> callbacks, long startNanos) {
-    confirmedNanos = startNanos;
+    // A batch can be saved before a request that began earlier ends.
+    confirmedNanos += Math.max(0, startNanos - confirmedNanos);
     while (!recentlyOpenCallbacks.isEmpty()) {
       Runnable task = recentlyOpenCallbacks.remove();
       // The response may have waited through a pause. On a slow store the next one is as old.

@@ -14,6 +14,7 @@ import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreScheduler;
 import io.orgledger.internal.store.StoreScheduler.Priority;
+import io.orgledger.internal.stream.SegmentCollector;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -92,19 +93,20 @@ final class RecordPurger {
       scheduler.schedule(POLL_NANOS, lifetime.bindTask(() -> rewriteRecords(erased, onPurged)));
     } else {
       Predicate<String> isObsolete = runSet.matchObsoleteRuns();
-      commitRoot.accept(() -> deleteRuns(store, isObsolete, onPurged));
+      commitRoot.accept(() -> deleteRuns(isObsolete, onPurged));
     }
   }
 
-  private void deleteRuns(StoreClient client, Predicate<String> filter, Runnable onDeleted) {
-    client.listAll(
+  private void deleteRuns(Predicate<String> filter, Runnable onDeleted) {
+    store.listAll(
         ObjectNames.getRunPrefix(logId),
-        names -> client.deleteAll(names.stream().filter(filter).toList(), onDeleted));
+        names -> store.deleteAll(names.stream().filter(filter).toList(), onDeleted));
   }
 
   /**
-   * Deletes the runs that this replica stored after its log was retired, as it can after a pause.
-   * Nobody else looks for them, and they may have writes that have since been erased.
+   * Deletes the runs and segments that this replica stored after its log was retired, as it can
+   * after a pause. Nobody else looks for them, and they may have writes that have since been
+   * erased.
    */
   void collectAfterClose() {
     for (long delayMillis : CLOSED_LOG_DELAYS_MILLIS) {
@@ -117,7 +119,7 @@ final class RecordPurger {
         GetRequest.of(ObjectNames.getRootName(logId)),
         result -> {
           if (isRetired(result)) {
-            deleteRuns(storeAfterClose, name -> true, () -> {});
+            new SegmentCollector(storeAfterClose).deleteRetiredObjects(logId, () -> {}, () -> {});
           }
         });
   }

@@ -4,11 +4,14 @@ import static io.orgledger.internal.base.Invariants.checkInvariant;
 
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.proto.StreamBatch;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreClient.PendingSwap;
 import io.orgledger.internal.store.StoreClient.SwapResult;
+import io.orgledger.internal.stream.StreamFormat;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,11 +49,19 @@ public final class RootRegister {
 
   /**
    * Ends the rounds of all keys of the log, if its root is still the open root {@code previous}.
+   *
+   * @param fencedBatches the result of fencing the root's attachment, if it has one (rule 16)
    */
   public void sealRoot(
-      StoredRoot previous, String sealedBy, long hedgeDelayNanos, Consumer<SwapResult> callback) {
+      StoredRoot previous,
+      List<StreamBatch> fencedBatches,
+      String sealedBy,
+      long hedgeDelayNanos,
+      Consumer<SwapResult> callback) {
     Root sealed =
-        previous.root().toBuilder()
+        StreamFormat.appendBatches(previous.root(), fencedBatches).toBuilder()
+            .clearAttachment()
+            .clearStartSlot()
             .setState(LogState.LOG_STATE_SEALED)
             .setSealedBy(sealedBy)
             .build();
@@ -88,8 +99,10 @@ public final class RootRegister {
           case LOG_STATE_SEALED ->
               wasOpen
                   && next.getSequence() == previous.getSequence()
-                  && next.getRunsList().equals(previous.getRunsList())
-                  && next.getBatchesList().equals(previous.getBatchesList());
+                  && startsWith(next.getRunsList(), previous.getRunsList())
+                  && startsWith(next.getBatchesList(), previous.getBatchesList())
+                  && (previous.hasAttachment()
+                      || next.getBatchesCount() == previous.getBatchesCount());
           case LOG_STATE_RETIRED -> previous.getState() == LogState.LOG_STATE_SEALED && advances;
           case UNRECOGNIZED -> false;
         };
@@ -97,6 +110,10 @@ public final class RootRegister {
       checkInvariant(
           false, "rule 2: root %s cannot follow %s", describeRoot(next), describeRoot(previous));
     }
+  }
+
+  private static <T> boolean startsWith(List<T> list, List<T> prefix) {
+    return list.size() >= prefix.size() && list.subList(0, prefix.size()).equals(prefix);
   }
 
   private static String describeRoot(Root root) {

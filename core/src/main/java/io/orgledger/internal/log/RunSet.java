@@ -39,6 +39,9 @@ final class RunSet {
   /** A merge is followed by a pause this many times its encoding time, which bounds its CPU use. */
   private static final int MERGE_PAUSE_FACTOR = 15;
 
+  /** Roots are rare while a stream saves the batches, so they may be this many times as large. */
+  private static final int STREAM_SPILL_FACTOR = 4;
+
   /** Batches the deletions, and spares readers of the previous root a restart. */
   private static final long DELETION_DELAY_NANOS = SECONDS.toNanos(2);
 
@@ -67,6 +70,7 @@ final class RunSet {
   private long nextMergeNanos;
   private boolean spilling;
   private boolean merging;
+  private boolean streaming;
 
   private static final class Run {
     final RunReference reference;
@@ -125,6 +129,14 @@ final class RunSet {
     deferredKeys.addKey(key, key.getLoggedVersion());
   }
 
+  void setStreaming(boolean streaming) {
+    this.streaming = streaming;
+  }
+
+  List<RunReference> getReferences() {
+    return runs.stream().map(run -> run.reference).toList();
+  }
+
   long getBatchBytes() {
     return batchBytes;
   }
@@ -157,7 +169,8 @@ final class RunSet {
 
   /** Starts the spill and the merge that are due. */
   void startMaintenance() {
-    if (!spilling && (batchBytes >= settings.spillBytes() || deferredKeys.getKeyCount() > 0)) {
+    long spillBytes = (long) settings.spillBytes() * (streaming ? STREAM_SPILL_FACTOR : 1);
+    if (!spilling && (batchBytes >= spillBytes || deferredKeys.getKeyCount() > 0)) {
       startSpill();
     }
     if (!merging && scheduler.getNanos() - nextMergeNanos >= 0) {

@@ -2,6 +2,7 @@ package io.orgledger.internal.log;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,8 +11,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the unconditional puts, those of runs and pages, only while the replica's log was recently
- * seen open. The store cannot reject them, so a holder that resumes after its seal would otherwise
+ * Sends the puts of runs, pages and segments only while the replica's log was recently seen open. A
+ * seal need not make the store reject them, so a holder that resumes after its seal would otherwise
  * store content that has been erased meanwhile. See journal/erasure.md.
  */
 public final class UploadGate implements ObjectStore {
@@ -37,7 +38,7 @@ public final class UploadGate implements ObjectStore {
   @Override
   public void put(
       String name, ByteString body, PutCondition condition, Consumer<PutResult> callback) {
-    if (!condition.equals(PutCondition.NONE)) {
+    if (!condition.equals(PutCondition.NONE) && !ObjectNames.isSlotName(name)) {
       store.put(name, body, condition, callback);
     } else if (log == null) {
       failPut(callback);

@@ -120,7 +120,7 @@ public final class GossipMembership implements Membership {
         new PeerLinks(
             clock, localMember, table, metrics, network, this::notifyMessageLoss, this::onRefused);
     gossip = new Gossip(scheduler, clock, localMember, table, metrics, overlay, links);
-    sealer = new LogSealer(storeClient, table, settings, metrics, this::onLogSealed);
+    sealer = new LogSealer(storeClient, table, settings, metrics, this::getHost, this::onLogSealed);
     directory = new MemberDirectory(scheduler, storeClient, table, settings, sealer, this::fail);
     challenge =
         new LivenessChallenge(

@@ -10,6 +10,7 @@ import io.orgledger.internal.log.RootRegister.StoredRoot;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.proto.StreamBatch;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
@@ -17,9 +18,12 @@ import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreClient.Superseded;
+import io.orgledger.internal.stream.SlotScan;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,6 +78,7 @@ final class LogSealer {
   private final MembershipSettings settings;
   private final Metrics metrics;
   private final RootRegister register;
+  private final Supplier<Membership.Host> host;
   private final Consumer<Member> onSealed;
   private final Metrics.Counter unreadableCount;
   private final Set<Long> requestedLogIds = new HashSet<>();
@@ -83,7 +88,9 @@ final class LogSealer {
       MemberTable table,
       MembershipSettings settings,
       Metrics metrics,
+      Supplier<Membership.Host> host,
       Consumer<Member> onSealed) {
+    this.host = host;
     this.storeClient = storeClient;
     this.table = table;
     this.settings = settings;
@@ -119,10 +126,37 @@ final class LogSealer {
         });
   }
 
+  /** Has the holder of an attached log commit roots again, whose advance shows that it runs. */
+  void closeAttachment(Open open) {
+    if (open.root().hasAttachment()) {
+      host.get().closeAttachment(open.root().getAttachment());
+    }
+  }
+
   /** Seals the log if its root is still {@code expected}, and reports the status afterwards. */
   void sealIfUnchanged(long logId, Open expected, Reason reason, Consumer<RootStatus> callback) {
+    if (!expected.root().hasAttachment()) {
+      putSeal(logId, expected, List.of(), reason, callback);
+      return;
+    }
+    host.get()
+        .fenceAttachment(
+            expected.root(),
+            storeClient,
+            new SlotScan.Callback(
+                batches -> putSeal(logId, expected, batches, reason, callback),
+                damage -> callback.accept(reportUnreadable(logId, damage))));
+  }
+
+  private void putSeal(
+      long logId,
+      Open expected,
+      List<StreamBatch> fencedBatches,
+      Reason reason,
+      Consumer<RootStatus> callback) {
     register.sealRoot(
         new StoredRoot(expected.root(), expected.etag()),
+        fencedBatches,
         settings.name(),
         HEDGE_DELAY_NANOS,
         result -> {
@@ -172,12 +206,7 @@ final class LogSealer {
     try {
       root = ObjectFormat.decodeRoot(logId, object.body());
     } catch (CorruptObjectException e) {
-      unreadableCount.increment();
-      LOGGER.error(
-          "cannot seal log {}; its keys are unavailable: {}", formatLogId(logId), e.getMessage());
-      // Keys in other logs must not be placed on a member that can never be sealed.
-      table.advanceState(logId, Member.State.LEAVING);
-      return new Unreadable();
+      return reportUnreadable(logId, String.valueOf(e.getMessage()));
     }
     if (root.getState() == LogState.LOG_STATE_OPEN) {
       return new Open(root, object.etag());
@@ -187,6 +216,14 @@ final class LogSealer {
     boolean isForgotten = retired && table.findMember(logId) == null;
     table.advanceState(logId, isForgotten ? Member.State.RETIRED : Member.State.SEALED);
     return new Ended(retired);
+  }
+
+  private Unreadable reportUnreadable(long logId, String damage) {
+    unreadableCount.increment();
+    LOGGER.error("cannot seal log {}; its keys are unavailable: {}", formatLogId(logId), damage);
+    // Keys in other logs must not be placed on a member that can never be sealed.
+    table.advanceState(logId, Member.State.LEAVING);
+    return new Unreadable();
   }
 
   private Metrics.Counter getSealCounter(Reason reason) {

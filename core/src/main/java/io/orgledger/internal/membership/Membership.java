@@ -2,8 +2,12 @@ package io.orgledger.internal.membership;
 
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
+import io.orgledger.internal.proto.AttachmentId;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.Reachability;
+import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.stream.SlotScan;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's view and its messaging with the members. Confined to the protocol thread. */
@@ -97,6 +101,12 @@ public interface Membership {
     long getCommitStallNanos();
 
     boolean hasReceivedRequest();
+
+    /** Asks a stream writer to close {@code attachment}, so that its holder commits roots again. */
+    void closeAttachment(AttachmentId attachment);
+
+    /** Fences the attachment that {@code root} names, before that root is sealed (rule 16). */
+    void fenceAttachment(Root root, StoreClient store, SlotScan.Callback callback);
 
     /** Sets the value that later roots publish. */
     void setReachability(Reachability reachability);

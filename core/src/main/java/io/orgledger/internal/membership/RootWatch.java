@@ -153,6 +153,7 @@ final class RootWatch {
       lastAdvanceTick = clock.getTick();
     }
     baseline = root;
+    sealer.closeAttachment(root);
     baselineTick = clock.getTick();
     waitStart = isMutual ? heartbeat.getHealthyTickCount() : NEVER;
     if (!isMutual) {

@@ -180,7 +180,7 @@ final class FormatUpgrade {
   private void sealRoot(StoredRoot open) {
     CompletableFuture<SwapResult> swapped = new CompletableFuture<>();
     var register = new RootRegister(new StoreClient(objects, loop, () -> !swapped.isDone()));
-    loop.execute(() -> register.sealRoot(open, "format upgrade", 0, swapped::complete));
+    loop.execute(() -> register.sealRoot(open, List.of(), "format upgrade", 0, swapped::complete));
     Futures.awaitResult(
         swapped.orTimeout(SEAL_TIMEOUT_SECONDS, TimeUnit.SECONDS),
         "seal log " + ObjectNames.formatLogId(open.root().getLogId()) + " in " + store);

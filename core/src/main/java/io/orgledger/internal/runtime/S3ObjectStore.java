@@ -160,8 +160,8 @@ final class S3ObjectStore implements ObjectStore {
         putCounter,
         new PutKey(name, condition),
         OBJECT_TIMEOUT_MILLIS,
-        // A root that stops advancing gets its replica sealed.
-        ObjectNames.isRootName(name) ? loop::executeUrgently : loop,
+        // A root that stops advancing gets its replica sealed, and a group waits for each segment.
+        ObjectNames.isRootName(name) || ObjectNames.isSlotName(name) ? loop::executeUrgently : loop,
         () -> {
           SdkHttpRequest.Builder builder = newObjectRequest(name).method(SdkHttpMethod.PUT);
           if (condition.ifMatch() != null) {

@@ -24,6 +24,7 @@ public enum ObjectFormat {
   ROOT('R'),
   RUN_INDEX('I'),
   RUN_RECORD('D'),
+  SLOT('S'),
   MEMBER('M'),
   CHALLENGE('L'),
   GENERATION('G'),

@@ -34,6 +34,9 @@ public final class ObjectNames {
       Pattern.compile(PAGE_PREFIX + ".+/([0-9]{1,18})-[0-9a-f]{16}");
   private static final Pattern RUN_NAME =
       Pattern.compile(LOG_PREFIX + "[0-9a-f]{16}/run-([0-9]{1,18})");
+  private static final Pattern SLOT_NAME =
+      Pattern.compile(LOG_PREFIX + "([0-9a-f]{16})/slot-([0-9]{1,18})-([0-9]{1,18})");
+  private static final Pattern MEMBER_NAME = Pattern.compile(MEMBER_PREFIX + "([0-9a-f]{16})\\..*");
   private static final int HASH_DIGITS = 8;
 
   /** File-backed stores such as MinIO limit each path segment to 255 bytes. */
@@ -41,6 +44,11 @@ public final class ObjectNames {
 
   /** The plus sign is outside base64url, so no name is a directory of another. */
   private static final String SEGMENT_SEPARATOR = "+/";
+
+  /**
+   * The parts of a name from {@link #getSlotName}; {@code logId} is that of the stream's writer.
+   */
+  public record SlotName(long logId, long streamNumber, long slotNumber) {}
 
   private ObjectNames() {}
 
@@ -123,6 +131,42 @@ public final class ObjectNames {
   /** Returns the id in a name from {@link #getRunName}, or nothing for any other name. */
   public static OptionalLong parseRunId(String name) {
     return parseNumber(RUN_NAME, name);
+  }
+
+  /** Returns the prefix of the log's root, its runs, and the slots of its streams. */
+  public static String getLogPrefix(long logId) {
+    return LOG_PREFIX + formatLogId(logId) + "/";
+  }
+
+  public static String getSlotPrefix(long logId) {
+    return getLogPrefix(logId) + "slot-";
+  }
+
+  public static String getSlotName(long logId, long streamNumber, long slotNumber) {
+    return getSlotPrefix(logId) + streamNumber + "-" + slotNumber;
+  }
+
+  public static boolean isSlotName(String name) {
+    return SLOT_NAME.matcher(name).matches();
+  }
+
+  /** Returns null unless {@code name} is that of a slot. */
+  public static @Nullable SlotName parseSlotName(String name) {
+    Matcher matcher = SLOT_NAME.matcher(name);
+    return matcher.matches()
+        ? new SlotName(
+            HexFormat.fromHexDigitsToLong(matcher.group(1)),
+            Long.parseLong(matcher.group(2)),
+            Long.parseLong(matcher.group(3)))
+        : null;
+  }
+
+  /** Returns the log id in the name of a member object, or nothing for any other name. */
+  public static OptionalLong parseMemberLogId(String name) {
+    Matcher matcher = MEMBER_NAME.matcher(name);
+    return matcher.matches()
+        ? OptionalLong.of(HexFormat.fromHexDigitsToLong(matcher.group(1)))
+        : OptionalLong.empty();
   }
 
   private static OptionalLong parseNumber(Pattern pattern, String name) {

@@ -81,7 +81,7 @@ public final class KeyMover implements LocalKeys {
     var corruption = new CorruptionReporter(metrics);
     var transfers = new TransferScheduler(scheduler, metrics);
     var acknowledger = new OfferAcknowledger(scheduler, outbox);
-    var retirer = new LogRetirer(backgroundStore, membership, corruption, metrics);
+    var retirer = new LogRetirer(scheduler, backgroundStore, membership, corruption, metrics);
 
     placement = new LocalPlacement(log.getLogId(), membership::getView);
 

@@ -1,6 +1,9 @@
 package io.orgledger.internal.transfer;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.key.CorruptionReporter;
 import io.orgledger.internal.log.LogImage;
 import io.orgledger.internal.log.RootRegister;
@@ -12,17 +15,30 @@ import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.stream.SegmentCollector;
 import org.jspecify.annotations.Nullable;
 
-/** Replaces a sealed root by a tombstone, and deletes the runs of its log (safety rule 12). */
+/**
+ * Replaces a sealed root by a tombstone, and deletes the runs and segments of its log (safety rules
+ * 12 and 18).
+ */
 final class LogRetirer {
+  /** The holders of an ended stream detach within about this time. */
+  private static final long PINNED_RETRY_NANOS = SECONDS.toNanos(1);
+
+  private final Scheduler scheduler;
   private final StoreClient store;
   private final Membership membership;
   private final CorruptionReporter corruption;
   private final Metrics.Counter retiredCount;
 
   LogRetirer(
-      StoreClient store, Membership membership, CorruptionReporter corruption, Metrics metrics) {
+      Scheduler scheduler,
+      StoreClient store,
+      Membership membership,
+      CorruptionReporter corruption,
+      Metrics metrics) {
+    this.scheduler = scheduler;
     this.store = store;
     this.membership = membership;
     this.corruption = corruption;
@@ -33,7 +49,7 @@ final class LogRetirer {
   void retireLog(LogImage ended) {
     long logId = ended.getRoot().getLogId();
     if (ended.getRoot().getState() == LogState.LOG_STATE_RETIRED) {
-      deleteRuns(logId);
+      deleteObjects(logId);
       return;
     }
     new RootRegister(store)
@@ -42,7 +58,7 @@ final class LogRetirer {
             result -> {
               if (!(result instanceof StoreClient.Superseded other)
                   || isRetired(logId, other.current())) {
-                deleteRuns(logId);
+                deleteObjects(logId);
               } else {
                 corruption.reportCorruption(
                     "object " + ObjectNames.getRootName(logId) + ": changed after its seal");
@@ -60,15 +76,14 @@ final class LogRetirer {
     }
   }
 
-  private void deleteRuns(long logId) {
-    store.listAll(
-        ObjectNames.getRunPrefix(logId),
-        names ->
-            store.deleteAll(
-                names,
-                () -> {
-                  retiredCount.increment();
-                  membership.reportRetired(logId);
-                }));
+  private void deleteObjects(long logId) {
+    new SegmentCollector(store)
+        .deleteRetiredObjects(
+            logId,
+            () -> {
+              retiredCount.increment();
+              membership.reportRetired(logId);
+            },
+            () -> scheduler.schedule(PINNED_RETRY_NANOS, () -> deleteObjects(logId)));
   }
 }

@@ -32,6 +32,7 @@ final class LogContents {
 
   private final Map<String, List<Range>> rangesByKey = new HashMap<>();
   private Root root = Root.getDefaultInstance();
+  private long lastBatch;
 
   /** A source is the name of a run, or the bytes of a batch. */
   private Map<Object, List<Range>> rangesBySource = Map.of();
@@ -87,6 +88,7 @@ final class LogContents {
     added.forEach(range -> getRanges(range.key()).add(range));
     previousRounds.keySet().forEach(key -> getRanges(key).sort(RANGE_ORDER));
     root = nextRoot;
+    lastBatch = Math.max(lastBatch, nextRoot.getLastBatch());
     rangesBySource = sources;
     return previousRounds;
   }
@@ -98,7 +100,7 @@ final class LogContents {
         .toList();
   }
 
-  private static List<Range> decodeBatch(ByteString batch) throws InvalidProtocolBufferException {
+  static List<Range> decodeBatch(ByteString batch) throws InvalidProtocolBufferException {
     return RecordBatch.parseFrom(batch).getRecordsList().stream().map(Range::of).toList();
   }
 
@@ -136,6 +138,11 @@ final class LogContents {
 
   Root getRoot() {
     return root;
+  }
+
+  /** Returns the highest batch number that has landed, also after the retirement. */
+  long getLastBatch() {
+    return lastBatch;
   }
 
   boolean isOpen() {

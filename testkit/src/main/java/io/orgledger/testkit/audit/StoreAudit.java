@@ -7,12 +7,15 @@ import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.Listing;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.proto.SegmentPart;
+import io.orgledger.internal.proto.StreamBatch;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.testkit.audit.LogContents.Range;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +32,11 @@ public final class StoreAudit {
   private final Map<String, Found> objects;
   private final Map<String, AuditedKey> keys = new HashMap<>();
   private final Map<Long, LogContents> logs = new TreeMap<>();
+  private final StreamAudit streams = new StreamAudit();
+
+  /** The roots as they are stored. {@link #logs} has them with their batches from streams. */
+  private final Map<Long, Root> storedRoots = new TreeMap<>();
+
   private final Set<String> mutableObjectVersions = new HashSet<>();
   private final Set<String> deletedNames = new HashSet<>();
   private final Set<String> lateNames = new HashSet<>();
@@ -65,12 +73,12 @@ public final class StoreAudit {
 
   /** Returns the roots of all logs, by log id. */
   public List<Root> getRoots() {
-    return logs.values().stream().map(LogContents::getRoot).toList();
+    return List.copyOf(storedRoots.values());
   }
 
   /** Returns the stored root of a log; an open one at sequence 0 if there is none. */
   public Root getRoot(long logId) {
-    return getLog(logId).getRoot();
+    return storedRoots.getOrDefault(logId, Root.getDefaultInstance());
   }
 
   /** Returns whether the log has custody of {@code key}. */
@@ -118,6 +126,11 @@ public final class StoreAudit {
                 && getRoot(parseLogId(name)).getState() == LogState.LOG_STATE_RETIRED)) {
           lateNames.add(name);
         }
+        if (ObjectNames.isSlotName(name)) {
+          for (SegmentPart part : streams.auditPut(name, current.body())) {
+            auditSegmentPart(name, part);
+          }
+        }
       }
     } catch (CorruptObjectException | InvalidProtocolBufferException e) {
       throw new Violation("a put of " + name + " wrote a damaged object: " + e.getMessage());
@@ -131,7 +144,10 @@ public final class StoreAudit {
         "rule 11: %s deleted %s",
         clientAddress,
         name);
-    if (name.startsWith(ObjectNames.LOG_PREFIX)) {
+    if (ObjectNames.isSlotName(name)) {
+      streams.auditDeletion(clientAddress, name);
+      storedRoots.values().forEach(streams::extendRoot);
+    } else if (name.startsWith(ObjectNames.LOG_PREFIX)) {
       check(
           !getLog(parseLogId(name)).referencesRun(name),
           "rule 12: %s deleted %s, which its root references",
@@ -207,9 +223,50 @@ public final class StoreAudit {
   }
 
   private void auditRoot(Root root) throws CorruptObjectException, InvalidProtocolBufferException {
-    long logId = root.getLogId();
+    auditTransition(getRoot(root.getLogId()), root);
+    storedRoots.put(root.getLogId(), root);
+    auditLog(root.getLogId());
+  }
+
+  /** Each batch of a segment either continues its log, or is a copy of one that has landed. */
+  private void auditSegmentPart(String name, SegmentPart part)
+      throws CorruptObjectException, InvalidProtocolBufferException {
+    auditLog(part.getLogId());
+    long lastBatch = getLog(part.getLogId()).getLastBatch();
+    for (StreamBatch batch : part.getBatchesList()) {
+      check(
+          batch.getNumber() <= lastBatch,
+          "rule 19: batch %d lands in %s, outside log %016x, which ends at batch %d",
+          batch.getNumber(),
+          name,
+          part.getLogId(),
+          lastBatch);
+      for (Range range : LogContents.decodeBatch(batch.getRecords())) {
+        AuditedKey audited = getKey(range.key());
+        long landedVersion =
+            range.round() < audited.head.getRound()
+                ? audited.roundBaseVersions.get((int) range.round())
+                : audited.savedVersion;
+        check(
+            range.lastVersion() <= landedVersion,
+            "rule 19: %s lands in %s at an ended round",
+            range,
+            name);
+      }
+    }
+  }
+
+  /** Audits what the latest root or segment has changed in a log. */
+  private void auditLog(long logId) throws CorruptObjectException, InvalidProtocolBufferException {
     LogContents log = logs.computeIfAbsent(logId, unused -> new LogContents());
-    auditTransition(log.getRoot(), root);
+    Root root = streams.extendRoot(getRoot(logId));
+    check(
+        root.getLastBatch() >= log.getLastBatch() || root.getState() == LogState.LOG_STATE_RETIRED,
+        "rule %d: log %016x ends at batch %d, but batch %d has landed",
+        root.getState() == LogState.LOG_STATE_OPEN ? 15 : 16,
+        logId,
+        root.getLastBatch(),
+        log.getLastBatch());
     log.replaceRoot(root, objects)
         .forEach(
             (key, previousRound) -> {
@@ -247,8 +304,8 @@ public final class StoreAudit {
           case LOG_STATE_SEALED ->
               previous.getState() == LogState.LOG_STATE_OPEN
                   && root.getSequence() == previous.getSequence()
-                  && root.getRunsList().equals(previous.getRunsList())
-                  && root.getBatchesList().equals(previous.getBatchesList());
+                  && isKeptBySeal(previous, previous.getRunsList(), root.getRunsList())
+                  && isKeptBySeal(previous, previous.getBatchesList(), root.getBatchesList());
           case LOG_STATE_RETIRED -> previous.getState() == LogState.LOG_STATE_SEALED;
           case UNRECOGNIZED -> false;
         };
@@ -260,6 +317,13 @@ public final class StoreAudit {
         previous.getSequence(),
         root.getState(),
         root.getSequence());
+  }
+
+  /** The seal of an attached root appends what the fence has returned. */
+  private static <T> boolean isKeptBySeal(Root open, List<T> before, List<T> after) {
+    return open.hasAttachment()
+        ? Collections.indexOfSubList(after, before) == 0
+        : after.equals(before);
   }
 
   private static void auditRecords(long logId, AuditedKey audited, List<Range> ranges) {

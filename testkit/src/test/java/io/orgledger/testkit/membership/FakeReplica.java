@@ -11,6 +11,7 @@ import io.orgledger.internal.membership.MembershipSettings;
 import io.orgledger.internal.network.Network;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
+import io.orgledger.internal.proto.AttachmentId;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.Reachability;
@@ -20,6 +21,7 @@ import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreClient.Swapped;
 import io.orgledger.internal.store.StoreMonitor;
+import io.orgledger.internal.stream.SlotScan;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -108,6 +110,16 @@ final class FakeReplica implements Membership.Host {
     return log != null && log.putInFlight && !log.fenced
         ? process.getNanos() - log.putStartNanos
         : 0;
+  }
+
+  @Override
+  public void closeAttachment(AttachmentId attachment) {
+    throw new AssertionError("no root names the attachment " + attachment);
+  }
+
+  @Override
+  public void fenceAttachment(Root root, StoreClient store, SlotScan.Callback callback) {
+    throw new AssertionError("no root names the attachment " + root.getAttachment());
   }
 
   @Override

@@ -8,7 +8,9 @@ import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.log.LogSettings;
 import io.orgledger.internal.membership.MembershipSettings;
 import io.orgledger.internal.state.StateSettings;
+import io.orgledger.internal.stream.StreamSettings;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** The settings that all replicas of a simulated cluster share. */
 public record ClusterSettings(
@@ -46,6 +48,19 @@ public record ClusterSettings(
 
   public ClusterSettings withMaxViewDelay(Duration delay) {
     return new ClusterSettings(engine, listInterval, delay, standby);
+  }
+
+  /** Returns these settings with a commit stream, or without one if {@code stream} is null. */
+  public ClusterSettings withStream(@Nullable StreamSettings stream) {
+    return new ClusterSettings(
+        new EngineSettings(
+            engine.log().withStream(stream),
+            engine.ownership(),
+            engine.state(),
+            engine.memoryBytes()),
+        listInterval,
+        maxViewDelay,
+        standby);
   }
 
   public ClusterSettings withDefaultStandby() {

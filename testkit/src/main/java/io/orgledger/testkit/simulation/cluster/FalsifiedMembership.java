@@ -3,8 +3,12 @@ package io.orgledger.testkit.simulation.cluster;
 import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
+import io.orgledger.internal.proto.AttachmentId;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.Reachability;
+import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.stream.SlotScan;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -169,6 +173,16 @@ final class FalsifiedMembership implements Membership {
     @Override
     public long getCommitStallNanos() {
       return engine.getCommitStallNanos();
+    }
+
+    @Override
+    public void closeAttachment(AttachmentId attachment) {
+      engine.closeAttachment(attachment);
+    }
+
+    @Override
+    public void fenceAttachment(Root root, StoreClient store, SlotScan.Callback callback) {
+      engine.fenceAttachment(root, store, callback);
     }
 
     @Override

@@ -15,6 +15,7 @@ import io.orgledger.internal.store.InMemoryObjectStore;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.stream.StreamFormat;
 import io.orgledger.testkit.audit.StoreAudit;
 import io.orgledger.testkit.audit.Violation;
 import java.util.ArrayDeque;
@@ -41,7 +42,10 @@ public final class GarbageCheck {
     audit = cluster.getAudit();
   }
 
-  /** Describes a dead log that is not retired, or its runs or member object; null if none. */
+  /**
+   * Describes a dead log that is not retired, its runs or member object, or a segment; null if
+   * none.
+   */
   public @Nullable String findLogGarbage() {
     List<Long> liveLogIds =
         cluster.getLiveReplicas().stream().map(SimulatedReplica::getLogId).toList();
@@ -57,6 +61,11 @@ public final class GarbageCheck {
               .toList();
       if (runs.size() > (isLive ? MAX_PENDING_RUN_COUNT : 0)) {
         return "rule 12: the unreferenced runs " + runs + " still exist";
+      }
+      for (String name : listObjects(ObjectNames.getSlotPrefix(root.getLogId()))) {
+        if (!audit.hasLandedLate(name) && !isTombstone(name)) {
+          return "rule 18: the segment " + name + " still exists";
+        }
       }
     }
     Set<String> members = listObjects(ObjectNames.MEMBER_PREFIX);
@@ -132,6 +141,15 @@ public final class GarbageCheck {
     }
     // An output can have more pages than its inputs, and each page has a filter and frames.
     return runs.size() < MIN_MERGE_INPUT_COUNT ? 0 : 2 * sumSizes(idPages);
+  }
+
+  private boolean isTombstone(String name) {
+    Found slot = requireNonNull(cluster.getWorld().getStore().getObjects().get(name));
+    try {
+      return StreamFormat.decodeSlot(name, slot.body()).getTombstone();
+    } catch (CorruptObjectException e) {
+      throw new Violation(String.valueOf(e.getMessage()));
+    }
   }
 
   private long sumSizes(Collection<String> names) {

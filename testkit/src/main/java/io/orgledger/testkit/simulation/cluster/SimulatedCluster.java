@@ -6,6 +6,7 @@ import io.orgledger.api.Application;
 import io.orgledger.api.Empty;
 import io.orgledger.api.Outbox;
 import io.orgledger.api.RequestId;
+import io.orgledger.internal.log.RootRegister;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
@@ -14,6 +15,8 @@ import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.PutCondition;
+import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.stream.SlotScan;
 import io.orgledger.testkit.audit.StoreAudit;
 import io.orgledger.testkit.simulation.Machine;
 import io.orgledger.testkit.simulation.SimulatedProcess;
@@ -30,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +45,8 @@ public final class SimulatedCluster {
   public static final String READER_ADDRESS = "reader";
 
   public static final String JAVA_CLIENT_ADDRESS = "java-client";
+
+  private static final Duration SEAL_TIMEOUT = Duration.ofSeconds(2);
 
   private final SimulatedWorld world;
   private final ClusterSettings settings;
@@ -54,6 +60,7 @@ public final class SimulatedCluster {
   private final List<SimulatedReplica> replicas = new ArrayList<>();
   private Application otherDefinitions = Application.newBuilder().build();
   private @Nullable Supplier<Machine> machineSampler;
+  private UnaryOperator<ClusterSettings> replicaSettings = UnaryOperator.identity();
   private @Nullable SimulatedClient javaClient;
   private double javaClientShare;
   private double deliveryFailureProbability;
@@ -113,6 +120,11 @@ public final class SimulatedCluster {
     otherDefinitions = definitions;
   }
 
+  /** Lets {@code function} change the settings of each replica that starts later. */
+  public void setReplicaSettings(UnaryOperator<ClusterSettings> function) {
+    replicaSettings = function;
+  }
+
   /** Gives each replica that starts later a cold JVM on a machine from {@code sampler}. */
   public void setMachineSampler(Supplier<Machine> sampler) {
     machineSampler = sampler;
@@ -136,7 +148,7 @@ public final class SimulatedCluster {
             world,
             name,
             process,
-            settings,
+            replicaSettings.apply(settings),
             containment ->
                 Application.newBuilder()
                     .addAll(blockingCommands.createDefinitions(process, containment))
@@ -250,7 +262,25 @@ public final class SimulatedCluster {
     String name = ObjectNames.getRootName(logId);
     Found stored = world.getStore().getObjects().get(name);
     Root root = audit.getRoot(logId);
-    if (stored != null && root.getState() == LogState.LOG_STATE_OPEN) {
+    if (stored != null && root.hasAttachment()) {
+      // Like the single put below, the attempt must not outlast the faults of a run for long.
+      long deadlineNanos = world.getNanos() + SEAL_TIMEOUT.toNanos();
+      var client =
+          new StoreClient(
+              readerProcess.getStore(), readerProcess, () -> world.getNanos() < deadlineNanos);
+      new SlotScan(client, root)
+          .fenceSlots(
+              new SlotScan.Callback(
+                  batches ->
+                      new RootRegister(client)
+                          .sealRoot(
+                              new RootRegister.StoredRoot(root, stored.etag()),
+                              batches,
+                              "",
+                              0,
+                              result -> {}),
+                  damage -> check(damageAllowed, "a fence failed: %s", damage)));
+    } else if (stored != null && root.getState() == LogState.LOG_STATE_OPEN) {
       Root sealed = root.toBuilder().setState(LogState.LOG_STATE_SEALED).build();
       readerProcess
           .getStore()

@@ -141,6 +141,11 @@ public final class SimulatedReplica {
     process.execute(() -> membership.setFilter(filter));
   }
 
+  /** Makes the replica seal its own log and rejoin, as an unhealthy one does. */
+  public void abandonLog() {
+    process.execute(() -> membership.abandonLog("the simulation asks for it"));
+  }
+
   /** Like SIGTERM: the replica drains for up to {@code timeout}, and its process exits. */
   public void drain(Duration timeout) {
     world.traceEvent(() -> getAddress() + " drains");

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.key.OwnershipSettings;
+import io.orgledger.internal.stream.StreamSettings;
 import io.orgledger.testkit.simulation.Machine;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedWorld;
@@ -54,7 +55,8 @@ final class Fleet {
                     engine.state()),
                 ClusterSettings.DEFAULT.listInterval(),
                 fleetSettings.maxViewDelay())
-            .withDefaultStandby();
+            .withDefaultStandby()
+            .withStream(fleetSettings.commitStreamEnabled() ? StreamSettings.forZone("") : null);
     holders = new SimulatedReplica[fleetSettings.getKeyCount()];
     holderLogIds = new long[holders.length];
     moveCauses = new MoveCause[holders.length];

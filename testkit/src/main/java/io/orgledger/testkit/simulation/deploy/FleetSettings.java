@@ -8,7 +8,11 @@ import java.time.Duration;
  * @param maxViewDelay bound of the random time by which a replica learns of each change late
  */
 public record FleetSettings(
-    int replicaCount, int keysPerReplica, int writesPerReplicaSecond, Duration maxViewDelay) {
+    int replicaCount,
+    int keysPerReplica,
+    int writesPerReplicaSecond,
+    Duration maxViewDelay,
+    boolean commitStreamEnabled) {
   public static final int REFERENCE_KEYS_PER_REPLICA = 5000;
   public static final int REFERENCE_WRITES_PER_REPLICA_SECOND = 375;
 
@@ -25,6 +29,17 @@ public record FleetSettings(
           "expected at least 2 replicas, 1 to %d keys in total and a positive write rate, got %d replicas with %d keys and %d writes/s each"
               .formatted(MAX_KEY_COUNT, replicaCount, keysPerReplica, writesPerReplicaSecond));
     }
+  }
+
+  /** Creates the settings of a fleet with root commits alone. */
+  public FleetSettings(
+      int replicaCount, int keysPerReplica, int writesPerReplicaSecond, Duration maxViewDelay) {
+    this(
+        replicaCount,
+        keysPerReplica,
+        writesPerReplicaSecond,
+        maxViewDelay,
+        /* commitStreamEnabled= */ false);
   }
 
   int getKeyCount() {

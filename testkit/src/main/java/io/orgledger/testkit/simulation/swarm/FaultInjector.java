@@ -98,10 +98,18 @@ final class FaultInjector {
           if (replicas.isEmpty()) {
             processes.startNewReplica();
           } else {
-            injectFault(sampler.sampleElement(faults), sampler.sampleElement(replicas));
+            injectFault(sampler.sampleElement(faults), sampleTarget(replicas));
           }
           scheduleFault();
         });
+  }
+
+  /** Half of the faults hit a stream writer, if there is one. */
+  private SimulatedReplica sampleTarget(List<SimulatedReplica> replicas) {
+    List<SimulatedReplica> writers =
+        replicas.stream().filter(replica -> replica.getMetric("stream_attachments") > 0).toList();
+    return sampler.sampleElement(
+        !writers.isEmpty() && sampler.sampleBoolean(0.5) ? writers : replicas);
   }
 
   private void injectFault(Fault fault, SimulatedReplica target) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** One seed: a phase of load and faults, and then a phase in which the cluster must recover. */
 public final class Simulation {
   private static final int LEDGER_SEED_PERIOD = 4;
+  private static final int STREAM_SEED_PERIOD = 3;
 
   private Simulation() {}
 
@@ -39,6 +40,11 @@ public final class Simulation {
     return seed % LEDGER_SEED_PERIOD == 0;
   }
 
+  /** Returns whether replicas of {@code seed} have the commit stream on. */
+  public static boolean runsStreams(long seed) {
+    return seed % STREAM_SEED_PERIOD == 0;
+  }
+
   /** Runs {@code seed}. A trace does not change the run. */
   public static Result run(long seed, @Nullable Consumer<String> traceSink) {
     SimulatedWorld world = new SimulatedWorld(seed);
@@ -47,6 +53,9 @@ public final class Simulation {
     }
     Sampler sampler = new Sampler(new SplittableRandom(world.getRandom().nextLong()));
     SimulatedCluster cluster = SwarmSettings.createCluster(world, sampler);
+    if (runsStreams(seed)) {
+      SwarmSettings.enableStreams(cluster, sampler);
+    }
     Workload workload = new Workload(cluster, sampler);
     Map<Property, Long> ledgerCheckCounts = Map.of();
     Throwable failure = null;

@@ -6,6 +6,7 @@ import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.log.LogSettings;
 import io.orgledger.internal.state.StateSettings;
+import io.orgledger.internal.stream.StreamSettings;
 import io.orgledger.testkit.simulation.ClientPorts;
 import io.orgledger.testkit.simulation.Machine;
 import io.orgledger.testkit.simulation.Sampler;
@@ -71,6 +72,31 @@ final class SwarmSettings {
           ClientPorts.LOAD_BALANCER_ADDRESS, sampler.sampleElement(List.of(0.3, 0.9)));
     }
     return cluster;
+  }
+
+  /** Turns the commit stream on, in some runs for only a part of the replicas or in two zones. */
+  static void enableStreams(SimulatedCluster cluster, Sampler sampler) {
+    long putIntervalNanos = sampler.sampleMillis(1, 40).toNanos();
+    long lateNanos = sampler.sampleMillis(60, 600).toNanos();
+    long rootIntervalNanos = sampler.sampleMillis(300, 4000).toNanos();
+    int groupWritesPerSecond = sampler.sampleElement(List.of(20, 8000, 8000));
+    double enabledShare = sampler.sampleElement(List.of(0.6, 1.0, 1.0));
+    List<String> zones = sampler.sampleBoolean(0.2) ? List.of("east", "west") : List.of("");
+    cluster.setReplicaSettings(
+        settings -> {
+          StreamSettings stream =
+              sampler.sampleBoolean(enabledShare)
+                  ? new StreamSettings(
+                      sampler.sampleElement(zones),
+                      putIntervalNanos,
+                      lateNanos,
+                      rootIntervalNanos,
+                      /* minWritesPerSecond= */ 0,
+                      groupWritesPerSecond)
+                  : null;
+          cluster.getWorld().traceEvent(() -> "the next replica has the stream " + stream);
+          return settings.withStream(stream);
+        });
   }
 
   private static LogSettings sampleLog(Sampler sampler) {

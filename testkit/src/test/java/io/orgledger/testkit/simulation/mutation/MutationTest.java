@@ -102,7 +102,7 @@ class MutationTest {
     assertThat(modelNames)
         .isNotEmpty()
         .allMatch(modelName -> names.stream().anyMatch(name -> name.endsWith(modelName)));
-    assertThat(IntStream.rangeClosed(1, 12))
+    assertThat(IntStream.rangeClosed(1, 18))
         .allMatch(rule -> names.stream().anyMatch(name -> name.startsWith("rule" + rule + "/")));
   }
 }

@@ -1,0 +1,67 @@
+package io.orgledger.internal.log;
+
+import io.orgledger.internal.base.CpuCache;
+import io.orgledger.internal.base.Lifetime;
+import io.orgledger.internal.proto.Listing;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What becomes saved with one batch. With a stream, several batches are in flight at a time. */
+final class UnsavedBatch {
+  /** 0 if the stream is off. */
+  final long number;
+
+  final long startNanos;
+
+  /** The reads that arrived before the batch was numbered (rule 17). */
+  final List<Runnable> confirmCallbacks = new ArrayList<>();
+
+  private final List<LoggedKey> keys;
+  private final List<PendingWrite> writes;
+
+  /** Listed for each commit: a reference from the long-lived key would dirty a card per write. */
+  record PendingWrite(ListedKey key, long version, Runnable onSaved) {}
+
+  /** The listing and version to which the batch advances {@code key}. */
+  record LoggedKey(ListedKey key, Listing listing, long version) {
+    LoggedKey(ListedKey key) {
+      this(key, key.getLoggedListing(), key.getLoggedVersion());
+    }
+  }
+
+  UnsavedBatch(long number, long startNanos, List<LoggedKey> keys, List<PendingWrite> writes) {
+    this.number = number;
+    this.startNanos = startNanos;
+    this.keys = keys;
+    this.writes = writes;
+  }
+
+  int getWriteCount() {
+    return writes.size();
+  }
+
+  /** Answers the writes in order of arrival, and before the callback of their round's release. */
+  void completeWrites(Lifetime lifetime) {
+    keys.forEach(logged -> logged.key().markSaved(logged.listing(), logged.version()));
+    for (int i = 0; i < writes.size() && lifetime.isActive(); i++) {
+      if (i % CpuCache.GROUP_SIZE == 0) {
+        touchWrites(writes.subList(i, Math.min(writes.size(), i + CpuCache.GROUP_SIZE)));
+      }
+      PendingWrite write = writes.get(i);
+      write.key().pendingWriteCount--;
+      // The write of a deferred key goes on waiting, for a run.
+      write.key().runAfterSave(write.version(), write.onSaved());
+    }
+    for (int i = 0; i < keys.size() && lifetime.isActive(); i++) {
+      keys.get(i).key().runSavedCallbacks();
+    }
+  }
+
+  private static void touchWrites(List<PendingWrite> writes) {
+    int sum = 0;
+    for (PendingWrite write : writes) {
+      sum += write.key().pendingWriteCount;
+    }
+    CpuCache.consumeValue(sum);
+  }
+}

@@ -1,0 +1,139 @@
+package io.orgledger.internal.stream;
+
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.StoreClient;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Finds the segments that anyone may delete (rule 18). Tombstones are never among them. */
+public final class SegmentCollector {
+  private static final int PARALLEL_READ_COUNT = 32;
+
+  private final StoreClient store;
+  private final Set<String> tombstoneNames = new HashSet<>();
+
+  public SegmentCollector(StoreClient store) {
+    this.store = store;
+  }
+
+  /**
+   * Lists the runs and segments of the retired log {@code logId}, and deletes them. Runs {@code
+   * onPinned} instead if a root may still need a segment.
+   */
+  public void deleteRetiredObjects(long logId, Runnable onDeleted, Runnable onPinned) {
+    store.listAll(
+        ObjectNames.getLogPrefix(logId),
+        names ->
+            findGarbage(
+                logId,
+                names,
+                segments -> {
+                  List<String> garbage = new ArrayList<>(segments);
+                  names.stream()
+                      .filter(name -> name.startsWith(ObjectNames.getRunPrefix(logId)))
+                      .forEach(garbage::add);
+                  store.deleteAll(garbage, onDeleted);
+                },
+                onPinned));
+  }
+
+  /**
+   * Passes the segments among {@code names} to {@code onGarbage}, unless a root is damaged or names
+   * a stream of {@code writerLogId}. That log must have been sealed before this call.
+   */
+  public void findGarbage(
+      long writerLogId, List<String> names, Consumer<List<String>> onGarbage, Runnable onPinned) {
+    List<String> slotNames = names.stream().filter(ObjectNames::isSlotName).toList();
+    if (slotNames.isEmpty()) {
+      onGarbage.accept(slotNames);
+      return;
+    }
+    store.listAll(
+        ObjectNames.MEMBER_PREFIX,
+        memberNames ->
+            filterNames(
+                memberNames,
+                (name, callback) -> checkAttached(name, writerLogId, callback),
+                new ArrayList<>(),
+                attachedMembers -> {
+                  if (attachedMembers.isEmpty()) {
+                    selectSegments(slotNames, onGarbage);
+                  } else {
+                    onPinned.run();
+                  }
+                }));
+  }
+
+  private void checkAttached(String memberName, long writerLogId, Consumer<Boolean> callback) {
+    OptionalLong logId = ObjectNames.parseMemberLogId(memberName);
+    if (logId.isEmpty()) {
+      callback.accept(false);
+      return;
+    }
+    StreamFormat.readRoot(
+        store,
+        logId.getAsLong(),
+        root ->
+            callback.accept(root == null || root.getAttachment().getWriterLogId() == writerLogId));
+  }
+
+  /** Reads the slots, and returns those that exist and hold no tombstone. */
+  void selectSegments(List<String> slotNames, Consumer<List<String>> callback) {
+    filterNames(
+        slotNames.stream().filter(name -> !tombstoneNames.contains(name)).toList(),
+        (name, onResult) ->
+            store.get(
+                GetRequest.of(name),
+                result ->
+                    onResult.accept(
+                        result instanceof Found found && !recordIfTombstone(name, found))),
+        new ArrayList<>(),
+        callback);
+  }
+
+  private boolean recordIfTombstone(String name, Found found) {
+    try {
+      if (StreamFormat.decodeSlot(name, found.body()).getTombstone()) {
+        tombstoneNames.add(name);
+      }
+      return tombstoneNames.contains(name);
+    } catch (CorruptObjectException e) {
+      // A damaged segment may hold erased content, and is larger than any tombstone.
+      return found.body().size() <= StreamFormat.encodeTombstone(name).size();
+    }
+  }
+
+  /** Adds the {@code names} that pass the asynchronous {@code filter} to {@code selected}. */
+  private static void filterNames(
+      List<String> names,
+      BiConsumer<String, Consumer<Boolean>> filter,
+      List<String> selected,
+      Consumer<List<String>> callback) {
+    int count = Math.min(names.size(), PARALLEL_READ_COUNT);
+    if (count == 0) {
+      callback.accept(selected);
+      return;
+    }
+    int[] pendingCount = {count};
+    for (String name : names.subList(0, count)) {
+      filter.accept(
+          name,
+          passes -> {
+            if (passes) {
+              selected.add(name);
+            }
+            if (--pendingCount[0] == 0) {
+              filterNames(names.subList(count, names.size()), filter, selected, callback);
+            }
+          });
+    }
+  }
+}

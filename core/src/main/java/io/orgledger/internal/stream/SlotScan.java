@@ -1,0 +1,184 @@
+package io.orgledger.internal.stream;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.proto.AttachmentId;
+import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.proto.SegmentPart;
+import io.orgledger.internal.proto.Slot;
+import io.orgledger.internal.proto.StreamBatch;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.StoreClient;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the batches of one root's attachment in the slots from its start slot on, for a reader
+ * (rule 17) or a sealer (rule 16). The result counts only if that root is still stored afterwards,
+ * since the slots may otherwise have been deleted. Runs one call at a time, and reads no segment
+ * twice.
+ */
+public final class SlotScan {
+  private static final int MAX_PARALLEL_READ_COUNT = 4 * StreamFormat.WINDOW;
+
+  /** A seal waits for the slowest put of a whole window. */
+  private static final long TOMBSTONE_HEDGE_NANOS = MILLISECONDS.toNanos(60);
+
+  private final StoreClient store;
+  private final AttachmentId attachment;
+  private final Set<Long> segmentSlots = new HashSet<>();
+  private final TreeSet<Long> tombstoneSlots = new TreeSet<>();
+  private final Map<Long, StreamBatch> batches = new TreeMap<>();
+
+  /** The first slot that is not known to hold a segment. */
+  private long gapSlot;
+
+  private int pendingCount;
+  private @Nullable String damage;
+
+  /** Gets the batches in ascending order, or the reason why a slot is unreadable. */
+  public record Callback(Consumer<List<StreamBatch>> onBatches, Consumer<String> onDamage) {}
+
+  public SlotScan(StoreClient store, Root root) {
+    this.store = store;
+    attachment = root.getAttachment();
+    gapSlot = root.getStartSlot();
+  }
+
+  /** Reads the slots up to {@code WINDOW - 1} past the first one without a segment. */
+  public void readSlots(Callback callback) {
+    readSlots(gapSlot, gapSlot + StreamFormat.WINDOW, callback);
+  }
+
+  private void readSlots(long firstSlot, long endSlot, Callback callback) {
+    requestSlots(
+        firstSlot,
+        endSlot,
+        this::getSlot,
+        callback,
+        () -> {
+          long requiredEndSlot = gapSlot + StreamFormat.WINDOW;
+          if (endSlot >= requiredEndSlot) {
+            callback.onBatches().accept(List.copyOf(batches.values()));
+          } else {
+            readSlots(
+                endSlot,
+                gapSlot >= endSlot ? gapSlot + MAX_PARALLEL_READ_COUNT : requiredEndSlot,
+                callback);
+          }
+        });
+  }
+
+  /**
+   * Puts tombstones until every slot from the start slot to {@code WINDOW - 1} past a tombstone is
+   * occupied. They go a window at a time, which overtakes a writer that is still running.
+   */
+  public void fenceSlots(Callback callback) {
+    readSlots(new Callback(unused -> fillSlots(gapSlot, callback), callback.onDamage()));
+  }
+
+  /** Continues a fence in which all slots before {@code firstSlot} are occupied. */
+  private void fillSlots(long firstSlot, Callback callback) {
+    // The window counts from a tombstone: a slot that was empty may have received a segment since.
+    long endSlot =
+        (tombstoneSlots.isEmpty() ? firstSlot : tombstoneSlots.first()) + StreamFormat.WINDOW;
+    if (firstSlot >= endSlot) {
+      callback.onBatches().accept(List.copyOf(batches.values()));
+    } else {
+      requestSlots(
+          firstSlot, endSlot, this::putTombstone, callback, () -> fillSlots(endSlot, callback));
+    }
+  }
+
+  /** Runs {@code request} for the slots of the range whose contents are unknown. */
+  private void requestSlots(
+      long firstSlot,
+      long endSlot,
+      BiConsumer<String, Consumer<@Nullable Found>> request,
+      Callback callback,
+      Runnable next) {
+    damage = null;
+    pendingCount = 1;
+    Runnable onResponse =
+        () -> {
+          if (--pendingCount > 0) {
+            return;
+          }
+          if (damage != null) {
+            callback.onDamage().accept(damage);
+          } else {
+            next.run();
+          }
+        };
+    LongStream.range(firstSlot, endSlot)
+        .filter(slot -> !segmentSlots.contains(slot) && !tombstoneSlots.contains(slot))
+        .forEach(
+            slot -> {
+              String name =
+                  ObjectNames.getSlotName(
+                      attachment.getWriterLogId(), attachment.getStreamNumber(), slot);
+              pendingCount++;
+              request.accept(
+                  name,
+                  found -> {
+                    if (found != null) {
+                      recordSlot(slot, name, found.body());
+                    }
+                    onResponse.run();
+                  });
+            });
+    onResponse.run();
+  }
+
+  private void getSlot(String name, Consumer<@Nullable Found> callback) {
+    store.get(
+        GetRequest.of(name),
+        result -> callback.accept(result instanceof Found found ? found : null));
+  }
+
+  private void putTombstone(String name, Consumer<@Nullable Found> callback) {
+    ByteString body = StreamFormat.encodeTombstone(name);
+    store.compareAndSwap(
+        name,
+        body,
+        null,
+        TOMBSTONE_HEDGE_NANOS,
+        result ->
+            callback.accept(
+                result instanceof StoreClient.Swapped swapped
+                    ? new Found(body, swapped.etag())
+                    : requireNonNull(((StoreClient.Superseded) result).current())));
+  }
+
+  private void recordSlot(long slotNumber, String name, ByteString body) {
+    Slot slot;
+    try {
+      slot = StreamFormat.decodeSlot(name, body);
+    } catch (CorruptObjectException e) {
+      damage = String.valueOf(e.getMessage());
+      return;
+    }
+    (slot.getTombstone() ? tombstoneSlots : segmentSlots).add(slotNumber);
+    while (segmentSlots.contains(gapSlot)) {
+      gapSlot++;
+    }
+    for (SegmentPart part : slot.getPartsList()) {
+      if (part.getAttachmentNumber() == attachment.getNumber()) {
+        part.getBatchesList().forEach(batch -> batches.put(batch.getNumber(), batch));
+      }
+    }
+  }
+}

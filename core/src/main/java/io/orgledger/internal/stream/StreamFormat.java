@@ -1,0 +1,78 @@
+package io.orgledger.internal.stream;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.proto.RunReference;
+import io.orgledger.internal.proto.Slot;
+import io.orgledger.internal.proto.StreamBatch;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.StoreClient;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The stored form of a stream, and the way in which its batches continue a root. */
+public final class StreamFormat {
+  /**
+   * A writer starts slot {@code n} only when all slots up to {@code n - WINDOW} hold its segments.
+   * Readers and sealers depend on the value, so it is part of the storage format.
+   */
+  public static final int WINDOW = 16;
+
+  private StreamFormat() {}
+
+  static ByteString encodeTombstone(String name) {
+    return ObjectFormat.SLOT.encode(Slot.newBuilder().setName(name).setTombstone(true).build());
+  }
+
+  /** Verifies and parses the object {@code name}. */
+  public static Slot decodeSlot(String name, ByteString frame) throws CorruptObjectException {
+    Slot slot = ObjectFormat.SLOT.decode(name, frame, Slot.parser());
+    if (!slot.getName().equals(name)) {
+      throw new CorruptObjectException(name, "has the contents of another slot");
+    }
+    return slot;
+  }
+
+  /**
+   * Returns {@code root} with those of the ascending {@code batches} that follow it without a gap
+   * (rule 13).
+   */
+  public static Root appendBatches(Root root, List<StreamBatch> batches) {
+    Root.Builder extended = root.toBuilder();
+    Set<RunReference> runs = new LinkedHashSet<>(root.getRunsList());
+    for (StreamBatch batch : batches) {
+      if (batch.getNumber() == extended.getLastBatch() + 1) {
+        extended.setLastBatch(batch.getNumber()).addBatches(batch.getRecords());
+        runs.addAll(batch.getRunsList());
+      }
+    }
+    return extended.clearRuns().addAllRuns(runs).build();
+  }
+
+  /**
+   * Reads the root of {@code logId}. An absent one is open and empty, and a damaged one is null.
+   */
+  static void readRoot(StoreClient store, long logId, Consumer<@Nullable Root> callback) {
+    store.get(
+        GetRequest.of(ObjectNames.getRootName(logId)),
+        result -> {
+          Root root;
+          try {
+            root =
+                result instanceof Found found
+                    ? ObjectFormat.decodeRoot(logId, found.body())
+                    : Root.getDefaultInstance();
+          } catch (CorruptObjectException e) {
+            root = null;
+          }
+          callback.accept(root);
+        });
+  }
+}

@@ -1,0 +1,194 @@
+package io.orgledger.internal.stream;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.base.Lifetime;
+import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.base.ScopedScheduler;
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.proto.AttachRequest;
+import io.orgledger.internal.proto.StreamMessage;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.store.StoreScheduler;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The streams that one log writes. The latest one gets new attachments, and earlier ones remain
+ * until their segments are deleted.
+ */
+final class StreamHost {
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(500);
+
+  /** A slow put can recreate a slot after its deletion, so a listing follows after this time. */
+  private static final long SWEEP_DELAY_NANOS = SECONDS.toNanos(10);
+
+  /** Each attachment costs the writer two messages per put. */
+  private static final int MAX_ATTACHMENT_COUNT = 64;
+
+  /** A group that has grown to this multiple of its load limit loses its newest attachment. */
+  private static final double SHEDDING_FACTOR = 1.5;
+
+  private final long logId;
+  private final Lifetime lifetime = new Lifetime();
+  private final Scheduler scheduler;
+  private final StoreClient store;
+  private final StreamPeers peers;
+  private final StreamSettings settings;
+  private final MemoryBudget.Account account;
+  private final Metrics metrics;
+  private final SegmentCollector collector;
+  private final TreeMap<Long, StreamWriter> streams = new TreeMap<>();
+  private final Queue<Purge> purges = new ArrayDeque<>();
+  private long lastStreamNumber;
+  private boolean sweepScheduled;
+
+  private record Purge(long lastStreamNumber, Runnable onPurged) {}
+
+  StreamHost(
+      long logId,
+      Scheduler processScheduler,
+      StoreScheduler stores,
+      StreamPeers peers,
+      StreamSettings settings,
+      MemoryBudget memory,
+      Metrics metrics) {
+    this.logId = logId;
+    this.peers = peers;
+    this.settings = settings;
+    this.metrics = metrics;
+    scheduler = new ScopedScheduler(processScheduler, lifetime);
+    store = stores.createClient(StoreScheduler.Priority.COMMIT, lifetime);
+    collector =
+        new SegmentCollector(stores.createClient(StoreScheduler.Priority.BACKGROUND, lifetime));
+    account = memory.getAccount("stream_batches", MemoryBudget.Priority.BACKGROUND);
+    metrics.setGauge("stream_attachments", () -> getOpenAttachments().size());
+    scheduler.schedule(TICK_NANOS, this::runTick);
+  }
+
+  /** Returns the reply that grants {@code request}, or null if this log refuses it. */
+  StreamMessage.@Nullable Builder tryGrantAttachment(AttachRequest request) {
+    List<Attachment> group = getOpenAttachments();
+    boolean hasCapacity =
+        group.size() < MAX_ATTACHMENT_COUNT
+            && sumLoad(group) + request.getWritesPerSecond() <= settings.groupWritesPerSecond();
+    if (!lifetime.isActive()
+        || !isJoined()
+        || !request.getZone().equals(settings.zone())
+        || (!hasCapacity && request.getLogId() != logId)) {
+      return null;
+    }
+    StreamWriter stream = streams.get(lastStreamNumber);
+    if (stream == null || stream.hasEnded()) {
+      stream =
+          new StreamWriter(logId, ++lastStreamNumber, scheduler, store, peers, settings, metrics);
+      streams.put(lastStreamNumber, stream);
+    }
+    return stream.grantAttachment(request, account.createReservation());
+  }
+
+  @Nullable StreamWriter findStream(long streamNumber) {
+    return streams.get(streamNumber);
+  }
+
+  /**
+   * Ends the current streams, and runs {@code onPurged} once their segments are deleted. A later
+   * stream gets only batches that are built after this call, since they follow an attach root.
+   */
+  void purgeSegments(Runnable onPurged) {
+    if (lastStreamNumber == 0) {
+      onPurged.run();
+      return;
+    }
+    endStreams();
+    purges.add(new Purge(lastStreamNumber, onPurged));
+  }
+
+  /** Stops all store requests. The log's recoverer deletes the remaining segments. */
+  void close() {
+    endStreams();
+    streams.values().forEach(StreamWriter::releaseMemory);
+    lifetime.close();
+  }
+
+  private void endStreams() {
+    streams.values().forEach(StreamWriter::endStream);
+  }
+
+  private boolean isJoined() {
+    Member self = peers.getView().findMember(logId);
+    return self != null && self.state() == Member.State.JOINED;
+  }
+
+  private List<Attachment> getOpenAttachments() {
+    StreamWriter stream = streams.get(lastStreamNumber);
+    return stream == null ? List.of() : stream.getOpenAttachments();
+  }
+
+  private static long sumLoad(List<Attachment> group) {
+    return group.stream().mapToLong(attachment -> attachment.writesPerSecond).sum();
+  }
+
+  private void runTick() {
+    scheduler.schedule(TICK_NANOS, this::runTick);
+    if (!isJoined()) {
+      endStreams();
+    }
+    shedLoad();
+    for (StreamWriter stream : streams.values()) {
+      stream.expirePins();
+      if (stream.deleteUnpinnedSegments()) {
+        scheduleSweep();
+      }
+    }
+    streams.values().removeIf(StreamWriter::isCollected);
+    while (!purges.isEmpty() && streams.floorKey(purges.element().lastStreamNumber()) == null) {
+      sweepSlots(purges.remove().onPurged());
+    }
+  }
+
+  private void shedLoad() {
+    List<Attachment> group = getOpenAttachments();
+    if (sumLoad(group) > SHEDDING_FACTOR * settings.groupWritesPerSecond()) {
+      group.stream()
+          .filter(attachment -> attachment.logId != logId)
+          .reduce((older, newer) -> newer)
+          .ifPresent(
+              newest -> requireNonNull(streams.get(lastStreamNumber)).closeAttachment(newest.id));
+    }
+  }
+
+  private void scheduleSweep() {
+    if (!sweepScheduled) {
+      sweepScheduled = true;
+      scheduler.schedule(SWEEP_DELAY_NANOS, () -> sweepSlots(() -> sweepScheduled = false));
+    }
+  }
+
+  /** Deletes the segments that slow puts have recreated. */
+  private void sweepSlots(Runnable onDeleted) {
+    store.listAll(
+        ObjectNames.getSlotPrefix(logId),
+        names ->
+            collector.selectSegments(
+                names.stream().filter(this::isGarbage).toList(),
+                segments -> store.deleteAll(segments, onDeleted)));
+  }
+
+  private boolean isGarbage(String name) {
+    ObjectNames.SlotName slot = ObjectNames.parseSlotName(name);
+    if (slot == null) {
+      return false;
+    }
+    StreamWriter stream = streams.get(slot.streamNumber());
+    return stream == null || stream.hasDeletedSlot(slot.slotNumber());
+  }
+}

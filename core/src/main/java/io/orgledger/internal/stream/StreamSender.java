@@ -1,0 +1,354 @@
+package io.orgledger.internal.stream;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.Backoff;
+import io.orgledger.internal.base.Lifetime;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.base.ScopedScheduler;
+import io.orgledger.internal.proto.AttachmentId;
+import io.orgledger.internal.proto.CloseRequest;
+import io.orgledger.internal.proto.LogState;
+import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.proto.RunReference;
+import io.orgledger.internal.proto.StreamAppend;
+import io.orgledger.internal.proto.StreamBatch;
+import io.orgledger.internal.proto.StreamMessage;
+import io.orgledger.internal.proto.StreamProgress;
+import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.store.StoreScheduler;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The holder's side of a stream: it attaches one log, sends its batches, and decides when its root
+ * is due (rules 13 and 15).
+ *
+ * <ul>
+ *   <li>DETACHED to GRANTED: a stream writer grants an attachment.
+ *   <li>GRANTED to VERIFYING: a root that names the attachment is saved.
+ *   <li>VERIFYING to ATTACHED: a later read shows the writer's log unsealed.
+ *   <li>ATTACHED to LATE: a batch is unconfirmed for too long, so roots save the batches too.
+ *   <li>LATE to ATTACHED: the stream saves a batch before a root does.
+ *   <li>Any to DETACHED: the writer closes the attachment or ends, or the log is idle or stays
+ *       late.
+ * </ul>
+ */
+public final class StreamSender {
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
+  private static final double RATE_WEIGHT = 0.3;
+  private static final long MAX_LATE_NANOS = SECONDS.toNanos(1);
+  private static final Backoff REATTACH_NANOS =
+      new Backoff(MILLISECONDS.toNanos(500), SECONDS.toNanos(8));
+
+  /**
+   * A holder searches again after about this time, which merges the groups when load has fallen.
+   */
+  private static final long SEARCH_INTERVAL_NANOS = SECONDS.toNanos(60);
+
+  /** Bounds what the writer retains, and a seal adds to the root. A root is due at a quarter. */
+  private static final int MAX_RETAINED_BYTES = 2 << 20;
+
+  /** A batch leaves this long, plus one round trip, before the put of its segment. */
+  private static final long SEND_LEAD_NANOS = MILLISECONDS.toNanos(2);
+
+  private enum State {
+    DETACHED,
+    GRANTED,
+    VERIFYING,
+    ATTACHED,
+    LATE
+  }
+
+  /** The log whose batches are sent. */
+  public interface Listener {
+    /** Segments have saved all batches up to {@code batchNumber}. */
+    void onBatchesSaved(long batchNumber);
+
+    /**
+     * The result of {@link StreamSender#isSending} or {@link StreamSender#isRootDue} has changed.
+     */
+    void onStateChanged();
+  }
+
+  private final Lifetime lifetime = new Lifetime();
+  private final Scheduler scheduler;
+  private final StoreClient store;
+  private final StreamPeers peers;
+  private final StreamSettings settings;
+  private final WriterSearch search;
+  private final Metrics.Counter fallbackCount;
+
+  /** The batches after the saved root. */
+  private final ArrayDeque<StreamBatch> batches = new ArrayDeque<>();
+
+  private @Nullable Listener listener;
+  private State state = State.DETACHED;
+
+  /** The default instance while DETACHED. */
+  private AttachmentId attachment = AttachmentId.getDefaultInstance();
+
+  private Root savedRoot = Root.getDefaultInstance();
+  private long reportedNextSlot;
+  private long retainedBytes;
+  private long lastBatch;
+  private long lastSavedBatch;
+  private long highestSentBatch;
+
+  /** The next message has the batches after this one. */
+  private long sendCursor;
+
+  private long stateStartNanos;
+  private long lastBatchNanos;
+  private long lastRootNanos;
+  private long nextSearchNanos;
+  private long sendLeadNanos;
+
+  /** Batches leave at this time plus multiples of the put interval. */
+  private long sendPhaseNanos;
+
+  private int failureCount;
+  private int tickWriteCount;
+  private double writesPerSecond;
+
+  StreamSender(
+      long logId,
+      Scheduler processScheduler,
+      StoreScheduler stores,
+      StreamPeers peers,
+      StreamSettings settings,
+      Metrics metrics) {
+    this.peers = peers;
+    this.settings = settings;
+    scheduler = new ScopedScheduler(processScheduler, lifetime);
+    store = stores.createClient(StoreScheduler.Priority.COMMIT, lifetime);
+    search = new WriterSearch(logId, scheduler, peers, settings.zone());
+    fallbackCount = metrics.getCounter("stream_fallbacks_total");
+    nextSearchNanos = scheduler.getNanos();
+    scheduler.schedule(TICK_NANOS, this::runTick);
+  }
+
+  public void setListener(Listener listener) {
+    this.listener = listener;
+  }
+
+  /** Returns whether new batches go to a stream writer. */
+  public boolean isSending() {
+    return state == State.ATTACHED || state == State.LATE;
+  }
+
+  /** Returns whether the log must commit a root, given that none is in flight. */
+  public boolean isRootDue() {
+    if (!savedRoot.getAttachment().equals(attachment)) {
+      return true;
+    }
+    if (state != State.ATTACHED) {
+      return lastSavedBatch < lastBatch;
+    }
+    return retainedBytes > MAX_RETAINED_BYTES / 4
+        || lastBatchNanos - lastRootNanos >= settings.rootIntervalNanos();
+  }
+
+  /** Returns the time until a batch must leave to be in the writer's next put. */
+  public long getSendDelayNanos() {
+    long nowNanos = scheduler.getNanos();
+    return Math.floorMod(sendPhaseNanos - nowNanos - 1, settings.putIntervalNanos()) + 1;
+  }
+
+  /** Numbers a batch, sends it if the log is attached, and returns its number. */
+  public long appendBatch(ByteString records, List<RunReference> runs, int writeCount) {
+    StreamBatch batch =
+        StreamBatch.newBuilder()
+            .setNumber(++lastBatch)
+            .setRecords(records)
+            .addAllRuns(runs)
+            .build();
+    batches.add(batch);
+    retainedBytes += batch.getSerializedSize();
+    lastBatchNanos = scheduler.getNanos();
+    tickWriteCount += writeCount;
+    sendBatches();
+    return lastBatch;
+  }
+
+  /** Completes a root that has all batches so far. The writer reported its start slot earlier. */
+  public void fillRoot(Root.Builder root) {
+    lastRootNanos = scheduler.getNanos();
+    root.setLastBatch(lastBatch);
+    if (state != State.DETACHED) {
+      root.setAttachment(attachment).setStartSlot(reportedNextSlot);
+    }
+  }
+
+  public void onRootSaved(Root root) {
+    if (savedRoot.hasAttachment() && !savedRoot.getAttachment().equals(root.getAttachment())) {
+      requestClose(peers, savedRoot.getAttachment());
+    }
+    savedRoot = root;
+    while (!batches.isEmpty() && batches.element().getNumber() <= root.getLastBatch()) {
+      retainedBytes -= batches.remove().getSerializedSize();
+    }
+    lastSavedBatch = Math.max(lastSavedBatch, root.getLastBatch());
+    if (state == State.LATE) {
+      // After a lost message the writer has ignored every batch, and it can continue from this
+      // root.
+      sendCursor = root.getLastBatch();
+      sendBatches();
+    } else if (state == State.GRANTED && root.getAttachment().equals(attachment)) {
+      verifyWriter(attachment);
+    }
+  }
+
+  /** The recoverer of a writer that is sealed later must find the root that names it (rule 18). */
+  private void verifyWriter(AttachmentId verified) {
+    setState(State.VERIFYING);
+    StreamFormat.readRoot(
+        store,
+        verified.getWriterLogId(),
+        writerRoot -> {
+          if (!verified.equals(attachment)) {
+            return;
+          }
+          if (writerRoot != null && writerRoot.getState() == LogState.LOG_STATE_OPEN) {
+            setState(State.ATTACHED);
+            sendCursor = savedRoot.getLastBatch();
+            sendBatches();
+          } else {
+            detach();
+          }
+        });
+  }
+
+  private void sendBatches() {
+    if (!isSending() || sendCursor == lastBatch) {
+      return;
+    }
+    if (retainedBytes > MAX_RETAINED_BYTES) {
+      detach();
+      return;
+    }
+    StreamAppend.Builder append =
+        StreamAppend.newBuilder()
+            .setRootLastBatch(savedRoot.getLastBatch())
+            .setRootStartSlot(savedRoot.getStartSlot())
+            .setWritesPerSecond((int) writesPerSecond);
+    for (StreamBatch batch : batches) {
+      if (batch.getNumber() > sendCursor) {
+        append.addBatches(batch);
+      }
+    }
+    long sentBatch = lastBatch;
+    sendCursor = sentBatch;
+    highestSentBatch = sentBatch;
+    peers.sendMessage(
+        attachment.getWriterLogId(),
+        StreamMessage.newBuilder().setAttachment(attachment).setAppend(append));
+    scheduler.schedule(
+        settings.lateNanos(),
+        () -> {
+          if (state == State.ATTACHED && lastSavedBatch < sentBatch) {
+            fallbackCount.increment();
+            setState(State.LATE);
+          }
+        });
+  }
+
+  void receiveAttachReply(StreamMessage reply) {
+    if (lifetime.isActive() && search.acceptReply(reply)) {
+      attachment = reply.getAttachment();
+      reportedNextSlot = 0;
+      // The first message on a link also waits for its connection.
+      sendLeadNanos =
+          SEND_LEAD_NANOS
+              + Math.min(search.getNanosSinceRequest(), settings.putIntervalNanos() / 8);
+      nextSearchNanos =
+          scheduler.getNanos()
+              + SEARCH_INTERVAL_NANOS / 2
+              + scheduler.getRandom().nextLong(SEARCH_INTERVAL_NANOS);
+      setState(State.GRANTED);
+      receiveProgress(attachment, reply.getAttachReply().getProgress());
+    } else if (reply.hasAttachment()) {
+      requestClose(peers, reply.getAttachment());
+    }
+  }
+
+  void receiveProgress(AttachmentId id, StreamProgress progress) {
+    if (state == State.DETACHED || !id.equals(attachment) || progress.getSavedBatch() > lastBatch) {
+      return;
+    }
+    reportedNextSlot = Math.max(reportedNextSlot, progress.getNextSlot());
+    sendPhaseNanos = scheduler.getNanos() + progress.getNextPutDelayNanos() - sendLeadNanos;
+    boolean savesBatch = progress.getSavedBatch() > lastSavedBatch;
+    if (progress.getClosed()) {
+      detach();
+    } else if (savesBatch && state == State.LATE) {
+      setState(State.ATTACHED);
+    }
+    if (savesBatch) {
+      failureCount = 0;
+      lastSavedBatch = progress.getSavedBatch();
+      requireNonNull(listener).onBatchesSaved(lastSavedBatch);
+    }
+  }
+
+  /** Stops for good, and returns the sent batches that the saved root lacks (rule 16). */
+  List<StreamBatch> stopSending() {
+    lifetime.close();
+    detach();
+    return batches.stream().filter(batch -> batch.getNumber() <= highestSentBatch).toList();
+  }
+
+  /** Asks the writer to close {@code id}, without a reply. */
+  static void requestClose(StreamPeers peers, AttachmentId id) {
+    peers.sendMessage(
+        id.getWriterLogId(),
+        StreamMessage.newBuilder()
+            .setAttachment(id)
+            .setCloseRequest(CloseRequest.getDefaultInstance()));
+  }
+
+  private void runTick() {
+    scheduler.schedule(TICK_NANOS, this::runTick);
+    double tickRate = (double) tickWriteCount * SECONDS.toNanos(1) / TICK_NANOS;
+    writesPerSecond += RATE_WEIGHT * (tickRate - writesPerSecond);
+    tickWriteCount = 0;
+    long nowNanos = scheduler.getNanos();
+    boolean isSearchDue = nowNanos - nextSearchNanos >= 0;
+    if (state == State.DETACHED) {
+      if (isSearchDue && tickRate > 0 && writesPerSecond >= settings.minWritesPerSecond()) {
+        nextSearchNanos = nowNanos + REATTACH_NANOS.initial();
+        search.startSearch((int) writesPerSecond);
+      }
+    } else if (nowNanos - lastBatchNanos > settings.rootIntervalNanos()
+        || (state == State.LATE && nowNanos - stateStartNanos > MAX_LATE_NANOS)
+        || !peers.getView().isLive(attachment.getWriterLogId())) {
+      detach();
+    } else if (isSearchDue) {
+      nextSearchNanos = nowNanos + SEARCH_INTERVAL_NANOS;
+      if (search.rankWriters().indexOf(attachment.getWriterLogId()) != 0) {
+        detach();
+        nextSearchNanos = nowNanos;
+      }
+    }
+  }
+
+  private void detach() {
+    if (state != State.DETACHED) {
+      attachment = AttachmentId.getDefaultInstance();
+      nextSearchNanos =
+          scheduler.getNanos() + REATTACH_NANOS.sampleDelay(failureCount++, scheduler.getRandom());
+      setState(State.DETACHED);
+    }
+  }
+
+  private void setState(State nextState) {
+    state = nextState;
+    stateStartNanos = scheduler.getNanos();
+    requireNonNull(listener).onStateChanged();
+  }
+}

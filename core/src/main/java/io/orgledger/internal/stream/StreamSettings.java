@@ -1,0 +1,28 @@
+package io.orgledger.internal.stream;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * The policy of the commit stream; journal/commit-stream.md has its measurements.
+ *
+ * @param zone a log attaches only to a stream writer with an equal zone
+ * @param putIntervalNanos time between the puts of two segments
+ * @param lateNanos time after which a slot is resent, and an unconfirmed batch gets a root commit
+ * @param rootIntervalNanos time between two roots of an attached log; it detaches if idle this long
+ * @param minWritesPerSecond load from which a log attaches
+ * @param groupWritesPerSecond total load up to which a stream writer grants attachments
+ */
+public record StreamSettings(
+    String zone,
+    long putIntervalNanos,
+    long lateNanos,
+    long rootIntervalNanos,
+    int minWritesPerSecond,
+    int groupWritesPerSecond) {
+  /** Returns the default policy. */
+  public static StreamSettings forZone(String zone) {
+    return new StreamSettings(
+        zone, MILLISECONDS.toNanos(20), MILLISECONDS.toNanos(150), SECONDS.toNanos(2), 10, 8000);
+  }
+}

@@ -1,0 +1,299 @@
+package io.orgledger.internal.stream;
+
+import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.proto.AttachReply;
+import io.orgledger.internal.proto.AttachRequest;
+import io.orgledger.internal.proto.AttachmentId;
+import io.orgledger.internal.proto.SegmentPart;
+import io.orgledger.internal.proto.Slot;
+import io.orgledger.internal.proto.StreamAppend;
+import io.orgledger.internal.proto.StreamBatch;
+import io.orgledger.internal.proto.StreamMessage;
+import io.orgledger.internal.proto.StreamProgress;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.StoreClient;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Fills the slots of one stream with segments (rule 14), and deletes those below every pin (rule
+ * 18). An ended stream starts no slot, but still answers closes.
+ */
+final class StreamWriter {
+  /** Beyond this, repeating the unconfirmed batches would keep a saturated store saturated. */
+  private static final int MAX_BYTES_IN_FLIGHT = 96 << 10;
+
+  /** Bounds the slots that a seal or a store read has to fetch. */
+  private static final int MAX_PINNED_SLOT_COUNT = 1024;
+
+  /**
+   * A holder that is idle for one root interval detaches, so one that is silent for more is gone.
+   */
+  private static final int MAX_SILENT_ROOT_INTERVALS = 2;
+
+  private final long logId;
+  private final long streamNumber;
+  private final Scheduler scheduler;
+  private final StoreClient store;
+  private final StreamPeers peers;
+  private final StreamSettings settings;
+  private final Metrics.Counter segmentCount;
+  private final long originNanos;
+
+  /** The attachments that have a pin, by number. */
+  private final Map<Long, Attachment> attachments = new LinkedHashMap<>();
+
+  private final TreeSet<Long> slotsInFlight = new TreeSet<>();
+
+  /** The slots that are known to hold this writer's segments, until their deletion starts. */
+  private final TreeSet<Long> confirmedSlots = new TreeSet<>();
+
+  private long nextAttachmentNumber = 1;
+  private long nextSlot;
+  private long firstTombstoneSlot = Long.MAX_VALUE;
+  private boolean putScheduled;
+  private boolean deleting;
+  private boolean ended;
+
+  StreamWriter(
+      long logId,
+      long streamNumber,
+      Scheduler scheduler,
+      StoreClient store,
+      StreamPeers peers,
+      StreamSettings settings,
+      Metrics metrics) {
+    this.logId = logId;
+    this.streamNumber = streamNumber;
+    this.scheduler = scheduler;
+    this.store = store;
+    this.peers = peers;
+    this.settings = settings;
+    segmentCount = metrics.getCounter("stream_segments_total");
+    originNanos = scheduler.getNanos();
+  }
+
+  /** Returns the reply that grants a new attachment, whose pin is the next slot (rule 13). */
+  StreamMessage.Builder grantAttachment(
+      AttachRequest request, MemoryBudget.Reservation reservation) {
+    AttachmentId id =
+        AttachmentId.newBuilder()
+            .setWriterLogId(logId)
+            .setStreamNumber(streamNumber)
+            .setNumber(nextAttachmentNumber++)
+            .build();
+    Attachment attachment = new Attachment(id, request.getLogId(), nextSlot, reservation);
+    attachment.writesPerSecond = request.getWritesPerSecond();
+    attachment.lastMessageNanos = scheduler.getNanos();
+    attachments.put(id.getNumber(), attachment);
+    return StreamMessage.newBuilder()
+        .setAttachment(id)
+        .setAttachReply(
+            AttachReply.newBuilder()
+                .setRequestId(request.getRequestId())
+                .setProgress(describeProgress(attachment)));
+  }
+
+  void receiveAppend(AttachmentId id, StreamAppend append) {
+    Attachment attachment = attachments.get(id.getNumber());
+    if (attachment == null || attachment.closed) {
+      return;
+    }
+    attachment.writesPerSecond = append.getWritesPerSecond();
+    attachment.lastMessageNanos = scheduler.getEventNanos();
+    if (attachment.tryAppend(append)) {
+      schedulePut();
+    } else {
+      closeAttachment(attachment);
+    }
+  }
+
+  /**
+   * Closes the attachment for good, and returns its batches (rule 16). One without a pin has none
+   * that a stored root lacks.
+   */
+  List<StreamBatch> closeAttachment(AttachmentId id) {
+    Attachment attachment = attachments.get(id.getNumber());
+    if (attachment == null) {
+      return List.of();
+    }
+    closeAttachment(attachment);
+    return attachment.getReceivedBatches();
+  }
+
+  private void closeAttachment(Attachment attachment) {
+    if (!attachment.closed) {
+      attachment.closed = true;
+      sendProgress(attachment);
+    }
+  }
+
+  /** Sends every holder back to its root. */
+  void endStream() {
+    ended = true;
+    attachments.values().forEach(this::closeAttachment);
+  }
+
+  void releaseMemory() {
+    attachments.values().forEach(Attachment::releaseMemory);
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+
+  /** Returns whether the stream has ended, and all of its segments have been deleted. */
+  boolean isCollected() {
+    return ended
+        && attachments.isEmpty()
+        && slotsInFlight.isEmpty()
+        && confirmedSlots.isEmpty()
+        && !deleting;
+  }
+
+  /** Returns whether {@code slot} has held a segment of this writer that is now garbage. */
+  boolean hasDeletedSlot(long slot) {
+    return slot < Math.min(nextSlot, firstTombstoneSlot)
+        && !slotsInFlight.contains(slot)
+        && !confirmedSlots.contains(slot);
+  }
+
+  List<Attachment> getOpenAttachments() {
+    return attachments.values().stream().filter(attachment -> !attachment.closed).toList();
+  }
+
+  private long getNextPutDelayNanos() {
+    return settings.putIntervalNanos()
+        - (scheduler.getNanos() - originNanos) % settings.putIntervalNanos();
+  }
+
+  private void schedulePut() {
+    if (!putScheduled && mayStartSlot()) {
+      putScheduled = true;
+      scheduler.schedule(getNextPutDelayNanos(), this::putSegment);
+    }
+  }
+
+  private boolean mayStartSlot() {
+    boolean isWindowFull =
+        !slotsInFlight.isEmpty() && slotsInFlight.first() <= nextSlot - StreamFormat.WINDOW;
+    return !ended
+        && !isWindowFull
+        && attachments.values().stream().anyMatch(Attachment::hasNewBatch)
+        && attachments.values().stream().mapToLong(Attachment::getBytesInFlight).sum()
+            <= MAX_BYTES_IN_FLIGHT;
+  }
+
+  private void putSegment() {
+    putScheduled = false;
+    if (!mayStartSlot()) {
+      return;
+    }
+    long slot = nextSlot++;
+    Slot.Builder builder =
+        Slot.newBuilder().setName(ObjectNames.getSlotName(logId, streamNumber, slot));
+    for (Attachment attachment : attachments.values()) {
+      if (attachment.hasSegmentPart()) {
+        builder.addParts(attachment.takeSegmentPart());
+      }
+    }
+    Slot segment = builder.build();
+    slotsInFlight.add(slot);
+    store.compareAndSwap(
+        segment.getName(),
+        ObjectFormat.SLOT.encode(segment),
+        null,
+        settings.lateNanos(),
+        result -> {
+          slotsInFlight.remove(slot);
+          if (result instanceof StoreClient.Swapped) {
+            confirmSegment(slot, segment);
+          } else {
+            firstTombstoneSlot = Math.min(firstTombstoneSlot, slot);
+            endStream();
+          }
+        });
+  }
+
+  private void confirmSegment(long slot, Slot segment) {
+    segmentCount.increment();
+    confirmedSlots.add(slot);
+    for (SegmentPart part : segment.getPartsList()) {
+      Attachment attachment = attachments.get(part.getAttachmentNumber());
+      long lastBatch = part.getBatches(part.getBatchesCount() - 1).getNumber();
+      if (attachment != null && lastBatch > attachment.getLastSavedBatch()) {
+        attachment.markSaved(lastBatch);
+        sendProgress(attachment);
+      }
+    }
+    schedulePut();
+  }
+
+  private void sendProgress(Attachment attachment) {
+    peers.sendMessage(
+        attachment.logId,
+        StreamMessage.newBuilder()
+            .setAttachment(attachment.id)
+            .setProgress(describeProgress(attachment)));
+  }
+
+  private StreamProgress describeProgress(Attachment attachment) {
+    return StreamProgress.newBuilder()
+        .setSavedBatch(attachment.getLastSavedBatch())
+        .setNextSlot(nextSlot)
+        .setNextPutDelayNanos(getNextPutDelayNanos())
+        .setClosed(attachment.closed)
+        .build();
+  }
+
+  /** Closes the attachments of absent or lagging holders, and ends the pins that it may. */
+  void expirePins() {
+    for (Attachment attachment : attachments.values()) {
+      if (scheduler.getNanos() - attachment.lastMessageNanos
+              > MAX_SILENT_ROOT_INTERVALS * settings.rootIntervalNanos()
+          || nextSlot - attachment.getPinnedSlot() > MAX_PINNED_SLOT_COUNT) {
+        closeAttachment(attachment);
+      }
+      if (attachment.closed && !attachment.readingRoot) {
+        unpinIfDetached(attachment);
+      }
+    }
+  }
+
+  private void unpinIfDetached(Attachment attachment) {
+    attachment.readingRoot = true;
+    StreamFormat.readRoot(
+        store,
+        attachment.logId,
+        root -> {
+          attachment.readingRoot = false;
+          // A sealed root names no attachment.
+          if (root != null && !root.getAttachment().equals(attachment.id)) {
+            attachments.remove(attachment.id.getNumber());
+            attachment.releaseMemory();
+          }
+        });
+  }
+
+  /** Starts to delete the confirmed segments below every pin, and returns whether there are any. */
+  boolean deleteUnpinnedSegments() {
+    long endSlot =
+        attachments.values().stream().mapToLong(Attachment::getPinnedSlot).min().orElse(nextSlot);
+    Set<Long> slots = confirmedSlots.headSet(endSlot);
+    if (deleting || slots.isEmpty()) {
+      return false;
+    }
+    deleting = true;
+    store.deleteAll(
+        slots.stream().map(slot -> ObjectNames.getSlotName(logId, streamNumber, slot)).toList(),
+        () -> deleting = false);
+    slots.clear();
+    return true;
+  }
+}

@@ -1,0 +1,480 @@
+package io.orgledger.testkit.simulation.cluster;
+
+import static io.orgledger.testkit.simulation.cluster.Scenario.KEY;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.Text;
+import io.orgledger.internal.fsck.BucketChecker;
+import io.orgledger.internal.fsck.Finding;
+import io.orgledger.internal.proto.LogState;
+import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.proto.Slot;
+import io.orgledger.internal.store.InMemoryObjectStore;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.PutCondition;
+import io.orgledger.internal.stream.StreamFormat;
+import io.orgledger.internal.stream.StreamSettings;
+import io.orgledger.testkit.simulation.HeldRequest;
+import io.orgledger.testkit.simulation.SimulatedProcess;
+import io.orgledger.testkit.simulation.SimulatedStore;
+import io.orgledger.testkit.simulation.SimulatedWorld;
+import io.orgledger.testkit.simulation.StoreFault;
+import io.orgledger.testkit.simulation.StoreRequest;
+import io.orgledger.testkit.simulation.model.Action;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The races of the commit stream (rules 13 to 19). Replica a holds the key, and c writes the
+ * stream.
+ */
+class StreamScenarioTest {
+  /** A zone in which c is the preferred stream writer. */
+  private static final String ZONE =
+      IntStream.iterate(0, index -> index + 1)
+          .mapToObj(index -> "zone-" + index)
+          .filter(
+              zone ->
+                  Stream.of("a", "b")
+                      .allMatch(
+                          name ->
+                              Text.computeHash(zone + "/c") < Text.computeHash(zone + "/" + name)))
+          .findFirst()
+          .orElseThrow();
+
+  /** Roots are so rare that only segments have the writes of a scenario. */
+  private static final StreamSettings RARE_ROOTS =
+      new StreamSettings(
+          ZONE, MILLISECONDS.toNanos(10), SECONDS.toNanos(5), SECONDS.toNanos(6), 0, 8000);
+
+  private static final String KEY_OF_B = Scenario.findKeys("b", "a", "c").findFirst().orElseThrow();
+  private static final String READER = SimulatedCluster.READER_ADDRESS;
+
+  private final Scenario scenario = new Scenario(ClusterSettings.DEFAULT);
+  private final SimulatedCluster cluster = scenario.cluster;
+  private final SimulatedWorld world = scenario.world;
+  private final SimulatedStore store = scenario.store;
+
+  private record Group(
+      SimulatedReplica holder, SimulatedReplica successor, SimulatedReplica writer) {}
+
+  @Test
+  void savesWritesInSegmentsAndDeletesThemWhenIdle() {
+    Group group = startAttachedGroup(RARE_ROOTS);
+    Root root = getRoot(group.holder());
+
+    scenario.saveWrites(group.holder(), 100);
+
+    assertThat(getRoot(group.holder())).isEqualTo(root);
+    assertStoreReadIsCurrent();
+    world.runFor(Duration.ofSeconds(9));
+    assertThat(getRoot(group.holder()).hasAttachment()).isFalse();
+    assertThat(listSlots()).isEmpty();
+  }
+
+  @Test
+  void savesLargeWriteInRunThatBatchReferences() {
+    Group group = startAttachedGroup(RARE_ROOTS);
+
+    scenario.saveWrite(
+        group.holder(),
+        cluster.createWrite(KEY, Action.Kind.PUT, 0, 200_000, /* timestamped= */ true));
+
+    assertThat(getRoot(group.holder()).getRunsList()).isEmpty();
+    assertStoreReadIsCurrent();
+    group.holder().getProcess().crash();
+    scenario.saveWrites(group.successor(), 1);
+  }
+
+  @Test
+  void sealsCrashedHolderByCloseWithoutTombstones() {
+    Group group = startAttachedGroup(RARE_ROOTS);
+
+    group.holder().getProcess().crash();
+    scenario.saveWrites(group.successor(), 1);
+
+    world.waitUntil(() -> listSlots().isEmpty(), Duration.ofSeconds(20));
+  }
+
+  @Test
+  void refusesBatchThatArrivesAfterClose() {
+    Group group = startAttachedGroup(RARE_ROOTS);
+    long logId = group.holder().getLogId();
+    // The writer keeps the closed attachment while it cannot read the sealed root.
+    failRequests(
+        matchRequests("c", StoreRequest.Method.GET, ObjectNames.getRootName(logId)::equals));
+    world.getNetwork().partitionOneWay(List.of("b", "c"), List.of("a"));
+    store.disconnectClient("a");
+    group.holder().getProcess().pause();
+    scenario.waitForLogState(logId, LogState.LOG_STATE_SEALED);
+
+    group.holder().getProcess().resume();
+    List<Call> calls = submitWrites(group.holder(), 10);
+
+    assertThat(calls).noneMatch(Call::isAcknowledged);
+  }
+
+  @Test
+  void answersCloseAfterStreamHasEnded() {
+    Group group = startAttachedGroup(RARE_ROOTS);
+    String rootName = ObjectNames.getRootName(group.holder().getLogId());
+    Runnable allowSeal = failRequests(request -> request.name().equals(rootName));
+    putTombstoneInNextSlot(group);
+    scenario.submitWrite(group.holder());
+    scenario.waitUntil(() -> group.writer().getMetric("stream_attachments") == 0);
+    group.holder().getProcess().crash();
+
+    allowSeal.run();
+
+    scenario.saveWrites(group.successor(), 1);
+  }
+
+  @Test
+  void fsckReportsDamagedSegmentOfAttachedLog() {
+    startAttachedGroup(RARE_ROOTS);
+    cluster.getLiveReplicas().forEach(replica -> replica.getProcess().crash());
+    Map<String, Found> objects = new TreeMap<>(store.getObjects());
+    assertThat(runFsck(objects)).isEmpty();
+    String name = listSlots().get(1);
+
+    objects.put(name, new Found(ByteString.copyFromUtf8("damaged"), "etag"));
+
+    assertThat(runFsck(objects))
+        .anyMatch(
+            finding -> finding.kind() == Finding.Kind.CORRUPT && finding.detail().contains(name));
+  }
+
+  @Test
+  void fsckCollectsLateSegmentOfRetiredWriter() {
+    Group group = startAttachedGroup(RARE_ROOTS);
+    String name = listSlots().get(0);
+    Found segment = requireNonNull(store.getObjects().get(name));
+    putTombstoneInNextSlot(group);
+    group.writer().getProcess().crash();
+    world.waitUntil(() -> listSlots().size() == 1, Duration.ofSeconds(30));
+    Map<String, Found> objects = new TreeMap<>(store.getObjects());
+
+    objects.put(name, segment);
+
+    assertThat(runFsck(objects))
+        .containsExactly(new Finding(Finding.Kind.COLLECTABLE, name, "no root names its stream"));
+  }
+
+  @Test
+  void keepsSegmentsOfDeadWriterUntilItsHolderIsSealed() {
+    Group group = startAttachedGroup(RARE_ROOTS);
+    Runnable allowSeal = failRootPuts(group.holder());
+    group.holder().getProcess().crash();
+    group.writer().getProcess().crash();
+    scenario.waitForLogState(group.writer().getLogId(), LogState.LOG_STATE_RETIRED);
+    world.runFor(Duration.ofSeconds(2));
+
+    allowSeal.run();
+    scenario.saveWrites(group.successor(), 1);
+
+    world.waitUntil(
+        () -> new GarbageCheck(cluster).findLogGarbage() == null, Duration.ofSeconds(30));
+    assertThat(listSlots()).as("tombstones").hasSize(StreamFormat.WINDOW);
+  }
+
+  @Test
+  void keepsSegmentsOfClosedAttachmentWhileOtherPinsAdvance() {
+    Group group = startAttachedGroup(RARE_ROOTS);
+    failRootPuts(group.holder());
+
+    group.holder().getProcess().crash();
+    for (int count = 0; count < 60; count++) {
+      scenario.saveWrite(group.successor(), scenario.createWrite(KEY_OF_B));
+    }
+
+    assertThat(getRoot(group.successor()).getStartSlot()).isPositive();
+    assertStoreReadIsCurrent();
+  }
+
+  @Test
+  void rejectsSlotsOfRunningWriterAfterTombstones() {
+    Group group = startAttachedGroup(RARE_ROOTS);
+
+    cluster.sendSeal(group.holder().getLogId());
+
+    assertNoWriteIsSavedAfterSeal(group);
+  }
+
+  @Test
+  void extendsFenceWhenSegmentFillsItsFirstSlot() {
+    Group group = startAttachedGroup(RARE_ROOTS);
+    hideTombstonesFromWriter();
+    HeldRequest firstTombstone =
+        store.holdNext(
+            matchRequests(READER, StoreRequest.Method.PUT, getNextSlotName(group)::equals));
+    cluster.sendSeal(group.holder().getLogId());
+    scenario.waitUntil(firstTombstone::isCaptured);
+    cluster.getReaderProcess().pause();
+
+    scenario.saveWrites(group.holder(), 1);
+    firstTombstone.release();
+    cluster.getReaderProcess().resume();
+
+    assertNoWriteIsSavedAfterSeal(group);
+  }
+
+  @Test
+  void completesFenceThatAnotherSealerHasStarted() {
+    Group group = startAttachedGroup(RARE_ROOTS);
+    putTombstoneInNextSlot(group);
+
+    cluster.sendSeal(group.holder().getLogId());
+
+    assertNoWriteIsSavedAfterSeal(group);
+  }
+
+  @Test
+  void readsSegmentsPastTombstone() {
+    Group group = startAttachedGroup(RARE_ROOTS);
+    // The tombstone is then the last of the slots that a reader requests together.
+    scenario.saveWrites(group.holder(), StreamFormat.WINDOW - 1 - listSlots().size());
+    hideTombstonesFromWriter();
+    putTombstoneInNextSlot(group);
+
+    scenario.submitWrite(group.holder());
+    world.runFor(Duration.ofMillis(40));
+    scenario.saveWrites(group.holder(), 1);
+
+    assertStoreReadIsCurrent();
+  }
+
+  @Test
+  void savesWritesPastEmptySlotUpToWindow() {
+    Group group = startAttachedGroup(RARE_ROOTS);
+    failRequests(matchRequests("c", StoreRequest.Method.PUT, getNextSlotName(group)::equals));
+
+    List<Call> calls = submitWrites(group.holder(), 2 * StreamFormat.WINDOW);
+
+    assertThat(calls).filteredOn(Call::isAcknowledged).hasSize(StreamFormat.WINDOW);
+    assertStoreReadIsCurrent();
+  }
+
+  @Test
+  void repeatsStoreReadWhenItsSlotsAreDeleted() {
+    Group group = startAttachedGroup(RARE_ROOTS);
+    Runnable allowReads =
+        failRequests(matchRequests(READER, StoreRequest.Method.GET, ObjectNames::isSlotName));
+    Call read = cluster.submitStoreRead(KEY);
+    scenario.waitUntil(() -> !getRoot(group.holder()).hasAttachment() && listSlots().isEmpty());
+
+    allowReads.run();
+
+    assertThat(scenario.waitForResponse(read).getResponse().getVersion())
+        .isEqualTo(scenario.audit.getSavedVersion(KEY));
+  }
+
+  @Test
+  void finishesStoreReadWhileRootsChangeFasterThanSlotsAreRead() {
+    Group group =
+        startAttachedGroup(
+            new StreamSettings(
+                ZONE,
+                MILLISECONDS.toNanos(10),
+                SECONDS.toNanos(1),
+                MILLISECONDS.toNanos(300),
+                0,
+                8000));
+    store.addRule(
+        matchRequests(READER, StoreRequest.Method.GET, ObjectNames::isSlotName),
+        StoreFault.NONE,
+        Duration.ofMillis(400));
+
+    Call read = cluster.submitStoreRead(KEY);
+    submitWrites(group.holder(), 150);
+
+    assertThat(read).matches(Call::isDone);
+  }
+
+  @Test
+  void keepsSentBatchesInSelfSeal() {
+    Group group = startAttachedGroup(RARE_ROOTS);
+    long logId = group.holder().getLogId();
+
+    group.holder().abandonLog();
+
+    scenario.waitForLogState(logId, LogState.LOG_STATE_SEALED);
+    assertThat(scenario.audit.getRoot(logId).getSealedBy()).isEqualTo("a");
+    assertThat(group.holder().getMetric("stream_tombstone_fences_total")).isZero();
+    assertStoreReadIsCurrent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"crash", "pause", "isolation", "drain"})
+  void savesEveryWriteWithin400MillisWhenWriterIsLost(String fault) {
+    Group group = startAttachedGroup(StreamSettings.forZone(ZONE));
+
+    switch (fault) {
+      case "crash" -> group.writer().getProcess().crash();
+      case "pause" -> group.writer().getProcess().pause();
+      case "isolation" -> scenario.isolateReplica(group.writer());
+      default -> group.writer().drain(Scenario.TIMEOUT);
+    }
+
+    for (int count = 0; count < 100; count++) {
+      world.waitUntil(scenario.submitWrite(group.holder())::isAcknowledged, Duration.ofMillis(400));
+    }
+    assertThat(getRoot(group.holder()).getAttachment().getWriterLogId())
+        .isIn(group.holder().getLogId(), group.successor().getLogId());
+  }
+
+  @Test
+  void deletesSegmentsBeforeErasureIsComplete() {
+    Group group = startAttachedGroup(RARE_ROOTS);
+    long version =
+        scenario
+            .saveWrite(
+                group.holder(),
+                cluster.createWrite(KEY, Action.Kind.ERASE, 0, 0, /* timestamped= */ true))
+            .getResponse()
+            .getVersion();
+    assertThat(cluster.getErasures().listObjectsWithContent(KEY, version))
+        .anyMatch(ObjectNames::isSlotName);
+
+    scenario.waitUntil(() -> cluster.getErasures().findPendingErasure(List.of(KEY)) == null);
+
+    assertThat(cluster.getErasures().listObjectsWithContent(KEY, version)).isEmpty();
+  }
+
+  @Test
+  void attachesOnlyWithinItsZone() {
+    cluster.setReplicaSettings(settings -> settings.withStream(StreamSettings.forZone("other")));
+    scenario.startReplica("c");
+    cluster.setReplicaSettings(settings -> settings.withStream(RARE_ROOTS));
+    SimulatedReplica holder = scenario.startReplica("a");
+
+    scenario.saveWrites(holder, 20);
+
+    assertThat(getRoot(holder).getAttachment().getWriterLogId()).isEqualTo(holder.getLogId());
+  }
+
+  @Test
+  void recoversAttachedLogOnReplicaWithoutStream() {
+    SimulatedReplica successor = scenario.startReplica("b");
+    cluster.setReplicaSettings(settings -> settings.withStream(RARE_ROOTS));
+    SimulatedReplica holder = scenario.startReplica("a");
+    scenario.saveWrites(holder, 20);
+
+    holder.getProcess().crash();
+    scenario.saveWrites(successor, 1);
+
+    assertThat(successor.getMetric("stream_tombstone_fences_total")).isPositive();
+    assertThat(scenario.readStoredVersion(KEY)).isEqualTo(21);
+  }
+
+  /** Returns once the first three slots hold writes of the key. */
+  private Group startAttachedGroup(StreamSettings stream) {
+    cluster.setReplicaSettings(settings -> settings.withStream(stream));
+    Group group =
+        new Group(
+            scenario.startReplica("a"), scenario.startReplica("b"), scenario.startReplica("c"));
+    for (int count = 0; count < 100 && listSlots().size() < 3; count++) {
+      scenario.saveWrites(group.holder(), 1);
+    }
+    world.runFor(Duration.ofMillis(300));
+    assertThat(listSlots())
+        .hasSizeGreaterThanOrEqualTo(3)
+        .allMatch(name -> name.startsWith(ObjectNames.getSlotPrefix(group.writer().getLogId())));
+    return group;
+  }
+
+  /** Neither the holder nor the writer learns of the seal, so both continue as far as they can. */
+  private void assertNoWriteIsSavedAfterSeal(Group group) {
+    hideTombstonesFromWriter();
+    scenario.waitForLogState(group.holder().getLogId(), LogState.LOG_STATE_SEALED);
+
+    assertThat(submitWrites(group.holder(), 2 * StreamFormat.WINDOW))
+        .noneMatch(Call::isAcknowledged);
+  }
+
+  private List<Finding> runFsck(Map<String, Found> objects) {
+    SimulatedProcess process = cluster.getReaderProcess();
+    List<Finding> findings = new ArrayList<>();
+    boolean[] done = {false};
+    new BucketChecker(
+            process,
+            new InMemoryObjectStore(new TreeMap<>(objects), process::execute, 1000),
+            8,
+            64 << 20,
+            /* collects= */ false,
+            findings::add)
+        .start(() -> done[0] = true);
+    scenario.waitUntil(() -> done[0]);
+    return findings;
+  }
+
+  private void assertStoreReadIsCurrent() {
+    assertThat(scenario.readStoredVersion(KEY)).isEqualTo(scenario.audit.getSavedVersion(KEY));
+  }
+
+  /** Submits writes that each get their own segment. */
+  private List<Call> submitWrites(SimulatedReplica replica, int count) {
+    List<Call> calls = new ArrayList<>();
+    while (calls.size() < count) {
+      calls.add(scenario.submitWrite(replica));
+      world.runFor(Duration.ofMillis(40));
+    }
+    return calls;
+  }
+
+  private void hideTombstonesFromWriter() {
+    failRequests(matchRequests("c", StoreRequest.Method.GET, ObjectNames::isSlotName));
+  }
+
+  private void putTombstoneInNextSlot(Group group) {
+    String name = getNextSlotName(group);
+    ByteString body =
+        ObjectFormat.SLOT.encode(Slot.newBuilder().setName(name).setTombstone(true).build());
+    cluster.getReaderProcess().getStore().put(name, body, PutCondition.IF_ABSENT, result -> {});
+    scenario.waitUntil(() -> listSlots().contains(name));
+  }
+
+  private String getNextSlotName(Group group) {
+    return ObjectNames.getSlotName(group.writer().getLogId(), 1, listSlots().size());
+  }
+
+  private List<String> listSlots() {
+    return store.getObjects().keySet().stream().filter(ObjectNames::isSlotName).toList();
+  }
+
+  private Root getRoot(SimulatedReplica replica) {
+    return scenario.audit.getRoot(replica.getLogId());
+  }
+
+  private Runnable failRootPuts(SimulatedReplica replica) {
+    String name = ObjectNames.getRootName(replica.getLogId());
+    return failRequests(request -> request.isPut(name));
+  }
+
+  /** Returns the task that ends the fault. */
+  private Runnable failRequests(Predicate<StoreRequest> filter) {
+    return store.addRule(filter, StoreFault.FAIL, Duration.ZERO);
+  }
+
+  private static Predicate<StoreRequest> matchRequests(
+      String address, StoreRequest.Method method, Predicate<String> nameFilter) {
+    return request ->
+        request.clientAddress().equals(address)
+            && request.method() == method
+            && nameFilter.test(request.name());
+  }
+}
