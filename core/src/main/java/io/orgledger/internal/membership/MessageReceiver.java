@@ -6,6 +6,7 @@ import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.network.Network;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Ack;
+import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.PeerMessage;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -61,7 +62,10 @@ final class MessageReceiver implements Network.Listener {
     return ownLogIds.contains(logId);
   }
 
-  /** Answers pings for {@code logId}, and queues its messages until {@link #onLogOpened}. */
+  /**
+   * Answers pings for {@code logId}, and queues its messages except answers until {@link
+   * #onLogOpened}.
+   */
   void addOwnLog(long logId) {
     ownLogIds.add(logId);
     if (ownLogIds.size() > MAX_OWN_LOG_COUNT) {
@@ -148,8 +152,17 @@ final class MessageReceiver implements Network.Listener {
     publisher.publish(sender);
     if (targetLogId != openingLogId) {
       onOwnershipMessage.accept(message);
-    } else if (earlyMessages.size() < MAX_EARLY_MESSAGE_COUNT) {
-      earlyMessages.add(message);
+      return;
     }
+    // A replica forwards requests without a log, and its log may take long to open.
+    OwnershipMessage body = message.getOwnership();
+    OwnershipMessage remainder = body.toBuilder().clearAnswers().build();
+    if (remainder.getSerializedSize() > 0 && earlyMessages.size() < MAX_EARLY_MESSAGE_COUNT) {
+      earlyMessages.add(message.toBuilder().setOwnership(remainder).build());
+    }
+    onOwnershipMessage.accept(
+        message.toBuilder()
+            .setOwnership(OwnershipMessage.newBuilder().addAllAnswers(body.getAnswersList()))
+            .build());
   }
 }

@@ -107,6 +107,26 @@ class HealthTest {
   }
 
   @SeededTest
+  void forwardsWritesWhileItsNextLogCannotBeOpened(long seed) {
+    startCluster(seed, 3, 1);
+    long logId = faulty.getLogId();
+    store.addRule(
+        request ->
+            request.clientAddress().equals(faulty.getAddress())
+                && request.isPut(ObjectNames.LOG_PREFIX)
+                && !request.isPut(ObjectNames.getRootName(logId)),
+        StoreFault.TIME_OUT,
+        Duration.ZERO);
+    loaded.cluster.sendSeal(logId);
+    loaded.world.runFor(Duration.ofSeconds(1));
+
+    loaded.runLoad(loaded.replicas, Fleet.RECOVERY_TIMEOUT);
+
+    assertThat(faulty.isReady()).isFalse();
+    loaded.assertAcknowledged(List.of(loaded.submitWrite(faulty, 0)));
+  }
+
+  @SeededTest
   void rejoinsDespiteItsFaultWhenNoPeerIsLeft(long seed) {
     startCluster(seed, 2, 1);
     store.addRule(selectShard(faulty, 0), StoreFault.NONE, Duration.ofMillis(450));
