@@ -44,7 +44,7 @@ Keys that each have many missed runs, as after a long stop of the fleet, can sti
 ## Invoices with usage
 
 Those jobs billed no usage. One with 20 meters loads about two pages, and most of its work ran in the callback of that load, outside any
-limit. `benchmarks/failover.sh month-end`, three replicas with two cores each, on a busy machine whose load average is in brackets. The noise
+limit. `benchmarks/failover.sh month-end`, three unpinned replicas sized for two cores each, on a busy machine whose load average is in brackets. The noise
 is larger than most differences, so only the alternating runs of the second and third row are comparable.
 
 | Change | Write p99 during the jobs | Worst of the first seconds | Lateness p99 |
@@ -56,8 +56,12 @@ is larger than most differences, so only the alternating runs of the second and 
 
 The last change is for crashes. In `jobs-kill` the moved keys' lateness p99 was 2,265 ms before it (88) and 1,761 ms after (34). In `jobs` it is 11 ms.
 
-With one of the three killed, every invoice was exact, no replica exited and lateness p99 was 31 s, but write p99 was 496 ms (20). That misses
-200 ms. It includes the writes that wait for their takeover, and the survivors then hold 7,500 keys each.
+With one of the three killed, every invoice was exact, no replica exited and lateness p99 was 31 s, but write p99 was 496 and 360 ms. That misses
+200 ms. It includes the writes that wait for their takeover, and the survivors then hold 7,500 keys each. The second run also had 11 full
+collections of 165 to 280 ms, with 270 to 330 MB live. Without the launcher's minimum size of the young generation there were 5, and write p99 was 365 ms.
+
+With the JVM options of one core, unpinned, write p99 was 218 ms and lateness p99 31 s (64). A run pinned to three cores that other jobs kept busy
+timed out while it scheduled the jobs.
 
 ## One key, and large jobs
 
