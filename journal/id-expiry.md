@@ -37,3 +37,15 @@ An export therefore marks the ids of runs that are no longer recent. An import w
 or at least 512 KiB. A version threshold would be smaller than a mark on each id, but runs of format 1 do not have their versions.
 
 An export of format 1 and a migration have no marks. Their ids are recent for 24 hours after the import, and then expire by their timestamps.
+
+## Figures
+
+Real processes under libfaketime: 17,000 events on each of 45 days, with a new replica each day. One run each.
+
+| | Before | After |
+| --- | --- | --- |
+| Days of ids after 45 days | 45 | 35.04 |
+| Filters that the first 1,000 events load after a restore | 12, with 1.8 MB | 1, with 42 KB |
+| Ids after 40 more days without a request | 765,000 | 629, and none three days later |
+
+No replica ran during those 40 days, so the 629 were still in the head, and had to be flushed first.

@@ -43,4 +43,4 @@ The batch of 1,000 late events on the last key, with real processes, 64 MB and `
 | Rewritten | Yes | All saved after 2.7 s, no refusal and 1,065 GETs |
 
 So the memory budget prevents the exit, and the rewrite the cost. A key of format 1 starts in the third row. Its rewrites begin at its
-first checkpoint, one at a time.
+first checkpoint, one at a time. In the same 64 MB, 100 late events took 1,825 GETs at that checkpoint, and 1,457, 416 and 223 after 7, 14 and 21 minutes.
