@@ -122,8 +122,8 @@ class RegressionScenarioTest {
     Scenario scenario = new Scenario(createSettings(defaults, 1 << 20, Integer.MAX_VALUE));
     SimulatedReplica a = scenario.startReplica("a");
 
-    // The first sweep creates the keys, and the second reloads them.
-    for (int valueBytes : List.of(6000, 10)) {
+    // The first sweep creates the keys, and the others reload them.
+    for (int valueBytes : List.of(6000, 10, 6000)) {
       List<ClientWrite> writes =
           IntStream.range(0, 5000)
               .mapToObj(
