@@ -81,8 +81,8 @@ public final class InMemoryCluster implements AutoCloseable {
   }
 
   /**
-   * Moves the wall clock of all replicas forward, so that timers and outbox retries become due.
-   * Timeouts are not affected.
+   * Moves the wall clock of all replicas and the bucket forward, so that timers and outbox retries
+   * become due, and request ids expire. Timeouts are not affected.
    */
   public void advanceClock(Duration duration) {
     environment.advanceClock(Arguments.checkNotNegative("duration", duration).toMillis());
