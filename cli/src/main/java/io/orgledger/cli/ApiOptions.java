@@ -1,6 +1,6 @@
 package io.orgledger.cli;
 
-import io.orgledger.internal.runtime.Urls;
+import io.orgledger.internal.base.HttpOrigin;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -53,7 +53,7 @@ final class ApiOptions {
   ReplicaApi openApi() throws IOException, GeneralSecurityException {
     Flags.checkUsage(
         spec,
-        Urls.isHttpUrl(url),
+        HttpOrigin.isHttpUrl(url.toString()),
         "--url must be http://HOST:PORT or https://HOST:PORT, got " + url);
     // The HTTP client's own error for such a header would print the token.
     Flags.checkUsage(
@@ -78,9 +78,9 @@ final class ApiOptions {
     if (url.getHost() != null) {
       return url.toString();
     }
-    URL parsed = Urls.toUrl(url);
-    String address = InetAddress.getByName(parsed.getHost()).getHostAddress();
-    return new URL(parsed.getProtocol(), address, parsed.getPort(), parsed.getFile()).toString();
+    HttpOrigin parsed = HttpOrigin.parseUrl(url.toString());
+    String address = InetAddress.getByName(parsed.host()).getHostAddress();
+    return new URL(url.getScheme(), address, parsed.port(), url.getRawPath()).toString();
   }
 
   private static SSLContext createTlsContext(Path pemFile)

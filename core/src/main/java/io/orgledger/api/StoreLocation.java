@@ -1,7 +1,7 @@
 package io.orgledger.api;
 
+import io.orgledger.internal.base.HttpOrigin;
 import io.orgledger.internal.base.Text;
-import io.orgledger.internal.runtime.Urls;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -115,7 +115,10 @@ public final class StoreLocation {
   public boolean isLoopback() {
     return shards.stream()
         .map(Shard::endpoint)
-        .allMatch(uri -> uri != null && LOOPBACK_HOST.matcher(Urls.toUrl(uri).getHost()).matches());
+        .allMatch(
+            uri ->
+                uri != null
+                    && LOOPBACK_HOST.matcher(HttpOrigin.parseUrl(uri.toString()).host()).matches());
   }
 
   @Override
@@ -161,10 +164,12 @@ public final class StoreLocation {
      */
     public Builder addEndpoint(String endpoint) {
       URI uri = URI.create(endpoint.strip().replaceFirst("/$", ""));
-      if (Urls.hasCredentials(uri)) {
+      if (endpoint.contains("@")) {
         throw new IllegalArgumentException("endpoint must not contain credentials");
       }
-      if (!Urls.isHttpUrl(uri) || !uri.getRawPath().isEmpty() || uri.getRawQuery() != null) {
+      if (!HttpOrigin.isHttpUrl(uri.toString())
+          || !uri.getRawPath().isEmpty()
+          || uri.getRawQuery() != null) {
         throw new IllegalArgumentException(
             "endpoint must be http://HOST[:PORT] or https://HOST[:PORT], got " + endpoint);
       }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.netty.util.NetUtil;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.api.StoreLocation.Shard;
+import io.orgledger.internal.base.HttpOrigin;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.runtime.S3Exchange.Reply;
 import io.orgledger.internal.store.ObjectNames;
@@ -18,7 +19,6 @@ import io.vertx.core.net.PemTrustOptions;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.net.URL;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -108,17 +108,16 @@ final class S3ObjectStore implements ObjectStore {
       String domain = PartitionMetadata.of(Region.of(region)).dnsSuffix();
       endpoint = URI.create("https://s3." + region + "." + domain);
     }
-    URL server = Urls.toUrl(endpoint);
+    HttpOrigin server = HttpOrigin.parseUrl(endpoint.toString());
     boolean isIpAddress =
-        NetUtil.isValidIpV4Address(server.getHost())
-            || NetUtil.isValidIpV6Address(server.getHost());
+        NetUtil.isValidIpV4Address(server.host()) || NetUtil.isValidIpV6Address(server.host());
     // A wildcard certificate does not match a bucket name that contains a dot.
     boolean bucketInPath = pathStyle || isIpAddress || shard.bucket().contains(".");
     return SdkHttpRequest.builder()
         .method(SdkHttpMethod.GET)
         .protocol(endpoint.getScheme())
-        .host(bucketInPath ? server.getHost() : shard.bucket() + "." + server.getHost())
-        .port(server.getPort())
+        .host(bucketInPath ? server.host() : shard.bucket() + "." + server.host())
+        .port(server.port())
         .encodedPath(bucketInPath ? "/" + shard.bucket() : "/")
         .build();
   }

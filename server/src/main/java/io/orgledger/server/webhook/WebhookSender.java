@@ -2,7 +2,7 @@ package io.orgledger.server.webhook;
 
 import io.orgledger.api.Empty;
 import io.orgledger.api.Outbox.Delivery;
-import io.orgledger.internal.runtime.Urls;
+import io.orgledger.internal.base.HttpOrigin;
 import io.orgledger.json.InvoiceJson;
 import io.orgledger.json.JsonFields;
 import io.orgledger.json.JsonLimitException;
@@ -74,7 +74,7 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
 
   /** Validates the settings. Messages omit the URL, which may contain a secret. */
   public WebhookSender(URI url, List<String> secrets) {
-    if (!Urls.isHttpUrl(url)) {
+    if (!HttpOrigin.isHttpUrl(url.toString())) {
       throw new IllegalArgumentException(
           "--webhook-url must be http[s]://HOST[:PORT]/PATH, without a user name or password");
     }
