@@ -19,7 +19,7 @@ public final class QueueLimit {
   /** Spans several commits, whose answers arrive together. */
   private static final long WINDOW_NANOS = MILLISECONDS.toNanos(250);
 
-  /** A garbage collection or a cold JVM delays fewer windows. */
+  /** A window above the maximum delay counts twice. One garbage collection counts less. */
   private static final int CONGESTED_WINDOW_COUNT = 3;
 
   private static final int MAX_DELAYED_WINDOW_COUNT = 12;
@@ -44,11 +44,14 @@ public final class QueueLimit {
   private long delayedWindowCount;
   private double capacity;
 
-  /**
-   * The delay has exceeded its maximum during this congestion. Requests in service then count as
-   * queued, since their commits and answers wait for the same overloaded thread.
-   */
+  /** The delay has exceeded its maximum during this congestion. */
   private boolean overloaded;
+
+  /**
+   * The mean service time. It does not grow during an overload, in which commits and answers wait
+   * for the overloaded thread too.
+   */
+  private long baseServiceNanos;
 
   private long arrivalCount;
 
@@ -72,15 +75,16 @@ public final class QueueLimit {
   }
 
   /**
-   * Heavy requests get half the capacity. Light ones get twice, so that a server can refuse them
-   * first, unparsed.
+   * Heavy requests get half the capacity, which in an overload includes those in service. Light
+   * ones get twice, so that a server can refuse them first, unparsed.
    */
   public boolean admitsRequest(boolean isHeavy, long nowNanos) {
     if (requestCount < MIN_HEAVY_LIMIT || !isCongested(nowNanos)) {
       return true;
     }
     return isHeavy
-        ? getBacklog(requestCount) < Math.max(MIN_HEAVY_LIMIT, capacity / 2)
+        ? getBacklog(requestCount + (overloaded ? inServiceCount : 0))
+            < Math.max(MIN_HEAVY_LIMIT, capacity / 2)
         : getLightBacklog() < MIN_LIMIT + 2 * capacity;
   }
 
@@ -147,22 +151,21 @@ public final class QueueLimit {
       return;
     }
     boolean wasDelayed = windowDelayNanos > windowDepartureCount * (maxDelayNanos / 3);
+    boolean wasOverloaded = windowDelayNanos > windowDepartureCount * maxDelayNanos;
     long emptyWindowCount = windowHadBacklog ? 0 : elapsedNanos / WINDOW_NANOS - 1;
-    delayedWindowCount += (wasDelayed ? 1 : -1) - emptyWindowCount;
+    delayedWindowCount += (wasOverloaded ? 2 : wasDelayed ? 1 : -1) - emptyWindowCount;
     delayedWindowCount = Math.max(0, Math.min(MAX_DELAYED_WINDOW_COUNT, delayedWindowCount));
     capacity =
         Math.max(
             (double) windowDepartureCount * maxDelayNanos / elapsedNanos,
             capacity * RATE_DECAY_FACTOR);
-    overloaded =
-        windowDelayNanos > windowDepartureCount * maxDelayNanos
-            || (overloaded && delayedWindowCount > 0);
-    inServiceCount =
-        overloaded
-            ? 0
-            : (int)
-                Math.max(
-                    windowServiceNanos / elapsedNanos, (long) (inServiceCount * RATE_DECAY_FACTOR));
+    overloaded = wasOverloaded || (overloaded && delayedWindowCount > 0);
+    if (windowDepartureCount > 0) {
+      long meanNanos = windowServiceNanos / windowDepartureCount;
+      baseServiceNanos =
+          overloaded && wasDelayed ? Math.min(baseServiceNanos, meanNanos) : meanNanos;
+    }
+    inServiceCount = (int) (capacity * baseServiceNanos / maxDelayNanos);
     windowStartNanos = nowNanos;
     windowDepartureCount = 0;
     windowDelayNanos = 0;

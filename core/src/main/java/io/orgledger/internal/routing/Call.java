@@ -56,9 +56,9 @@ public final class Call {
   boolean hinted;
 
   // The memory that the call holds in PendingCalls.
-  long smallItemBytes;
-  long largeItemBytes;
-  long writeResultBytes;
+  int smallItemBytes;
+  int largeItemBytes;
+  int writeResultBytes;
 
   /** Its key had many pending calls when it arrived. */
   boolean heavy;

@@ -73,7 +73,7 @@ final class PendingCalls {
     }
     boolean isAdded =
         writeResults.tryAddBytes(byteCount, Math.min(byteCount, WRITE_RESULT_ITEM_BYTES));
-    call.writeResultBytes += isAdded ? byteCount : 0;
+    call.writeResultBytes += isAdded ? (int) byteCount : 0;
     return isAdded;
   }
 
@@ -90,9 +90,9 @@ final class PendingCalls {
       return false;
     }
     if (isLarge) {
-      call.largeItemBytes += byteCount;
+      call.largeItemBytes += (int) byteCount;
     } else {
-      call.smallItemBytes += byteCount;
+      call.smallItemBytes += (int) byteCount;
     }
     bytesByKeyHash[counter] += byteCount;
     return true;

@@ -18,7 +18,7 @@ class QueueLimitTest {
   @Test
   void admitsAnyBacklogDuringAShortDelay() {
     limit.addRequests(100_000, LIGHT);
-    serveRequests(600, /* delayMillis= */ 500, /* serviceMillis= */ 0);
+    serveRequests(400, /* delayMillis= */ 500, /* serviceMillis= */ 0);
 
     assertThat(limit.admitsRequest(HEAVY, nowNanos)).isTrue();
   }
@@ -49,6 +49,16 @@ class QueueLimitTest {
 
     assertThat(limit.isCongested(nowNanos)).isTrue();
     assertThat(limit.admitsRequest(HEAVY, nowNanos)).isTrue();
+  }
+
+  @Test
+  void leavesRoomForTheEarlierServiceTimeDuringAnOverload() {
+    serveRequests(1000, /* delayMillis= */ 0, /* serviceMillis= */ 130);
+    serveRequests(1000, /* delayMillis= */ 500, /* serviceMillis= */ 900);
+
+    limit.addRequests(20_000, LIGHT);
+
+    assertThat(limit.getLightBacklog()).isBetween(6900, 7100);
   }
 
   @Test
