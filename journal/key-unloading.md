@@ -31,6 +31,15 @@ The handoff took "unloaded" to mean "the head has everything", and would have lo
 Of the increase, $0.11 is four times as many periodic checkpoints, and $0.16 is loads. By calculation, a longer period would save about
 half of the first, since its logged writes displace states. I did not build it.
 
+`KEY_SIZE_SCALE=0.5 WARM_UP=30m DURATION=20m benchmarks/key-count.sh`, once, on a busy machine. No write failed or was refused.
+
+| Keys | $ per million writes | p99 | Server cores | Most heap after a collection |
+| --- | --- | --- | --- | --- |
+| 5,000 | 0.371 | 129 ms | 0.17 | 509 MB |
+| 20,000 | 0.709 | 214 ms | 0.37 | 509 MB |
+
+The heap figure includes garbage in old regions. I did not find out how much was live, nor why the p99 exceeds the model's.
+
 ## What failed
 
 The first version left logged writes to their own limit. When the states' limit was lower than that, unloaded keys alone exceeded it, and every
