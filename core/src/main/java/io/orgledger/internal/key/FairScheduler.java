@@ -34,7 +34,7 @@ final class FairScheduler {
   private static final long MAX_SLICE_NANOS = MILLISECONDS.toNanos(20);
 
   /** After a long run, the other keys get this time for the several events that each needs. */
-  private static final long MAX_PAUSE_NANOS = MILLISECONDS.toNanos(10);
+  private static final long MAX_PAUSE_NANOS = MILLISECONDS.toNanos(100);
 
   private final Scheduler scheduler;
   private final Lifetime lifetime;
