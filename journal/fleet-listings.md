@@ -45,3 +45,13 @@ Listings in a loop changed write p99 from 150 to 158 ms there, and from 140 to 1
 
 Its 128 writes at a time each wait for a takeover, which now bounded it. It sends 64 for each member, up to 512. With 8
 replicas, 10,000 imported organizations took 10.9 and 8.5 s, against 16.7 and 15.8 s, run alternately at a load of 33.
+
+## The size of a page
+
+The limit of 4 MiB was checked only before each list of 1,000 names. Over 1,000 organizations with a job of 100 KB, one listing got 429
+for its size, and 30 at once ended a 512 MB replica. Each result is now rendered when it arrives, and the last organizations are dropped
+until the page fits. Only as many reads are pending as fill one page at the mean size so far. The same input gives pages of 4,111,345 bytes;
+of 30 listings, 12 are served and 18 get 429. A reservation in the memory budget replaces the limit of eight listings.
+
+A page that ends inside a list needs a cursor for that position, and one more LIST yields it. A cursor that names the last organization
+would save that request, but a wrong name in it would skip the rest of the bucket without an error.

@@ -13,6 +13,8 @@ the library in one `submitAll` call per request. The tree model and the cron lib
 Prometheus page is written directly: the library already hands over finished series names, so a registry
 would only have copied them.
 
+[Large and slow requests](http-memory.md) later replaced Vert.x's server and Jackson's tree model.
+
 ## Measurements
 
 The machine was shared, with a load average of 20 to 46 on 32 cores, so all times are high and noisy.
