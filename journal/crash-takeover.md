@@ -120,6 +120,8 @@ Eight replicas, 16,000 keys and 1,000 writes a second over HTTP, on a busy machi
 | `replace-quarter --replica-flag=--max-view-delay-ms=5000` | 0.24 s | 0 |
 | `cold-start` | 11.2 s, of which the start took 6 s | 1,177 |
 
+The one-machine targets are not measured. With other work on the machine, four kills had a p99 of 0.79 to 1.51 s, and three at 4a442b3 0.53 to 2.62 s. The load differed too much between runs to compare them.
+
 On 100 machines, with only the first six rows of the changes and without the short seal wait, a third took 10.4 s at p99 and 2.0 s at p50. Ten of 13 emulators passed 90% busy, one stayed saturated for over 20 s, and all store timeouts named
 it or one other. The simulated store has no such limit, and its keys have no request ids. So the peak rate matters wherever the store is near its capacity.
 

@@ -39,7 +39,6 @@ public final class KeyMover implements LocalKeys {
 
   private final Scheduler scheduler;
   private final Membership membership;
-  private final Router router;
   private final LogWriter log;
   private final KeyTable keys;
   private final LocalPlacement placement;
@@ -67,7 +66,6 @@ public final class KeyMover implements LocalKeys {
       MemoryBudget budget) {
     this.log = log;
     this.keys = keys;
-    this.router = router;
     this.membership = membership;
     Lifetime lifetime = log.getLifetime();
     scheduler = new ScopedScheduler(replicaScheduler, lifetime);
