@@ -184,8 +184,9 @@ class HttpMemoryTest {
                             Thread.currentThread().equals(testThread) ? 0 : 1));
       }
 
+      // Each result and its decoded copy.
+      waitUntil(() -> replica.getMemoryBudget().getReservedBytes() >= readCount * 2_000_000L);
       checkThatOthersAreServed();
-      waitUntil(() -> replica.getMemoryBudget().getReservedBytes() > readCount * 1_000_000L);
     } finally {
       blockedOrgPermits.release(readCount);
     }
