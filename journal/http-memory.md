@@ -65,6 +65,9 @@ the peer connections with small requests. In a profile of the `pay` calls, SHA-2
 
 Pausing the protocol thread's long runs for up to 100 ms, not 10, lowered the small writes' p50 under those reads from 131 and 135 ms to 86 to 106 ms.
 
+On unpinned replicas without priority, 6f4e4575 gave 378 and 425 ms for the eight values, 370 ms for the reads, 153 and 161 ms for the unread
+answers, and 252 ms for the `pay` calls. No small write was refused.
+
 ## What failed
 
 - Rendering in the result's callback assumed that the core counted a result until then. It did so only until the future's task was queued.
