@@ -1,6 +1,7 @@
 package io.orgledger.internal.execution;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.orgledger.internal.base.CpuCache;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -20,6 +21,10 @@ final class AppliedSubmissions {
   /** Oldest first. Open addressing with linear probing; 0 is an empty slot. */
   private final Deque<long[]> tables = new ArrayDeque<>();
 
+  /** Entries are inserted in groups, so that their cache misses overlap. */
+  private final long[] group = new long[CpuCache.GROUP_SIZE];
+
+  private int groupCount;
   private final int maxSlotCount;
   private long[] newestTable = new long[MIN_SLOT_COUNT];
   private int newestEntryCount;
@@ -37,14 +42,33 @@ final class AppliedSubmissions {
     if (submissionId == 0) {
       return;
     }
+    group[groupCount++] = computeEntry(submissionId, round, version);
+    if (groupCount == group.length) {
+      insertGroup();
+    }
+  }
+
+  private void insertGroup() {
+    int sum = 0;
+    for (int index = 0; index < groupCount; index++) {
+      sum += (int) newestTable[(int) group[index] & (newestTable.length - 1)];
+    }
+    CpuCache.consumeValue(sum);
+    for (int index = 0; index < groupCount; index++) {
+      insertEntry(group[index]);
+    }
+    groupCount = 0;
+  }
+
+  private void insertEntry(long entry) {
     if (++newestEntryCount > newestTable.length / 4 * 3) {
       startTable();
     }
-    long entry = computeEntry(submissionId, round, version);
     newestTable[findSlot(newestTable, entry)] = entry;
   }
 
   boolean contains(long submissionId, long round, long version) {
+    insertGroup();
     long entry = computeEntry(submissionId, round, version);
     for (long[] table : tables) {
       if (table[findSlot(table, entry)] != 0) {

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * about one run.
  */
 final class FairScheduler {
-  /** A key's share of the thread is the reciprocal of this. */
-  private static final int SHARE_DIVISOR = 16;
+  /** A key's share of the thread is the reciprocal, above that of a Zipf load's busiest key. */
+  private static final int SHARE_DIVISOR = 4;
 
   /** What a key may use beyond its share, and the length of a slice on an otherwise idle thread. */
   private static final long QUANTUM_NANOS = MILLISECONDS.toNanos(2);

@@ -200,10 +200,10 @@ public final class KeyTable {
     evictor.onStateLoaded(held);
     timers.updateKey(held);
     pausedKeys.addKey(held, /* imported= */ event.getCause().equals("imported"));
-    eraser.updateKey(held);
     if (head.getSnapshot().getBuffer().getSerializedSize() > MAX_CARRIED_BYTES) {
       checkpointer.forceCheckpoint(held);
     }
+    eraser.updateKey(held);
     history.recordTakeover(event);
     return held;
   }
