@@ -31,6 +31,10 @@ final class PendingCalls {
   private final PooledReservation largeItems;
   private final PooledReservation writeResults;
   private final long[] bytesByKeyHash = new long[COUNTER_COUNT];
+
+  /** Separate, or one key's large items would get small calls refused that share its counter. */
+  private final long[] largeBytesByKeyHash = new long[COUNTER_COUNT];
+
   private int callCount;
   private @Nullable Call first;
   private @Nullable Call last;
@@ -79,13 +83,14 @@ final class PendingCalls {
 
   private boolean tryReserve(Call call, long byteCount) {
     int counter = getCounterIndex(call);
-    long otherBytes = bytesByKeyHash[counter] - call.smallItemBytes - call.largeItemBytes;
+    boolean isLarge = account.isLarge(byteCount);
+    long[] counters = isLarge ? largeBytesByKeyHash : bytesByKeyHash;
+    long otherBytes = counters[counter] - (isLarge ? call.largeItemBytes : call.smallItemBytes);
     // Only a key that holds much reads the shared counter.
     if (account.isLarge(otherBytes)
         && otherBytes > memory.getWorkLimitBytes() - memory.getReservedBytes()) {
       return false;
     }
-    boolean isLarge = account.isLarge(byteCount);
     if (!(isLarge ? largeItems : smallItems).tryAddBytes(byteCount)) {
       return false;
     }
@@ -94,14 +99,15 @@ final class PendingCalls {
     } else {
       call.smallItemBytes += (int) byteCount;
     }
-    bytesByKeyHash[counter] += byteCount;
+    counters[counter] += byteCount;
     return true;
   }
 
   void remove(Call call) {
-    bytesByKeyHash[getCounterIndex(call)] -= call.smallItemBytes + call.largeItemBytes;
+    bytesByKeyHash[getCounterIndex(call)] -= call.smallItemBytes;
     smallItems.removeBytes(call.smallItemBytes);
     if (call.largeItemBytes > 0) {
+      largeBytesByKeyHash[getCounterIndex(call)] -= call.largeItemBytes;
       largeItems.removeBytes(call.largeItemBytes);
     }
     if (call.writeResultBytes > 0) {
