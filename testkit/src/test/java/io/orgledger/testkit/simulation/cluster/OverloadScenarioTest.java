@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class OverloadScenarioTest {
   private static final int REPLICA_COUNT = 40;
 
-  /** Gives a quarter of the reference load its CPU time, which shortens the test. */
+  /** Lets fewer writes load the cores, which shortens the test. */
   private static final double NORMAL_CONTENTION = 4;
 
   /**
@@ -21,7 +21,7 @@ class OverloadScenarioTest {
    */
   @Test
   void recoversAfterAllReplicasWereSlowForTwoSeconds() {
-    var fleet = new FleetSimulation(1, new FleetSettings(REPLICA_COUNT, 50, 100, Duration.ZERO), 1);
+    var fleet = new FleetSimulation(1, new FleetSettings(REPLICA_COUNT, 50, 150, Duration.ZERO), 1);
     fleet.setContention(NORMAL_CONTENTION);
     fleet.runSteadyLoad(Duration.ofSeconds(1));
 
