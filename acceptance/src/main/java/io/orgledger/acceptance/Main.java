@@ -32,7 +32,7 @@ public final class Main {
       """
       Usage: java -jar acceptance.jar MODE --output-dir DIR [FLAG VALUE]...
         local   Starts processes, injects faults, records and checks.
-                [--replica-count 4]
+                [--replica-count 4] [--replica-flags 'FLAG FLAG...']
         remote  Records and checks a running cluster. Faults must end within --seconds.
                 --replicas URL,URL... --store s3://BUCKET/PREFIX [--endpoint URL,URL...]
                 --provider-listen HOST:PORT
@@ -70,7 +70,9 @@ public final class Main {
     }
     Path directory =
         switch (arguments.get(0)) {
-          case "local" -> recordLocalRun(parseRunFlags(rest, "--writers", "--replica-count"));
+          case "local" ->
+              recordLocalRun(
+                  parseRunFlags(rest, "--writers", "--replica-count", "--replica-flags"));
           case "remote" ->
               recordRemoteRun(
                   parseRunFlags(
@@ -100,11 +102,15 @@ public final class Main {
   private static Path recordLocalRun(Flags flags) throws IOException {
     RunSettings settings = RunSettings.fromFlags(flags);
     int replicaCount = flags.getInteger("--replica-count", 4, 2);
+    List<String> replicaFlags =
+        Arrays.stream(flags.getText("--replica-flags", "").split(" "))
+            .filter(flag -> !flag.isEmpty())
+            .toList();
     String secret = createWebhookSecret();
     try (Recorder recorder = settings.openRecorder();
         MockProvider provider = new MockProvider(LOCAL_PROVIDER_ADDRESS, secret, recorder);
         LocalCluster cluster =
-            new LocalCluster(settings.launcher(), settings.directory(), recorder)) {
+            new LocalCluster(settings.launcher(), replicaFlags, settings.directory(), recorder)) {
       Deployment deployment =
           cluster.startProcesses(replicaCount, /* isForFaults= */ true, provider.getPort(), secret);
       Session session = new Session(deployment, recorder, provider, settings.seed());
@@ -133,7 +139,7 @@ public final class Main {
     try (Recorder recorder = settings.openRecorder();
         MockProvider provider = new MockProvider(LOCAL_PROVIDER_ADDRESS, secret, recorder);
         LocalCluster cluster =
-            new LocalCluster(settings.launcher(), settings.directory(), recorder);
+            new LocalCluster(settings.launcher(), List.of(), settings.directory(), recorder);
         SoakRun run =
             new SoakRun(
                 cluster,

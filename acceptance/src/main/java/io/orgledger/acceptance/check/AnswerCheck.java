@@ -59,6 +59,7 @@ record AnswerCheck(Findings findings) {
       }
       default -> {
         checkFormat(call);
+        checkQuarantine(call);
         checkAvailability(call);
       }
     }
@@ -114,6 +115,14 @@ record AnswerCheck(Findings findings) {
           call.getOutcome().isDefinitive(),
           "a definitive answer once membership has been stable for 10 s",
           call);
+    }
+  }
+
+  /** No command of the workload blocks, and a pause or kill of its process must not count. */
+  private void checkQuarantine(Call call) {
+    if (call.getOutcome() == Outcome.UNAVAILABLE
+        && call.response().toString().contains("quarantined")) {
+      findings.checkThat(AVAILABILITY, false, "no quarantined operation", call);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.orgledger.acceptance.check;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.acceptance.history.Call;
 import io.orgledger.acceptance.history.Kind;
 import io.orgledger.acceptance.history.Outcome;
@@ -28,6 +29,7 @@ public final class Checker {
       answerCheck.checkCall(call);
     }
     checkClusterIds(calls);
+    checkStreamCoverage(calls);
     List<Call> orgCalls =
         calls.stream()
             .filter(call -> !call.request().org().isEmpty() || call.getKind() == Kind.WEBHOOK)
@@ -59,6 +61,22 @@ public final class Checker {
           inits.get(0).response(),
           init.response(),
           init);
+    }
+  }
+
+  /** Only the faults of a local run with a commit stream have {@code hits_stream_writer}. */
+  private void checkStreamCoverage(List<Call> calls) {
+    List<Boolean> hits =
+        calls.stream()
+            .filter(call -> call.getKind() == Kind.FAULT)
+            .map(call -> call.response().path("hits_stream_writer"))
+            .filter(JsonNode::isBoolean)
+            .map(JsonNode::asBoolean)
+            .toList();
+    hits.forEach(hit -> findings.countSituation(Situation.STREAM_WRITER_FAULT, hit));
+    if (!hits.isEmpty()) {
+      findings.checkThat(
+          Guarantee.COVERAGE, hits.contains(true), "at least one fault of a stream writer");
     }
   }
 

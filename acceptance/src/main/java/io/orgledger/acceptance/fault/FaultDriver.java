@@ -1,5 +1,6 @@
 package io.orgledger.acceptance.fault;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.acceptance.fault.LocalCluster.Replica;
 import io.orgledger.acceptance.history.Json;
 import io.orgledger.acceptance.history.Kind;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.BiPredicate;
 
@@ -43,11 +45,15 @@ public final class FaultDriver {
   private final Recorder recorder;
   private final Random random;
 
+  /** Separate from {@code random}, so that a seed has the same faults with a commit stream. */
+  private final Random streamRandom;
+
   public FaultDriver(LocalCluster cluster, Session session, Recorder recorder, long seed) {
     this.session = session;
     this.cluster = cluster;
     this.recorder = recorder;
     random = new Random(seed);
+    streamRandom = new Random(~seed);
   }
 
   /** Returns when {@code duration} has passed and the last fault is undone. */
@@ -66,13 +72,43 @@ public final class FaultDriver {
       List<Replica> replicas = new ArrayList<>(cluster.getReplicas());
       Collections.shuffle(replicas, random);
       long holdMillis = random.nextInt(6) == 0 ? LONG_HOLD_MILLIS : random.nextInt(500, 5000);
+      JsonNode details =
+          cluster.isCommitStreamEnabled()
+              ? Json.newObject("hits_stream_writer", targetStreamWriter(fault, replicas))
+              : Json.newObject();
       String description = fault + " " + replicas.get(0).name() + " " + holdMillis + " ms";
       Session.printProgress(description);
       long startMicros = recorder.getTimeMicros();
       injectFault(fault, replicas, holdMillis);
-      recorder.recordCall(
-          Request.ofRead(Kind.FAULT, "", description), startMicros, 200, Json.newObject());
+      recorder.recordCall(Request.ofRead(Kind.FAULT, "", description), startMicros, 200, details);
     }
+  }
+
+  /**
+   * Moves a stream writer to the index in {@code replicas} that {@code fault} targets, two times in
+   * three. Returns whether the replica at that index is known to be a stream writer.
+   */
+  private boolean targetStreamWriter(Fault fault, List<Replica> replicas) {
+    boolean shouldMove = streamRandom.nextInt(3) > 0;
+    int targetIndex =
+        switch (fault) {
+          case KILL_ALL_REPLICAS,
+              CUT_ALL_PEER_LINKS,
+              KILL_STORE,
+              PAUSE_STORE,
+              KILL_ERASING_HOLDER ->
+              -1;
+          case PAUSE_REPLICA_AND_KILL_ANOTHER -> streamRandom.nextInt(2);
+          default -> 0;
+        };
+    if (targetIndex < 0) {
+      return false;
+    }
+    Optional<Replica> writer = cluster.findStreamWriter(replicas);
+    if (writer.isPresent() && shouldMove) {
+      Collections.swap(replicas, targetIndex, replicas.indexOf(writer.get()));
+    }
+    return writer.equals(Optional.of(replicas.get(targetIndex)));
   }
 
   private void injectFault(Fault fault, List<Replica> replicas, long holdMillis) {

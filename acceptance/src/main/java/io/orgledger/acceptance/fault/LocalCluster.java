@@ -23,7 +23,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.Pattern;
 
 /** The emulator and the replicas as child processes, with a proxy on each replica's links. */
 public final class LocalCluster implements AutoCloseable {
@@ -44,9 +46,16 @@ public final class LocalCluster implements AutoCloseable {
   /** Short enough that checkpoints and garbage collection overlap with the faults. */
   private static final String CHECKPOINT_PERIOD_SECONDS = "5";
 
+  private static final Duration METRICS_TIMEOUT = Duration.ofSeconds(1);
+
+  /** A nonzero count of the logs that a replica writes segments for. */
+  private static final Pattern STREAM_WRITER_METRIC =
+      Pattern.compile("(?m)^orgledger_stream_attachments [1-9]");
+
   record Replica(String name, URI url, ManagedProcess process) {}
 
   private final String launcher;
+  private final List<String> replicaFlags;
   private final Path directory;
   private final Recorder recorder;
 
@@ -62,9 +71,11 @@ public final class LocalCluster implements AutoCloseable {
           .build();
   private volatile boolean restartsOnExit;
 
-  public LocalCluster(String launcher, Path directory, Recorder recorder) throws IOException {
+  public LocalCluster(String launcher, List<String> replicaFlags, Path directory, Recorder recorder)
+      throws IOException {
     storePort = FreePorts.findPort();
     this.launcher = launcher;
+    this.replicaFlags = List.copyOf(replicaFlags);
     this.directory = directory;
     this.recorder = recorder;
     store =
@@ -111,6 +122,7 @@ public final class LocalCluster implements AutoCloseable {
       if (isForFaults) {
         arguments.add("--checkpoint-period=" + CHECKPOINT_PERIOD_SECONDS);
       }
+      arguments.addAll(replicaFlags);
 
       ManagedProcess process =
           newProcess(
@@ -180,6 +192,30 @@ public final class LocalCluster implements AutoCloseable {
 
   ManagedProcess getStore() {
     return store;
+  }
+
+  boolean isCommitStreamEnabled() {
+    return replicaFlags.contains("--commit-stream")
+        || replicaFlags.contains("--commit-stream=true");
+  }
+
+  /** Returns the first of {@code candidates} whose metrics show an attached log. */
+  Optional<Replica> findStreamWriter(List<Replica> candidates) {
+    return candidates.stream().filter(this::isStreamWriter).findFirst();
+  }
+
+  private boolean isStreamWriter(Replica replica) {
+    HttpRequest request =
+        HttpRequest.newBuilder(replica.url().resolve("/metrics"))
+            .header("Authorization", "Bearer " + API_TOKEN)
+            .timeout(METRICS_TIMEOUT)
+            .build();
+    return adminClient
+        .sendAsync(request, HttpResponse.BodyHandlers.ofString())
+        .thenApply(response -> STREAM_WRITER_METRIC.matcher(response.body()).find())
+        // A replica that is restarting refuses the connection.
+        .exceptionally(failure -> false)
+        .join();
   }
 
   /** Sends a request to the emulator's list of fault rules. */

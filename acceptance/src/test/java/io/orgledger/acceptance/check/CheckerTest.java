@@ -219,6 +219,14 @@ final class CheckerTest {
         createLoadDefect(
             AVAILABILITY, "unrequested exit", Kind.UNREQUESTED_EXIT, 200, "{'exit_code':0}"),
         createLoadDefect(
+            AVAILABILITY,
+            "quarantined",
+            Kind.EVENT,
+            200,
+            "{'status':'unavailable','error':{'code':'quarantined'}}"),
+        createLoadDefect(
+            COVERAGE, "stream writer", Kind.FAULT, 200, "{'hits_stream_writer':false}"),
+        createLoadDefect(
             STORE_INTEGRITY, "timeout", Kind.STORE_USAGE, Call.NO_RESPONSE, CORRUPTION_MESSAGE),
         createLoadDefect(
             STORE_INTEGRITY, "timeout", Kind.EXPORT, Call.NO_RESPONSE, CORRUPTION_MESSAGE),
@@ -321,6 +329,16 @@ final class CheckerTest {
             .addLoadCall(Kind.STORE_USAGE, Call.NO_RESPONSE, TIMEOUT_MESSAGE)
             .addLoadCall(Kind.EXPORT, Call.NO_RESPONSE, TIMEOUT_MESSAGE)
             .addLoadCall(Kind.LIST_ORGS, 503, "{'status':503,'code':'unavailable'}");
+
+    assertThat(findViolations(history)).isEmpty();
+  }
+
+  @Test
+  void acceptsStreamRunWithOneFaultOfStreamWriter() throws IOException {
+    SampleHistory history =
+        new SampleHistory()
+            .addLoadCall(Kind.FAULT, 200, "{'hits_stream_writer':false}")
+            .addLoadCall(Kind.FAULT, 200, "{'hits_stream_writer':true}");
 
     assertThat(findViolations(history)).isEmpty();
   }
