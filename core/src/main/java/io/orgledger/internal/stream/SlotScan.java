@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * twice.
  */
 public final class SlotScan {
-  private static final int MAX_PARALLEL_READ_COUNT = 4 * StreamFormat.WINDOW;
+  /** More would save round trips, but the reads past the last segment cost a sealer its CPU. */
+ private static final int MAX_PARALLEL_READ_COUNT = 2 * StreamFormat.WINDOW;
 
   /** A seal waits for the slowest put of a whole window. */
   private static final long TOMBSTONE_HEDGE_NANOS = MILLISECONDS.toNanos(60);
@@ -87,7 +88,15 @@ public final class SlotScan {
    * occupied. They go a window at a time, which overtakes a writer that is still running.
    */
   public void fenceSlots(Callback callback) {
-    readSlots(new Callback(unused -> fillSlots(gapSlot, callback), callback.onDamage()));
+    long endSlot = gapSlot + MAX_PARALLEL_READ_COUNT;
+    requestSlots(gapSlot, endSlot, this::getSlot, callback,
+        () -> {
+          if (gapSlot < endSlot) {
+            fillSlots(gapSlot, callback);
+          } else {
+            fenceSlots(callback);
+          }
+        });
   }
 
   /** Continues a fence in which all slots before {@code firstSlot} are occupied. */

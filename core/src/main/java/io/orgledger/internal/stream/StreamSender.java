@@ -1,5 +1,6 @@
 package io.orgledger.internal.stream;
 
+import io.orgledger.internal.placement.View;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -55,7 +56,7 @@ public final class StreamSender {
   private static final int MAX_RETAINED_BYTES = 2 << 20;
 
   /** A batch leaves this long, plus one round trip, before the put of its segment. */
-  private static final long SEND_LEAD_NANOS = MILLISECONDS.toNanos(2);
+  private static final long SEND_LEAD_NANOS = MILLISECONDS.toNanos(4);
 
   private enum State {
     DETACHED,
@@ -112,6 +113,10 @@ public final class StreamSender {
   /** Batches leave at this time plus multiples of the put interval. */
   private long sendPhaseNanos;
 
+  /** The number of better writers in {@link #rankedView}. */
+  private int writerRank;
+
+  private View rankedView = View.EMPTY;
   private int failureCount;
   private int tickWriteCount;
   private double writesPerSecond;
@@ -262,6 +267,7 @@ public final class StreamSender {
     if (lifetime.isActive() && search.acceptReply(reply)) {
       attachment = reply.getAttachment();
       reportedNextSlot = 0;
+ updateWriterRank();
       // The first message on a link also waits for its connection.
       sendLeadNanos =
           SEND_LEAD_NANOS
@@ -328,13 +334,22 @@ public final class StreamSender {
         || (state == State.LATE && nowNanos - stateStartNanos > MAX_LATE_NANOS)
         || !peers.getView().isLive(attachment.getWriterLogId())) {
       detach();
-    } else if (isSearchDue) {
-      nextSearchNanos = nowNanos + SEARCH_INTERVAL_NANOS;
-      if (search.rankWriters().indexOf(attachment.getWriterLogId()) != 0) {
+    } else {
+      int previousRank = writerRank;
+      if (!peers.getView().equals(rankedView)) {
+        updateWriterRank();
+      }
+      // A group follows a better writer together, since a split one would pay for two streams.
+      if (writerRank > previousRank || (isSearchDue && writerRank != 0)) {
         detach();
         nextSearchNanos = nowNanos;
       }
     }
+  }
+
+  private void updateWriterRank() {
+    rankedView = peers.getView();
+    writerRank = search.rankWriters().indexOf(attachment.getWriterLogId());
   }
 
   private void detach() {

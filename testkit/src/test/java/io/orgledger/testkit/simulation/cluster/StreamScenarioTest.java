@@ -270,6 +270,47 @@ class StreamScenarioTest {
   }
 
   @Test
+  void ignoresBatchAfterSlotThatStoreReadFoundEmpty() {
+    Group group = startAttachedGroup(RARE_ROOTS);
+    long version = scenario.audit.getSavedVersion(KEY);
+    String laterSlot = ObjectNames.getSlotName(group.writer().getLogId(), 1, listSlots().size() + 1L);
+    HeldRequest slotRead = store.holdNext(matchRequests(READER, StoreRequest.Method.GET, laterSlot::equals));
+    Call read = cluster.submitStoreRead(KEY);
+    scenario.waitUntil(slotRead::isCaptured);
+    world.runFor(Duration.ofMillis(200));
+
+    scenario.saveWrites(group.holder(), 2);
+    slotRead.release();
+
+    assertThat(scenario.waitForResponse(read).getResponse().getVersion()).isEqualTo(version);
+  }
+
+  @Test
+  void startsNewStreamAfterTombstoneAndKeepsIt() {
+    Group group = startAttachedGroup(RARE_ROOTS);
+    String tombstoneName = getNextSlotName(group);
+    putTombstoneInNextSlot(group);
+
+    scenario.saveWrites(group.holder(), 60);
+
+    assertThat(getRoot(group.holder()).getAttachment().getStreamNumber()).isEqualTo(2);
+    world.runFor(Duration.ofSeconds(20));
+    assertThat(listSlots()).containsExactly(tombstoneName);
+  }
+
+  @Test
+  void followsBetterWriterThatJoins() {
+    cluster.setReplicaSettings(settings -> settings.withStream(RARE_ROOTS));
+    SimulatedReplica holder = scenario.startReplica("a");
+    scenario.saveWrites(holder, 20);
+
+    SimulatedReplica writer = scenario.startReplica("c");
+    scenario.saveWrites(holder, 20);
+
+    assertThat(getRoot(holder).getAttachment().getWriterLogId()).isEqualTo(writer.getLogId());
+  }
+
+  @Test
   void repeatsStoreReadWhenItsSlotsAreDeleted() {
     Group group = startAttachedGroup(RARE_ROOTS);
     Runnable allowReads =
