@@ -53,6 +53,12 @@ public final class LogWriter {
   /** Shorter than the time for which a replica must be silent before its peers seal its log. */
   private static final long RECENTLY_OPEN_NANOS = MILLISECONDS.toNanos(500);
 
+  /**
+   * The roots of an attached log are large, and too rare for the hedge policy to notice a saturated
+   * link. A whole group falls back at once, and prompt hedges of those roots would fill the link.
+   */
+  private static final long MIN_STREAMING_HEDGE_NANOS = MILLISECONDS.toNanos(500);
+
   private final long logId;
   private final String rootName;
   private final Scheduler scheduler;
@@ -414,7 +420,7 @@ public final class LogWriter {
         register.commitRoot(
             savedRoot,
             root,
-            hedging.startPut(),
+            Math.max(hedging.startPut(), isStreaming() ? MIN_STREAMING_HEDGE_NANOS : 0),
             result -> {
               if (result instanceof StoreClient.Superseded superseded) {
                 handleForeignRoot(superseded.current());

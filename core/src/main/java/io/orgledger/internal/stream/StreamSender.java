@@ -119,6 +119,7 @@ public final class StreamSender {
   private View rankedView = View.EMPTY;
   private int failureCount;
   private int tickWriteCount;
+ private long lastSampleNanos;
   private double writesPerSecond;
 
   StreamSender(
@@ -135,6 +136,7 @@ public final class StreamSender {
     search = new WriterSearch(logId, scheduler, peers, settings.zone());
     fallbackCount = metrics.getCounter("stream_fallbacks_total");
     nextSearchNanos = scheduler.getNanos();
+ lastSampleNanos = nextSearchNanos;
     scheduler.schedule(TICK_NANOS, this::runTick);
   }
 
@@ -320,13 +322,18 @@ public final class StreamSender {
 
   private void runTick() {
     scheduler.schedule(TICK_NANOS, this::runTick);
-    double tickRate = (double) tickWriteCount * SECONDS.toNanos(1) / TICK_NANOS;
-    writesPerSecond += RATE_WEIGHT * (tickRate - writesPerSecond);
-    tickWriteCount = 0;
     long nowNanos = scheduler.getNanos();
+    boolean hasNewWrites = tickWriteCount > 0;
+    if (hasNewWrites) {
+      // The batch after a stall has the writes of many ticks, which are no rise of the load.
+      double rate = (double) tickWriteCount * SECONDS.toNanos(1) / Math.max(TICK_NANOS, nowNanos - lastSampleNanos);
+      writesPerSecond += RATE_WEIGHT * (rate - writesPerSecond);
+      tickWriteCount = 0;
+      lastSampleNanos = nowNanos;
+    }
     boolean isSearchDue = nowNanos - nextSearchNanos >= 0;
     if (state == State.DETACHED) {
-      if (isSearchDue && tickRate > 0 && writesPerSecond >= settings.minWritesPerSecond()) {
+      if (isSearchDue && hasNewWrites && writesPerSecond >= settings.minWritesPerSecond()) {
         nextSearchNanos = nowNanos + REATTACH_NANOS.initial();
         search.startSearch((int) writesPerSecond);
       }
