@@ -57,3 +57,44 @@ The first wording of the rules had these faults.
 | A writer that resumes after its seal | Its segment puts are conditional, but on an empty slot | They pass the `UploadGate` like runs |
 
 `retention.pml` adds the deletion of runs that a batch references, checkpoints and custody: 46 million states without a violation, and 5 mutants that fail.
+
+## Results
+
+Real processes on one shared machine that other work kept 36 to 83% busy: `bench` with 16 replicas, 6,000 writes/s, 16,000 small uniform keys and
+the Java client, 20 s after 25 s, alternately. Runs this short leave out checkpoints, so add $0.04.
+
+| | p50 | p99 | Owner read p99 | $ per million writes | MB uploaded | Replica CPU, µs per write |
+| --- | --- | --- | --- | --- | --- | --- |
+| Off | 66; 67; 66 | 133; 134; 134 | 129; 139; 139 | 0.318; 0.317; 0.319 | 201 to 203 | 403 to 430 |
+| On | 54; 54; 54 | 97; 92; 91 | 100; 90; 93 | 0.099; 0.057; 0.057 | 77 to 80 | 371 to 387 |
+
+The first run had 50 more puts a second, which is a second stream. I did not trace why its group split; a holder searches again only after 30 to 90 s.
+
+`chaos` with 5 replicas, 150 s of kills, pauses, partitions and late puts, and one seed: `check` found no violation in either mode. Events with their retries had
+p50 98 ms in both, and p99 2.4 s with the stream and 5.2 s without. The faults differed, so that is no gain. 10,000 simulator seeds with streams passed.
+
+Single changes, in the simulated fleet:
+
+| Change | Result | Kept |
+| --- | --- | --- |
+| Send lead 4 ms in place of 2 | p50 62 to 56 ms, p99 107 to 96 ms. With 7 ms: 57 and 95 | Yes |
+| A fence reads 112 slots at once, to save round trips | Worse: p99 2.3 to 2.4 s after the loss of a third, against 1.7 to 2.0 s with 32. Each GET costs a one-core sealer 1 ms | No |
+| A read of a sealed log skips the prefetch that is still reading its slots | No gain | No |
+| Measure a holder's load over the time since its previous batch | After a stall the holders looked too busy to share, and wrote up to eight streams: 106 to 407 puts/s. Now 53 to 57 | Yes |
+
+## Open: a saturated link
+
+Eight simulated replicas upload about 1.1 MB/s with a stream. With the link capped for 15 s no write failed, and the p99 was normal 5 s later, but the p50 was, for two seeds:
+
+| | 1.2 MB/s | 1.5 MB/s |
+| --- | --- | --- |
+| Roots alone | 0.4; 0.4 s | 0.3; 0.3 s |
+| The first implementation | 5.9; 5.5 s | 4.1; 4.4 s |
+| **Roots of an attached log are hedged only after 500 ms** | 5.0; 5.8 s | 2.3; 2.7 s |
+| The same, and a holder stays on a working stream while its roots are slow too | 4.9; 5.9 s | 2.7; 4.6 s |
+| The bold row with spills at 32 KB | 2.8; 3.0 s | 1.9; 2.3 s |
+
+A burst of spills delays the segments by 150 ms, and the whole group then commits roots of about 65 KB at once. I had guessed that repeated fallbacks were the cause,
+but the first one already fills the link, and the roots grow while the spills wait behind them. Fallback roots have no budget yet.
+
+Also not built: a thread of its own for the writer.

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SlotScan {
   /** More would save round trips, but the reads past the last segment cost a sealer its CPU. */
- private static final int MAX_PARALLEL_READ_COUNT = 2 * StreamFormat.WINDOW;
+  private static final int MAX_PARALLEL_READ_COUNT = 2 * StreamFormat.WINDOW;
 
   /** A seal waits for the slowest put of a whole window. */
   private static final long TOMBSTONE_HEDGE_NANOS = MILLISECONDS.toNanos(60);
@@ -89,7 +89,11 @@ public final class SlotScan {
    */
   public void fenceSlots(Callback callback) {
     long endSlot = gapSlot + MAX_PARALLEL_READ_COUNT;
-    requestSlots(gapSlot, endSlot, this::getSlot, callback,
+    requestSlots(
+        gapSlot,
+        endSlot,
+        this::getSlot,
+        callback,
         () -> {
           if (gapSlot < endSlot) {
             fillSlots(gapSlot, callback);

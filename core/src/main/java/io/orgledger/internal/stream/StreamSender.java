@@ -1,6 +1,5 @@
 package io.orgledger.internal.stream;
 
-import io.orgledger.internal.placement.View;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -11,6 +10,7 @@ import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.ScopedScheduler;
+import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.AttachmentId;
 import io.orgledger.internal.proto.CloseRequest;
 import io.orgledger.internal.proto.LogState;
@@ -119,7 +119,7 @@ public final class StreamSender {
   private View rankedView = View.EMPTY;
   private int failureCount;
   private int tickWriteCount;
- private long lastSampleNanos;
+  private long lastSampleNanos;
   private double writesPerSecond;
 
   StreamSender(
@@ -136,7 +136,7 @@ public final class StreamSender {
     search = new WriterSearch(logId, scheduler, peers, settings.zone());
     fallbackCount = metrics.getCounter("stream_fallbacks_total");
     nextSearchNanos = scheduler.getNanos();
- lastSampleNanos = nextSearchNanos;
+    lastSampleNanos = nextSearchNanos;
     scheduler.schedule(TICK_NANOS, this::runTick);
   }
 
@@ -269,7 +269,7 @@ public final class StreamSender {
     if (lifetime.isActive() && search.acceptReply(reply)) {
       attachment = reply.getAttachment();
       reportedNextSlot = 0;
- updateWriterRank();
+      updateWriterRank();
       // The first message on a link also waits for its connection.
       sendLeadNanos =
           SEND_LEAD_NANOS
@@ -326,7 +326,10 @@ public final class StreamSender {
     boolean hasNewWrites = tickWriteCount > 0;
     if (hasNewWrites) {
       // The batch after a stall has the writes of many ticks, which are no rise of the load.
-      double rate = (double) tickWriteCount * SECONDS.toNanos(1) / Math.max(TICK_NANOS, nowNanos - lastSampleNanos);
+      double rate =
+          (double) tickWriteCount
+              * SECONDS.toNanos(1)
+              / Math.max(TICK_NANOS, nowNanos - lastSampleNanos);
       writesPerSecond += RATE_WEIGHT * (rate - writesPerSecond);
       tickWriteCount = 0;
       lastSampleNanos = nowNanos;

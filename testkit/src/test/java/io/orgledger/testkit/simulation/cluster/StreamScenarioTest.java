@@ -273,8 +273,10 @@ class StreamScenarioTest {
   void ignoresBatchAfterSlotThatStoreReadFoundEmpty() {
     Group group = startAttachedGroup(RARE_ROOTS);
     long version = scenario.audit.getSavedVersion(KEY);
-    String laterSlot = ObjectNames.getSlotName(group.writer().getLogId(), 1, listSlots().size() + 1L);
-    HeldRequest slotRead = store.holdNext(matchRequests(READER, StoreRequest.Method.GET, laterSlot::equals));
+    String laterSlot =
+        ObjectNames.getSlotName(group.writer().getLogId(), 1, listSlots().size() + 1L);
+    HeldRequest slotRead =
+        store.holdNext(matchRequests(READER, StoreRequest.Method.GET, laterSlot::equals));
     Call read = cluster.submitStoreRead(KEY);
     scenario.waitUntil(slotRead::isCaptured);
     world.runFor(Duration.ofMillis(200));

@@ -7,12 +7,16 @@ import io.orgledger.testkit.simulation.deploy.FleetSimulation.Phase;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-/** Eight replicas that share a commit stream. Root commits alone need 190 puts a second, at a p99 of 135 ms. */
+/**
+ * Eight replicas that share a commit stream. Root commits alone need 190 puts a second, at a p99 of
+ * 135 ms.
+ */
 class StreamFleetTest {
   private static final Duration DURATION = Duration.ofSeconds(5);
 
   private final FleetSimulation simulation =
-      new FleetSimulation(1, new FleetSettings(8, 200, 375, Duration.ZERO, /* commitStreamEnabled= */ true), 1);
+      new FleetSimulation(
+          1, new FleetSettings(8, 200, 375, Duration.ZERO, /* commitStreamEnabled= */ true), 1);
 
   @Test
   void halvesPutsAndLowersTailLatency() {
@@ -29,7 +33,9 @@ class StreamFleetTest {
   void failsNoWriteOnCappedLinkAndRecoversWithinFiveSeconds() {
     simulation.runSteadyLoad(Duration.ofSeconds(2));
 
-    simulation.getStore().setLimits(new ServiceLimits(0, 0, 0, 0, /* uploadBytesPerSecond= */ 1_200_000));
+    simulation
+        .getStore()
+        .setLimits(new ServiceLimits(0, 0, 0, 0, /* uploadBytesPerSecond= */ 1_200_000));
     Phase capped = simulation.runSteadyLoad(Duration.ofSeconds(15));
     simulation.getStore().setLimits(ServiceLimits.NONE);
     simulation.runSteadyLoad(DURATION);
