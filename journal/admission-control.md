@@ -33,7 +33,7 @@ Three replicas on one core each, 9,000 uniform keys, batches of 100, 280,000 wri
 | Limit in the HTTP threads | 156,000/s | 444 ms | 40 ms |
 | Queue limits, congested after three windows | 194,000/s | 991 ms | 311 ms |
 
-The tail came mostly from the burst that is admitted before a queue counts as congested. A window above the maximum delay therefore counts twice.
+The tail came mostly from the burst that is admitted before a queue counts as congested. A window above the maximum delay therefore counts twice. The effect of that on this table is not measured.
 
 ## Failures and wrong guesses
 
@@ -41,6 +41,8 @@ The tail came mostly from the burst that is admitted before a queue counts as co
   link is FIFO, so an answer now proves that all earlier forwards have left it. None was refused after that.
 - **The service time grows with the overload**, which admitted more: a simulated flood stayed at 1.5 s. Ignoring it in an overload made real goodput oscillate between 51,000 and
   159,000 writes/s. It now keeps its value from before the overload.
+- **The early refusal could hold itself.** On a starved machine, a burst of cold keys was delayed on the links, and 529 of 1,009 small writes were then refused: no new forward could prove
+  that the links were free. It now ends after 150 ms without a new forward, and a full queue admits a probe every 50 ms. That fix was run only in the simulator.
 - **Any key with 64 pending requests was heavy.** A saturating Zipf load then had 103,000 refusals against 18,000, and needed 11% more CPU for each write.
 - **Fewer takeovers for each event on a late thread** lowered the simulated p99 of loaded keys from 419 to 333 ms. The first-second p99 of a crash among 100 replicas rose from 288 to
   332 ms, with about 220 samples, so it was not kept.

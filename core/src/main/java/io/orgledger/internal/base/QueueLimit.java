@@ -54,6 +54,7 @@ public final class QueueLimit {
   private long baseServiceNanos;
 
   private long arrivalCount;
+  private long lastProbeNanos;
 
   /** Estimates how many of the requests have left the queue, and await their outcome. */
   private int inServiceCount;
@@ -63,6 +64,7 @@ public final class QueueLimit {
 
   public QueueLimit(long maxDelayNanos, long nowNanos) {
     this.maxDelayNanos = maxDelayNanos;
+    lastProbeNanos = nowNanos;
     windowStartNanos = nowNanos;
   }
 
@@ -88,11 +90,28 @@ public final class QueueLimit {
         : getLightBacklog() < MIN_LIMIT + 2 * capacity;
   }
 
+  /**
+   * Returns true three times in each maximum delay. The answer to such a request shows whether the
+   * backlog still waits, or is in service.
+   */
+  public boolean admitsProbe(long nowNanos) {
+    if (nowNanos - lastProbeNanos < maxDelayNanos / 3) {
+      return false;
+    }
+    lastProbeNanos = nowNanos;
+    return true;
+  }
+
   /** Returns the sequence number of the last added request. */
   public long addRequests(int count, boolean isHeavy) {
     removeRequests(-count, isHeavy);
     arrivalCount += count;
     return arrivalCount;
+  }
+
+  /** Counts a request again, which is no new arrival. */
+  public void addResend(boolean isHeavy) {
+    removeRequests(-1, isHeavy);
   }
 
   public void removeRequests(int count, boolean isHeavy) {

@@ -29,6 +29,7 @@ public final class AdmissionController {
   private final QueueLimit allPeers;
   private final Map<Long, QueueLimit> peersByLogId = new HashMap<>();
   private int changeCount;
+  private long lastNewForwardNanos;
   private volatile boolean peersOverloaded;
 
   AdmissionController(Scheduler scheduler, long maxColdCallCount) {
@@ -58,6 +59,7 @@ public final class AdmissionController {
       return false;
     }
     allPeers.addRequests(1, call.heavy);
+    lastNewForwardNanos = call.isResend() ? lastNewForwardNanos : scheduler.getEventNanos();
     updateOverload();
     return true;
   }
@@ -65,10 +67,17 @@ public final class AdmissionController {
   /** The refusal of a resent write would make its outcome unknown, and shed no new load. */
   private boolean tryQueueCall(Call call, QueueLimit queue) {
     removeCall(call);
-    if (!call.isResend() && !queue.admitsRequest(call.heavy, scheduler.getEventNanos())) {
+    long nowNanos = scheduler.getEventNanos();
+    if (call.isResend() && queue != coldKeys) {
+      queue.addResend(call.heavy);
+      call.queueSequence = 0;
+    } else if (call.isResend()
+        || queue.admitsRequest(call.heavy, nowNanos)
+        || queue.admitsProbe(nowNanos)) {
+      call.queueSequence = queue.addRequests(1, call.heavy);
+    } else {
       return false;
     }
-    call.queueSequence = queue.addRequests(1, call.heavy);
     call.queue = queue;
     return true;
   }
@@ -111,7 +120,8 @@ public final class AdmissionController {
     }
     long backlog = 0;
     long nowNanos = scheduler.getEventNanos();
-    if (allPeers.isCongested(nowNanos)) {
+    // Only the answer to a new forward shows that the backlog has left the link, as cold keys do.
+    if (allPeers.isCongested(nowNanos) && nowNanos - lastNewForwardNanos < MAX_DELAY_NANOS) {
       for (QueueLimit peer : peersByLogId.values()) {
         backlog += Math.min(peer.getLightBacklog(), (long) (2 * peer.getCapacity()));
       }

@@ -73,6 +73,22 @@ class AdmissionScenarioTest {
   }
 
   @Test
+  void servesLoadedKeysWhileColdKeysThatWereDelayedOnTheLinkAreTakenOver() {
+    var cold = new Results(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    b.getProcess().pause();
+    a.getProcess()
+        .execute(() -> KEYS.subList(LOADED_KEY_COUNT, 5000).forEach(key -> submitWrite(key, cold)));
+    world.runFor(Duration.ofMillis(200));
+    b.getProcess().resume();
+    world.runFor(Duration.ofMillis(1100));
+
+    Results loaded = startLoadedWrites(100);
+    finishLoad();
+
+    assertThat(loaded.refused().size()).isLessThan(40);
+  }
+
+  @Test
   void refusesOnlyTheKeyThatSaturatesItsHolder() {
     b.getProcess().setContention(4);
     Results flood = startWrites(8000, index -> KEYS.get(LOADED_KEY_COUNT));
