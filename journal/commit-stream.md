@@ -72,6 +72,7 @@ The first run had 50 more puts a second, which is a second stream. I did not tra
 
 `chaos` with 5 replicas, 150 s of kills, pauses, partitions and late puts, and one seed: `check` found no violation in either mode. Events with their retries had
 p50 98 ms in both, and p99 2.4 s with the stream and 5.2 s without. The faults differed, so that is no gain. 10,000 simulator seeds with streams passed.
+On a later commit, 3 of 6,500 more missed the deadline for a backlog of about 100 jobs on one key, and lost nothing. In two of them the holder used no stream meanwhile. The cause is open.
 
 Single changes, in the simulated fleet:
 
