@@ -109,7 +109,16 @@ public interface Replica extends AutoCloseable {
   <I, R> CompletableFuture<QueryResult<R>> queryWithoutTakeover(
       String key, Query<I, R> query, I input);
 
-  /** Asks the holder of {@code key} for its name, round and diagnostics. */
+  /**
+   * Asks the holder of {@code key} for its name, which is empty if the key does not exist. The read
+   * is linearizable, like a query.
+   */
+  CompletableFuture<QueryResult<String>> getHolder(String key);
+
+  /**
+   * Asks the holder of {@code key} for its name, round and diagnostics. If the request is stuck,
+   * the result has only {@link KeyExplanation#problems}, and its round and version are 0.
+   */
   CompletableFuture<QueryResult<KeyExplanation>> explain(String key);
 
   /** Returns this replica's view, by name and then newest generation first. */

@@ -33,6 +33,11 @@ final class Diagnostics {
     return Messages.decodeQueryResultWith(response, bytes -> parseExplanation(bytes, roundTrip));
   }
 
+  static QueryResult<String> decodeHolder(Response response) {
+    return Messages.decodeQueryResultWith(
+        response, bytes -> parseExplanation(bytes, Duration.ZERO).holder());
+  }
+
   private static MemberInfo convertMember(Member member) {
     return new MemberInfo(
         member.name(),

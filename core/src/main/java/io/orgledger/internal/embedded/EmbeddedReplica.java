@@ -201,6 +201,12 @@ public final class EmbeddedReplica implements Replica {
   }
 
   @Override
+  public CompletableFuture<QueryResult<String>> getHolder(String key) {
+    return submitOne(
+        Messages.encodeHolderRead(key), settings.requestTimeout(), Diagnostics::decodeHolder);
+  }
+
+  @Override
   public CompletableFuture<QueryResult<KeyExplanation>> explain(String key) {
     long startNanos = System.nanoTime();
     return submitOne(

@@ -63,6 +63,10 @@ public final class Messages {
     return Request.newBuilder().setKey(checkKey(key)).setKind(Request.Kind.KIND_EXPLAIN).build();
   }
 
+  public static Request encodeHolderRead(String key) {
+    return Request.newBuilder().setKey(checkKey(key)).setKind(Request.Kind.KIND_HOLDER).build();
+  }
+
   public static String checkKey(String key) {
     return Text.checkIdentifier("key", key, Limits.MAX_KEY_BYTES);
   }

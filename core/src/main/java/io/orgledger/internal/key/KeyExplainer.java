@@ -5,6 +5,7 @@ import io.orgledger.internal.base.Text;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.KeyDiagnostics;
+import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.quarantine.QuarantineTable;
 import io.orgledger.internal.state.KeyState;
@@ -26,6 +27,11 @@ final class KeyExplainer {
     this.quarantine = quarantine;
     this.replicaName = replicaName;
     this.view = view;
+  }
+
+  static boolean isDiagnosticRequest(Request request) {
+    return request.getKind() == Request.Kind.KIND_EXPLAIN
+        || request.getKind() == Request.Kind.KIND_HOLDER;
   }
 
   Response explainHeldKey(HeldKey held, KeyState state) {

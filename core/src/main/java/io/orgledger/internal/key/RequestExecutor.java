@@ -69,7 +69,7 @@ final class RequestExecutor {
       }
       return;
     }
-    if (call.request.getKind() == Request.Kind.KIND_EXPLAIN) {
+    if (KeyExplainer.isDiagnosticRequest(call.request)) {
       Completed explanation = new Completed(explainer.explainHeldKey(held, state), null);
       committer.commitOutcome(held, explanation, call, scheduler.getNanos());
       return;
@@ -106,7 +106,7 @@ final class RequestExecutor {
 
   /** Answers a read of a key that has no head. */
   Response readAbsentKey(Request request, KeyState emptyState) {
-    if (request.getKind() == Request.Kind.KIND_EXPLAIN) {
+    if (KeyExplainer.isDiagnosticRequest(request)) {
       return explainer.explainAbsentKey(request.getKey());
     }
     return ((Completed) runner.runRequest(request.getKey(), 0, emptyState, request, new PagePins()))

@@ -47,8 +47,8 @@ final class OperationsEndpoints {
         exchange ->
             OwnerCalls.sendQueryResult(
                 exchange,
-                replica.explain(exchange.getPathParameter("org")),
-                (json, explanation) -> json.putText("replica", explanation.holder())));
+                replica.getHolder(exchange.getPathParameter("org")),
+                (json, holder) -> json.putText("replica", holder)));
     router.addRoute(
         "GET",
         "/v1/orgs/{org}/explain",

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.proto.KeyDiagnostics;
+import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.testkit.simulation.SimulatedStore;
 import io.orgledger.testkit.simulation.StoreFault;
@@ -66,6 +67,18 @@ class StuckWorkTest {
   }
 
   @Test
+  void refusesHolderReadOfStuckKeyAndReportsNoVersionZero() {
+    String headName = ObjectNames.getHeadName(KEY);
+    assertThat(readHolder().getVersion()).isPositive();
+    store.addRule(request -> request.isPut(headName), StoreFault.FORBID, Duration.ZERO);
+    holder.getProcess().crash();
+
+    loaded.runLoad(peers, TIMEOUT);
+
+    assertThat(readHolder().getStatus()).isEqualTo(Response.Status.STATUS_UNAVAILABLE);
+  }
+
+  @Test
   void namesSlowStoreThatAllReplicasShare() throws Exception {
     store.addRule(request -> true, StoreFault.NONE, Duration.ofMillis(600));
 
@@ -114,6 +127,13 @@ class StuckWorkTest {
             peers.get(0), "explain", Messages.encodeExplain(KEY), TIMEOUT, response -> {});
     return KeyDiagnostics.parseFrom(waitForResponse(call).getResponse().getResult())
         .getProblemsList();
+  }
+
+  private Response readHolder() {
+    Call call =
+        loaded.cluster.submitRequest(
+            peers.get(0), "holder", Messages.encodeHolderRead(KEY), TIMEOUT, response -> {});
+    return waitForResponse(call).getResponse();
   }
 
   private Call waitForResponse(Call call) {
