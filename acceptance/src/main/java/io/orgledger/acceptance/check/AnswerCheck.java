@@ -52,7 +52,7 @@ record AnswerCheck(Findings findings) {
       case FSCK -> checkFsck(call);
       case UNREQUESTED_EXIT ->
           findings.checkThat(AVAILABILITY, false, "no unrequested exit of a process", call);
-      case READ_READINESS, EXPORT -> checkAvailability(call);
+      case READ_READINESS, READ_MEMBERS, EXPORT -> checkAvailability(call);
       case LIST_ORGS, SCAN_ORGS -> {
         checkListingStatus(call);
         checkAvailability(call);

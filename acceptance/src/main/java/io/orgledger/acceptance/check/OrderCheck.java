@@ -15,6 +15,7 @@ import io.orgledger.acceptance.history.Outcome;
 import io.orgledger.acceptance.history.Phase;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -150,7 +151,7 @@ record OrderCheck(Findings findings, OrgHistory history) {
 
   private void checkOwners() {
     Map<Long, Call> firstByRound = new HashMap<>();
-    List<Call> probes = new ArrayList<>();
+    Map<Phase, Call> previousByPhase = new EnumMap<>(Phase.class);
     for (Call call : history.listCalls(Kind.READ_OWNER)) {
       if (call.getOutcome() != Outcome.OK || call.getRound() == 0) {
         continue;
@@ -158,16 +159,27 @@ record OrderCheck(Findings findings, OrgHistory history) {
       Call first = firstByRound.computeIfAbsent(call.getRound(), round -> call);
       findings.checkThat(
           ONE_OWNER_PER_ROUND, hasSameOwner(first, call), "one holder for a round", first, call);
-      if (call.phase() == Phase.PROBE) {
-        probes.add(call);
+      if (call.phase() == Phase.FINAL) {
+        findings.checkThat(
+            AVAILABILITY, call.request().target().isEmpty(), "every join to end", call);
+      }
+      Call previous = previousByPhase.put(call.phase(), call);
+      if (previous != null && (call.phase() == Phase.PROBE || call.phase() == Phase.FINAL)) {
         findings.checkThat(
             AVAILABILITY,
-            hasSameOwner(probes.get(0), call),
+            hasSameOwner(previous, call) || isHandoffToJoiner(previous, call),
             "all replicas to name one holder once membership is stable",
-            probes.get(0),
+            previous,
             call);
       }
     }
+  }
+
+  /** A replica is ready before its join has moved its keys, which can take over 10 s. */
+  private static boolean isHandoffToJoiner(Call previous, Call call) {
+    return call.getRound() > previous.getRound()
+        && List.of(call.request().target().split(",", -1))
+            .contains(Json.getText(call.response(), "replica"));
   }
 
   private static boolean hasSameOwner(Call first, Call second) {

@@ -22,6 +22,7 @@ public enum Kind {
   LIST_ENTRIES("GET", "/v1/orgs/{org}/entries"),
   LIST_JOBS("GET", "/v1/orgs/{org}/jobs?limit=1000"),
   LIST_DELIVERIES("GET", "/v1/orgs/{org}/deliveries"),
+  /** After the load, the target lists the replicas that were still joining, with commas. */
   READ_OWNER("GET", "/v1/orgs/{org}/owner"),
   LIST_ORGS("GET", "/v1/orgs?limit=16"),
   /** Above 1,000, a page needs several pages of the store's listing. */
@@ -31,6 +32,7 @@ public enum Kind {
   DRY_RUN_ERASE("DELETE", "/v1/orgs/{org}?dry_run=true"),
   READ_USAGE_FROM("GET", "/v1/orgs/{org}/usage?from=2027-01-01T00:00:00Z"),
   READ_READINESS("GET", "/readyz"),
+  READ_MEMBERS("GET", "/v1/members"),
   /** {@code orgledger get}. The status is 200 for exit code 0. */
   STORE_USAGE,
   /** {@code orgledger get --entries}. */

@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class Session {
   private static final Duration READINESS_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration JOIN_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration STABILITY_PERIOD = Duration.ofSeconds(10);
 
   /** Covers several deliveries that were lost with their holder, at 30 s plus backoff each. */
@@ -137,6 +138,8 @@ public final class Session {
     debits.forEach(DelayedDebits::waitForRequests);
     if (!replicas.isEmpty()) {
       readFinalState();
+      Tasks.waitUntil(() -> listJoiningReplicas(replicas).isEmpty(), JOIN_TIMEOUT);
+      readHolders(replicas, listJoiningReplicas(replicas));
     }
   }
 
@@ -149,9 +152,27 @@ public final class Session {
     for (URI replica : replicas) {
       retryingClient.sendRequests(replica, probedOrgs.stream().map(factory::newEvent).toList());
     }
+    readHolders(replicas, listJoiningReplicas(replicas));
+  }
+
+  private void readHolders(List<URI> replicas, List<String> joiningNames) {
     Tasks.runInParallel(
         organizations.getActive(),
-        org -> replicas.forEach(r -> client.sendRequest(r, Request.ofRead(Kind.READ_OWNER, org))));
+        org -> {
+          Request read = Request.ofRead(Kind.READ_OWNER, org, String.join(",", joiningNames));
+          replicas.forEach(replica -> client.sendRequest(replica, read));
+        });
+  }
+
+  /** Returns the members that are {@code standby} or {@code joining} in any replica's view. */
+  private List<String> listJoiningReplicas(List<URI> replicas) {
+    return replicas.stream()
+        .map(replica -> client.sendRequest(replica, Request.ofRead(Kind.READ_MEMBERS, "")))
+        .flatMap(call -> Json.getElements(call.response(), "members").stream())
+        .filter(member -> Set.of("standby", "joining").contains(Json.getText(member, "state")))
+        .map(member -> Json.getText(member, "name"))
+        .distinct()
+        .toList();
   }
 
   /** Waits for jobs and webhooks, and then reads every organization through its owner. */

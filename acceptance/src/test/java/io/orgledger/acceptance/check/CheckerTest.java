@@ -84,6 +84,15 @@ final class CheckerTest {
         new Defect(
             AVAILABILITY, "definitive", history -> failStep(history, "first probe", Phase.PROBE)),
         inResponse(AVAILABILITY, "one holder", "second probe", "/replica", "'r3'"),
+        new Defect(AVAILABILITY, "one holder", history -> moveDuringProbe(history, "r1", 4)),
+        new Defect(AVAILABILITY, "one holder", history -> moveDuringProbe(history, "r3", 3)),
+        new Defect(
+            AVAILABILITY,
+            "every join to end",
+            history ->
+                history
+                    .setTarget("second probe", "r3")
+                    .editStep("second probe", step -> step.phase = Phase.FINAL)),
         inResponse(ROUND_ORDER, "not to decrease", "resolving retry", "/round", "3"),
         new Defect(
             FIRST_SUBMISSIONS,
@@ -343,6 +352,14 @@ final class CheckerTest {
     assertThat(findViolations(history)).isEmpty();
   }
 
+  @Test
+  void acceptsHandoffToJoiningReplicaDuringProbe() throws IOException {
+    SampleHistory history = new SampleHistory();
+    moveDuringProbe(history, "r1,r3", 4);
+
+    assertThat(findViolations(history)).isEmpty();
+  }
+
   @ParameterizedTest
   @MethodSource("listDefects")
   void reportsDefect(Defect defect) throws IOException {
@@ -374,6 +391,14 @@ final class CheckerTest {
   private static Defect createLoadDefect(
       Guarantee guarantee, String message, Kind kind, int status, String output) {
     return new Defect(guarantee, message, history -> history.addLoadCall(kind, status, output));
+  }
+
+  /** Makes the second probe name the holder {@code r3} at {@code round}. */
+  private static void moveDuringProbe(SampleHistory history, String joiningNames, int round) {
+    history
+        .setTarget("second probe", joiningNames)
+        .setMember("second probe", "/replica", "'r3'")
+        .setMember("second probe", "/round", Integer.toString(round));
   }
 
   private static void failStep(SampleHistory history, String label, Phase phase) {
