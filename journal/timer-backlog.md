@@ -63,6 +63,32 @@ collections of 165 to 280 ms, with 270 to 330 MB live. Without the launcher's mi
 With the JVM options of one core, unpinned, write p99 was 218 ms and lateness p99 31 s (64). A run pinned to three cores that other jobs kept busy
 timed out while it scheduled the jobs.
 
+## A kill during the month end
+
+The miss remains. These are the findings from `month-end-kill` at ad593a48, on a machine that other jobs kept saturated.
+
+- **Little of the heap is uncounted.** After the jobs, with the change below, a survivor had 340 MB live, and the budget counted 330 MB: 179 of page cache, 134 of states, and 17 of keys
+  and reservations. The states had 456,000 buffered changes, about 60 for each key. With the budget full, G1 ran about five pauses a second, which took 12 to 18% of the time.
+- **Jobs do not yield to takeovers.** An overdue key that is taken over enters the queue of 512, ahead of the backlog with the same due time. In the first seconds after the kill, 36 to 39 such
+  firings were in flight, and the backlog shrank by 24 keys a second instead of 200. Their pages load at the priority of requests, and no pace of `TimerQueue` follows the CPU load.
+- **Failover is not the main share.** In the best run, about 2,500 writes within a second of their key's move took over 200 ms, and at least 3,600 others did.
+- **Failover alone can use up the percentile.** 397 writes went to the lost keys in the first second, and 1% of the writes during the jobs is 410.
+
+I guessed that the invoices' pages caused the collections, by staying cached just long enough to be promoted. A change cached a firing's page only at its second load.
+The collector's figures are for each survivor, from 6 s before the kill to 24 s after it.
+
+| Run, in order | Machine busy | Write p99 during the jobs | Without handoffs | Lateness p99 | CPU of the pauses | Full collections in the whole run |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 84% | 2,376 ms | | 58 s; 124 jobs had not run | | |
+| After | 71% | 1,802 ms | 991 ms | 38 s | 5.5, 5.5 s | 6, with one for a heap histogram |
+| Before | 88% | 2,572 ms | 1,671 ms | 52 s; 1,234 jobs had not run | 5.6, 5.0 s | 5 |
+| After | 65% | 827 ms | 651 ms | 35 s | 5.7, 6.5 s | 7 |
+
+The latencies follow the machine's load, and the collector's work did not fall, so the change was dropped. One more run of each build timed out while it scheduled the jobs.
+
+Not tried: putting a taken-over key behind the backlog's keys of the same due time, pacing the backlog with `CpuPacer`, packing an idle key's buffered changes, and
+decoding a page with fewer copies. `ObjectFormat.decode`, `SortedItems.decode` and `Item.read` each make one.
+
 ## One key, and large jobs
 
 | Problem | Cause and change | Before | After |

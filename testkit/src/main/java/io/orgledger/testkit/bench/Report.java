@@ -104,9 +104,19 @@ public final class Report {
 
   private void addJobLatencies(JobLoad.Lateness jobs) {
     ObjectNode latencies = root.withObjectProperty("latency_ms");
-    putPercentiles(
-        latencies.putObject("write_during_jobs"),
-        run.measurements().getHistogram(Series.WRITE, jobs.firstDueNanos(), jobs.lastRunNanos()));
+    Histogram writes =
+        run.measurements().getHistogram(Series.WRITE, jobs.firstDueNanos(), jobs.lastRunNanos());
+    putPercentiles(latencies.putObject("write_during_jobs"), writes);
+    // Whole seconds, like the intervals of Series.WRITE.
+    Histogram handoffs =
+        getHistogram(
+            Series.HANDOFF,
+            jobs.firstDueNanos() / NANOS_PER_SECOND,
+            (jobs.lastRunNanos() - 1) / NANOS_PER_SECOND + 1);
+    if (writes.getTotalCount() > 0 && handoffs.getTotalCount() > 0) {
+      writes.subtract(handoffs);
+      putPercentiles(latencies.putObject("non_handoff_during_jobs"), writes);
+    }
     putPercentiles(latencies.putObject("job_lateness"), jobs.allKeys());
     if (jobs.movedKeys().getTotalCount() > 0) {
       putPercentiles(latencies.putObject("moved_job_lateness"), jobs.movedKeys());
