@@ -32,7 +32,7 @@ public final class WarmUp implements AutoCloseable {
   /** The amount of work. */
   public enum Size {
     /** Links every path, and passes the request thresholds that the launcher sets on one core. */
-    SHORT(12, 56, 6, Duration.ofMillis(2200)),
+    SHORT(12, 56, 6, Duration.ofSeconds(2)),
 
     /** Also passes the JVM's default thresholds, and opens more connections. */
     LONG(300, 1200, 32, TIMEOUT);

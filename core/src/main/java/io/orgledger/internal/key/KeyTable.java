@@ -247,6 +247,9 @@ public final class KeyTable {
     if (call.isNoTakeoverRead()) {
       noTakeoverReads.addCall(call);
     } else {
+      if (!held.getListing().isServing()) {
+        log.hedgeRunningCommit();
+      }
       executor.executeCall(held, call);
     }
     return true;

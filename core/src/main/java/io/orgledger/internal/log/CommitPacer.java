@@ -3,6 +3,8 @@ package io.orgledger.internal.log;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import org.jspecify.annotations.Nullable;
+
 /** Decides when the next root put starts, trading latency against cost. */
 final class CommitPacer {
   /** A put with this many writes costs two cents per million writes, so waiting saves nothing. */
@@ -39,6 +41,7 @@ final class CommitPacer {
   private double averageWrites;
   private double averageSpacingNanos;
   private boolean movingKeys;
+  private @Nullable Long postponedStartNanos;
 
   CommitPacer(LogSettings settings, long nowNanos) {
     this.settings = settings;
@@ -55,6 +58,13 @@ final class CommitPacer {
     this.movingKeys = movingKeys;
   }
 
+  /** Starts the next put's interval anew, but only once for each put. */
+  void postponeStart(long nowNanos) {
+    if (postponedStartNanos == null) {
+      postponedStartNanos = nowNanos + settings.commitIntervalNanos();
+    }
+  }
+
   static boolean isBatchFull(int writeCount) {
     return writeCount >= FULL_BATCH_WRITES;
   }
@@ -63,6 +73,9 @@ final class CommitPacer {
   long getDelayNanos(int writeCount, long nowNanos) {
     if (isBatchFull(writeCount)) {
       return Math.max(0, lastStartNanos + getBusyIntervalNanos() - nowNanos);
+    }
+    if (postponedStartNanos != null) {
+      return postponedStartNanos - nowNanos;
     }
     long interval = settings.commitIntervalNanos();
     if (!movingKeys && averageWrites >= INTERACTIVE_BATCH_WRITES) {
@@ -96,6 +109,7 @@ final class CommitPacer {
     averageWrites += AVERAGE_WEIGHT * (writeCount - averageWrites);
     averageSpacingNanos += AVERAGE_WEIGHT * (spacing - averageSpacingNanos);
     lastStartNanos = nowNanos;
+    postponedStartNanos = null;
   }
 
   long getLastStartNanos() {

@@ -275,6 +275,24 @@ public final class LogWriter {
     purger.purgeRecords(versionsByKey, () -> streams.purgeSegments(onPurged));
   }
 
+  /** Hedges the running commit at once, for a request that waits for further puts after it. */
+  public void hedgeRunningCommit() {
+    if (rootSwap != null && hedging.tryHedgeImmediately(scheduler.getNanos())) {
+      rootSwap.sendAttempt();
+    }
+  }
+
+  /**
+   * Prepares for a {@link #commitImmediately} after one put of another object, so that it finds no
+   * commit running. Delays other writes by one commit interval at most.
+   */
+  public void expectUrgentCommit() {
+    hedgeRunningCommit();
+    pacer.postponeStart(scheduler.getNanos());
+    cancelTimer();
+    scheduleCommit();
+  }
+
   /** Starts the next commit without a pause, and hedges it and the running one at once. */
   public void commitImmediately() {
     nextCommitUrgent = true;

@@ -61,7 +61,7 @@ final class RoundStarter {
       this.takeoverStartNanos = takeoverStartNanos;
     }
 
-    /** A call that meets a handoff waits for three puts, so the last two are hedged at once. */
+    /** A call that meets a handoff waits for three puts, so they are hedged at once. */
     void onCallWaiting() {
       if (swap != null
           && cause == Cause.RELEASED
@@ -69,6 +69,7 @@ final class RoundStarter {
           && hedging.tryHedgeImmediately(scheduler.getNanos())) {
         hedgedImmediately = true;
         swap.sendAttempt();
+        log.expectUrgentCommit();
       }
     }
   }

@@ -41,6 +41,19 @@ class CommitPacerTest {
   }
 
   @Test
+  void postponesEachPutByOneIntervalAtMost() {
+    long intervalNanos = MILLISECONDS.toNanos(50);
+    var pacer = new CommitPacer(LogSettings.DEFAULT.withCommitIntervalNanos(intervalNanos), 0);
+
+    pacer.postponeStart(0);
+    pacer.postponeStart(intervalNanos / 2);
+
+    assertThat(pacer.getDelayNanos(1, intervalNanos / 2)).isEqualTo(intervalNanos / 2);
+    pacer.recordStart(1, intervalNanos);
+    assertThat(pacer.getDelayNanos(1, intervalNanos)).isEqualTo(intervalNanos);
+  }
+
+  @Test
   void waitsOnlyForALargeSpillAndAtMost25MillisAfterTheLastPut() {
     var pacer = new CommitPacer(LogSettings.DEFAULT, 0);
     long endNanos = MILLISECONDS.toNanos(100);

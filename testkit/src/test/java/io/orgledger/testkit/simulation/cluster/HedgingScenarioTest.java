@@ -45,6 +45,32 @@ class HedgingScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void hedgesReleaseAtOnceOnlyIfWriteWaits(boolean writeWaits) {
+    SimulatedReplica holder = scenario.startReplica("a");
+    scenario.startReplica("b");
+    scenario.saveWrites(holder, 1);
+    scenario.world.runFor(Duration.ofSeconds(1));
+    List<Long> commitNanos = new ArrayList<>();
+    scenario.store.setFaultSelector(
+        request -> {
+          if (Scenario.matchCommits(holder).test(request)) {
+            commitNanos.add(scenario.world.getNanos());
+          }
+          return StoreFault.NONE;
+        });
+
+    holder.drain(Scenario.TIMEOUT);
+    scenario.waitUntil(() -> !commitNanos.isEmpty());
+    scenario.saveWrites(holder, writeWaits ? 1 : 0);
+    scenario.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(commitNanos)
+        .filteredOn(nanos -> nanos - commitNanos.get(0) < Duration.ofMillis(5).toNanos())
+        .hasSize(writeWaits ? 2 : 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void hedgesHandoffAtOnceOnlyIfWriteWaits(boolean writeWaits) {
     SimulatedReplica a = scenario.startReplica("a");
     SimulatedReplica b = scenario.startReplica("b");
