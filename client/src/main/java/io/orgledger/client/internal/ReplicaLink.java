@@ -16,6 +16,7 @@ import io.orgledger.internal.runtime.ClientProtocol;
 import io.orgledger.internal.runtime.Connection;
 import io.orgledger.internal.runtime.Connection.CloseCause;
 import io.orgledger.internal.runtime.FrameChannel;
+import io.orgledger.internal.placement.Member;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -90,6 +91,7 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
   private boolean silent;
   private boolean denied;
   private boolean removed;
+  private List<Long> completedJoinerLogIds = List.of();
   private long reportedFingerprint;
   private long fetchedFingerprint;
   private long lastFrameNanos;
@@ -123,6 +125,11 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
 
   boolean hasRecentFrame() {
     return state == State.READY && loop.getNanos() - lastFrameNanos < RECENT_FRAME_NANOS;
+  }
+
+  /** Returns whether the replica has reported that it holds no more keys for {@code joiner}. */
+  boolean hasCompletedHandoff(Member joiner) {
+    return completedJoinerLogIds.contains(joiner.logId());
   }
 
   boolean isIdle() {
@@ -253,6 +260,7 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
     pingPending = false;
     silent = false;
     denied = false;
+    completedJoinerLogIds = frame.getCompletedJoinerLogIdsList();
     reportedFingerprint = frame.getViewFingerprint();
     if (frame.hasView()) {
       fetchedFingerprint = reportedFingerprint;

@@ -49,6 +49,7 @@ final class Router {
   private Set<String> liveAddresses = Set.of();
   private Set<String> sealedAddresses = Set.of();
   private View view = View.EMPTY;
+  private boolean hasJoiners;
   private @Nullable View routingView;
   private List<Call> unroutedCalls = new ArrayList<>();
   private List<Call> slowCalls = new ArrayList<>();
@@ -156,6 +157,7 @@ final class Router {
 
   void mergeView(List<Member> members) {
     view = memberCache.mergeMembers(members, loop.getNanos(), this::isAnswering);
+    hasJoiners = view.getCandidates().stream().anyMatch(member -> member.state() == Member.State.JOINING);
     liveAddresses = new HashSet<>();
     view.getMembers().stream()
         .filter(Member::isLive)
@@ -241,8 +243,26 @@ final class Router {
     }
   }
 
+  /**
+   * Returns the key's route, or its joining target once no member between them can hold it. A
+   * forwarded request costs a joiner packets of its own, where a client's requests share them.
+   */
+  private @Nullable Member findFirstDestination(long keyHash) {
+    Member route = view.findRoute(keyHash);
+    Member target = hasJoiners ? view.findTarget(keyHash) : null;
+    if (target == null || isSuspect(target.address())) {
+      return route;
+    }
+    for (Member hop = route; !target.equals(hop); hop = view.findNextHop(keyHash, hop.logId(), 0)) {
+      if (hop == null || !getLink(hop.address()).hasCompletedHandoff(target)) {
+        return route;
+      }
+    }
+    return target;
+  }
+
   private @Nullable ReplicaLink selectLink(Call call) {
-    Member route = call.failureCount == 0 ? view.findRoute(call.keyHash) : null;
+    Member route = call.failureCount == 0 ? findFirstDestination(call.keyHash) : null;
     if (route != null && !isSuspect(route.address())) {
       return getLink(route.address());
     }

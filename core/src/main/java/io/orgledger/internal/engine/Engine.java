@@ -36,6 +36,11 @@ public interface Engine {
 
   View getView();
 
+  /** Returns the joining logs for which this replica holds no more keys. */
+  default List<Long> getCompletedJoinerLogIds() {
+    return List.of();
+  }
+
   /** Returns this replica's latest takeovers, newest first. */
   List<HandoffEvent> getRecentHandoffs();
 

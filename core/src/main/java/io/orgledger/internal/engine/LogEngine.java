@@ -358,6 +358,11 @@ public final class LogEngine implements Engine {
   }
 
   @Override
+  public List<Long> getCompletedJoinerLogIds() {
+    return current == null ? List.of() : current.mover().getCompletedJoinerLogIds();
+  }
+
+  @Override
   public View getView() {
     return membership.getView();
   }

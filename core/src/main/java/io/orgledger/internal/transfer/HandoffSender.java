@@ -18,7 +18,6 @@ import io.orgledger.internal.proto.WarmHint;
 import io.orgledger.internal.routing.PeerOutbox;
 import io.orgledger.internal.state.KeyState;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -64,7 +63,7 @@ final class HandoffSender {
   private final Map<Long, Set<Move>> waitingMovesBySuccessor = new LinkedHashMap<>();
 
   /** The joiners that have asked for proposals, which can be before the view has their state. */
-  private final Set<Long> requesterLogIds = new HashSet<>();
+  private final Set<Long> requesterLogIds = new LinkedHashSet<>();
 
   private int waitingCount;
   private View previousView = View.EMPTY;
@@ -132,6 +131,16 @@ final class HandoffSender {
   void receiveProposalRequest(long joinerLogId) {
     requesterLogIds.add(joinerLogId);
     submitTaskIfIdle();
+  }
+
+  /** Returns the joiners that have asked for proposals, and have granted all of them. */
+  List<Long> findCompletedJoinerLogIds() {
+    List<Long> logIds = new ArrayList<>(requesterLogIds);
+    logIds.removeIf(logId -> !placement.isJoining(logId));
+    for (Iterator<Move> iterator = moves.values().iterator(); !logIds.isEmpty() && iterator.hasNext(); ) {
+      logIds.remove(Long.valueOf(iterator.next().successorLogId));
+    }
+    return logIds;
   }
 
   /** Brings the move of {@code held} in line with the view. */

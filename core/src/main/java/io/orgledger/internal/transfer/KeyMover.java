@@ -51,6 +51,7 @@ public final class KeyMover implements LocalKeys {
   private final LogReaderCache logReaders;
   private final TakeoverTable takeovers;
   private final Recoverer recoverer;
+  private List<Long> completedJoinerLogIds = List.of();
 
   public KeyMover(
       LogWriter log,
@@ -151,6 +152,11 @@ public final class KeyMover implements LocalKeys {
         || placement.getView().getCandidates().isEmpty();
   }
 
+  /** Returns the joining logs for which this log holds no more keys. */
+  public List<Long> getCompletedJoinerLogIds() {
+    return completedJoinerLogIds;
+  }
+
   public void onViewChanged() {
     sender.onViewChanged();
     recoverer.updateRecoveries();
@@ -166,6 +172,7 @@ public final class KeyMover implements LocalKeys {
     vacantKeys.runTick();
     recoverer.updateRecoveries();
     log.setMovingKeys(placement.isDraining() || placement.isJoining(getLogId()));
+    completedJoinerLogIds = sender.findCompletedJoinerLogIds();
     if (join.runTick()) {
       membership.finishJoin();
     }

@@ -2,6 +2,7 @@ package io.orgledger.testkit.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.internal.placement.Member;
 import io.orgledger.testkit.simulation.CpuCosts;
 import io.orgledger.testkit.simulation.Machine;
 import java.time.Duration;
@@ -32,6 +33,29 @@ class JavaClientScenarioTest {
 
     assertThat(holder.holdsKey(Scenario.KEY)).isTrue();
     assertThat(forwardCount[0]).isZero();
+  }
+
+  @Test
+  void sendsWritesStraightToJoinerOnceTheirRouteHasCompletedItsHandoff() {
+    Scenario deploy = new Scenario(ClusterSettings.DEFAULT.withDefaultStandby());
+    SimulatedReplica route = deploy.startReplica("a");
+    deploy.startReplica("b");
+    deploy.cluster.startJavaClient("b", 1);
+    String key = Scenario.findKeys("joiner", "a", "b").findFirst().orElseThrow();
+    deploy.saveWrite(route, deploy.createWrite(key));
+    SimulatedReplica joiner = deploy.startReplica("joiner");
+    deploy.waitUntil(() -> joiner.holdsKey(key));
+    deploy.world.runFor(Duration.ofMillis(200));
+    // The response to this write reports the handoff and the new view.
+    deploy.saveWrite(route, deploy.createWrite(key));
+    deploy.world.runFor(Duration.ofMillis(100));
+    assertThat(route.getMetric("forwards_total")).isEqualTo(1);
+
+    deploy.saveWrite(route, deploy.createWrite(key));
+
+    assertThat(route.getEngine().getView().findMember(joiner.getLogId()).state())
+        .isEqualTo(Member.State.JOINING);
+    assertThat(route.getMetric("forwards_total")).isEqualTo(1);
   }
 
   @Test
