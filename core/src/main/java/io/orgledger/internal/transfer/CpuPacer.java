@@ -6,13 +6,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.orgledger.internal.base.Scheduler;
 
 /**
- * A token bucket of key moves, whose rate follows the CPU that is free. Few writes are slow while a
- * core is under 70% busy, and many above 80% (journal/transfer-scheduler.md).
+ * A token bucket of key moves, whose rate follows the CPU that is free. A target of 60% halves
+ * the time of a join, but raises the handoff p99 (journal/deploy-latency.md).
  */
 final class CpuPacer {
   static final long TICK_NANOS = MILLISECONDS.toNanos(10);
 
-  private static final double TARGET_LOAD = 0.6;
+  private static final double TARGET_LOAD = 0.5;
   private static final double INITIAL_KEYS_PER_SECOND = 100;
 
   /** Keys also move on a machine that its requests alone keep above the target. */

@@ -79,9 +79,9 @@ class TransferSchedulerTest {
     assertThat(movedKeyCount).isBetween(190, 210);
   }
 
-  /** A key costs 1 ms, so the free share below 60% allows the expected rate. */
+  /** A key costs 1 ms, so the free share below 50% allows the expected rate. */
   @ParameterizedTest
-  @CsvSource({"0.1, 1, 500", "0.3, 1, 300", "0.3, 12, 300", "0.9, 12, 40"})
+  @CsvSource({"0, 1, 500", "0.2, 1, 300", "0.2, 12, 300", "0.9, 12, 40"})
   void movesKeysWithCpuThatIsFree(double baseLoad, int batchSize, int expectedKeysPerSecond) {
     scheduler.setCpuLoad(
         () -> {
