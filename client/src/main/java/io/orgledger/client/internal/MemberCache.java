@@ -19,6 +19,9 @@ final class MemberCache {
   /** A member that no view has listed for this long is forgotten when the next view arrives. */
   private static final long RETENTION_NANOS = SECONDS.toNanos(30);
 
+  /** A member that was listed this recently may not have had the time to answer. */
+  private static final long MIN_RETENTION_NANOS = SECONDS.toNanos(1);
+
   private final Map<Long, Entry> entriesByLogId = new HashMap<>();
 
   private record Entry(Member member, long listedNanos) {}
@@ -35,6 +38,7 @@ final class MemberCache {
             entry ->
                 entry.member().isLive()
                     && !listedIds.contains(entry.member().logId())
+                    && nowNanos - entry.listedNanos() > MIN_RETENTION_NANOS
                     && !isAnswering.test(entry.member()));
     for (Member member : members) {
       Entry known = entriesByLogId.get(member.logId());
