@@ -139,7 +139,5 @@ The scenarios give the successor a load of 90%, so that its pace is the minimum.
 
 ## Open
 
-- The slowest write of a deploy misses its 0.75 s, in the first second of a join.
-- Succession was not built. Whether 400 machines need it is not measured.
-- The standby compiles only the paths that forward. The command's own warm-up covers the rest; an embedded replica has none.
+- Deploys continue in [deploy-latency.md](deploy-latency.md), which changes the routing and lowers the pace to 50%.
 - Crashes, the remaining modes and the size of the code continue in [crash-takeover.md](crash-takeover.md).

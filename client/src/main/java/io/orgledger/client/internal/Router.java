@@ -157,7 +157,8 @@ final class Router {
 
   void mergeView(List<Member> members) {
     view = memberCache.mergeMembers(members, loop.getNanos(), this::isAnswering);
-    hasJoiners = view.getCandidates().stream().anyMatch(member -> member.state() == Member.State.JOINING);
+    hasJoiners =
+        view.getCandidates().stream().anyMatch(member -> member.state() == Member.State.JOINING);
     liveAddresses = new HashSet<>();
     view.getMembers().stream()
         .filter(Member::isLive)

@@ -130,7 +130,11 @@ public final class ClientSession implements Connection.Listener<ClientFrame> {
     if (batch == null) {
       return;
     }
-    ReplicaFrame frame = batch.setViewFingerprint(engine.getView().getFingerprint()).addAllCompletedJoinerLogIds(engine.getCompletedJoinerLogIds()).build();
+    ReplicaFrame frame =
+        batch
+            .setViewFingerprint(engine.getView().getFingerprint())
+            .addAllCompletedJoinerLogIds(engine.getCompletedJoinerLogIds())
+            .build();
     batch = null;
     batchBytes = 0;
     if (closed) {

@@ -137,7 +137,8 @@ final class HandoffSender {
   List<Long> findCompletedJoinerLogIds() {
     List<Long> logIds = new ArrayList<>(requesterLogIds);
     logIds.removeIf(logId -> !placement.isJoining(logId));
-    for (Iterator<Move> iterator = moves.values().iterator(); !logIds.isEmpty() && iterator.hasNext(); ) {
+    for (Iterator<Move> iterator = moves.values().iterator();
+        !logIds.isEmpty() && iterator.hasNext(); ) {
       logIds.remove(Long.valueOf(iterator.next().successorLogId));
     }
     return logIds;
