@@ -178,3 +178,23 @@ in part. `holdMessages` restores the earlier fault. A store request whose sender
 
 **Wrong guess.** I added the kill of an erasing holder to the shuffled faults. That changed every seed's order, and the 30 s run of
 the CI lost both of its pauses. It now follows the shuffled ones.
+
+## The commit stream, and the check at 2ca06f7
+
+With `--commit-stream`, the fault driver finds a stream writer in `/metrics` and makes it the target of two faults in three. It draws from
+a second generator, so each seed keeps its faults and durations. Three local runs of 120 s, at load averages near 60, all had violations:
+
+| Seed | Stream | `LINEARIZABLE` | `AVAILABILITY` |
+| ---: | --- | ---: | ---: |
+| 90317 | Off | 6 | 3 |
+| 90317 | On | 6 | 0 |
+| 41871 | Off | 1 | 0 |
+
+**A wrong answer.** `GET /v1/orgs/{org}/owner` answered 200 with round 0, version 0 and no holder, for organizations with saved writes. It used `explain`,
+which a replica that has a problem answers by itself after 1 to 2 s. Turning that answer into a 503 would have failed the read long before its timeout,
+so the route has its own request kind, which only the holder answers. `explain` keeps the partial answer, which is now a stated limit.
+
+**An outdated check.** The probe required all replicas to name one holder 10 s after all were ready. A join now moves keys after a standby period and at a pace,
+and one key moved from round 8 to 9 between two reads, 16 s after its new holder had joined. Every probe write was saved. Delaying the probe until the joins end
+would have weakened the 10 s bound. The probe therefore accepts another holder only at a higher round, and only if `/v1/members` showed it as standby or joining.
+At the end of the run every join must have ended, and the comparison is repeated with no exception. A second model read and accepted that change.
