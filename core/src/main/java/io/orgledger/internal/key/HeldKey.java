@@ -215,7 +215,9 @@ public final class HeldKey {
 
   /** Reads the cache lines of this object that a request uses. */
   int touchFields() {
-    return (int) (keyHash + logBytes) + (nextInBucket == null ? 0 : 1);
+    return (int) (lastUseNanos + keyHash + watchedDelayStartMillis)
+        + (nextInBucket == null ? 0 : 1)
+        + (waitingCalls == null ? 0 : 1);
   }
 
   /** Returns the statistics of this round. */

@@ -96,7 +96,7 @@ final class HeldKeyIndex {
       }
       KeyState state = held == null ? null : held.getListing().getState();
       if (held != null && state != null) {
-        sum += held.getKey().length() + held.getListing().getWaiterCount();
+        sum += held.getKey().length() + held.getListing().touchFields();
         states[stateCount] = state;
         requests[stateCount++] = calls.get(index).request;
       }

@@ -237,6 +237,11 @@ public final class ListedKey {
     }
   }
 
+  /** Reads the cache lines of this object that a write uses. */
+  public int touchFields() {
+    return pendingWriteCount + (int) savedVersion + (state == null ? 0 : 1);
+  }
+
   /** Loads what {@link #writeRecord} will use, for the keys that are not null. */
   static void touchRecords(@Nullable ListedKey[] keys) {
     int sum = 0;

@@ -45,7 +45,7 @@ final class UnsavedBatch {
     keys.forEach(logged -> logged.key().markSaved(logged.listing(), logged.version()));
     for (int i = 0; i < writes.size() && lifetime.isActive(); i++) {
       if (i % CpuCache.GROUP_SIZE == 0) {
-        touchWrites(writes.subList(i, Math.min(writes.size(), i + CpuCache.GROUP_SIZE)));
+        touchWrites(i);
       }
       PendingWrite write = writes.get(i);
       write.key().pendingWriteCount--;
@@ -57,10 +57,13 @@ final class UnsavedBatch {
     }
   }
 
-  private static void touchWrites(List<PendingWrite> writes) {
+  private void touchWrites(int startIndex) {
+    int endIndex = Math.min(writes.size(), startIndex + CpuCache.GROUP_SIZE);
     int sum = 0;
-    for (PendingWrite write : writes) {
-      sum += write.key().pendingWriteCount;
+    for (int index = startIndex; index < endIndex; index++) {
+      PendingWrite write = writes.get(index);
+      // A callback has no accessible field, but getClass reads its header.
+      sum += write.key().touchFields() + write.onSaved().getClass().getModifiers();
     }
     CpuCache.consumeValue(sum);
   }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Limits;
+import io.orgledger.internal.base.CpuCache;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.engine.Engine;
 import io.orgledger.internal.execution.Messages;
@@ -53,6 +54,9 @@ public final class ClientSession implements Connection.Listener<ClientFrame> {
   @Override
   public void onMessage(ClientFrame frame) {
     for (int index = 0; index < frame.getRequestsCount(); index++) {
+      if (index % CpuCache.GROUP_SIZE == 0) {
+        touchRequests(frame, index);
+      }
       submitRequest(
           frame.getAttemptIds(index), frame.getRequests(index), frame.getTimeoutsMillis(index));
     }
@@ -71,6 +75,21 @@ public final class ClientSession implements Connection.Listener<ClientFrame> {
   @Override
   public void onClosed(Connection.CloseCause cause, String reason) {
     closed = true;
+  }
+
+  /** Loads a group of requests, which another core has decoded. See {@link CpuCache}. */
+  private static void touchRequests(ClientFrame frame, int startIndex) {
+    int endIndex = Math.min(frame.getRequestsCount(), startIndex + CpuCache.GROUP_SIZE);
+    int sum = 0;
+    for (int index = startIndex; index < endIndex; index++) {
+      sum += frame.getRequests(index).getKindValue();
+    }
+    for (int index = startIndex; index < endIndex; index++) {
+      Request request = frame.getRequests(index);
+      sum +=
+          request.getKey().length() + request.getOperation().length() + request.getInput().size();
+    }
+    CpuCache.consumeValue(sum);
   }
 
   private void submitRequest(long attemptId, Request request, int timeoutMillis) {
