@@ -17,7 +17,11 @@ import org.jspecify.annotations.Nullable;
 final class EntryOverlay {
   private final KeyState state;
   private final PagePins pins;
-  private final TreeMap<String, Mutation> mutations = new TreeMap<>(EntryNames.ORDER);
+
+  // At most one of these two is set. Most runs change one entry, which needs no map.
+  private @Nullable Mutation singleMutation;
+  private @Nullable NavigableMap<String, Mutation> mutationsByName;
+
   private long writtenBytes;
   private boolean cleared;
   private boolean closed;
@@ -29,11 +33,29 @@ final class EntryOverlay {
 
   @Nullable ByteString get(String name) {
     checkOpen();
-    Mutation mutation = mutations.get(name);
+    Mutation mutation = findMutation(name);
     if (mutation != null) {
       return mutation.value();
     }
     return cleared ? null : state.get(name, pins);
+  }
+
+  private @Nullable Mutation findMutation(String name) {
+    if (mutationsByName != null) {
+      return mutationsByName.get(name);
+    }
+    return singleMutation != null && singleMutation.name().equals(name) ? singleMutation : null;
+  }
+
+  private NavigableMap<String, Mutation> getOrCreateMutationMap() {
+    if (mutationsByName == null) {
+      mutationsByName = new TreeMap<>(EntryNames.ORDER);
+      if (singleMutation != null) {
+        mutationsByName.put(singleMutation.name(), singleMutation);
+        singleMutation = null;
+      }
+    }
+    return mutationsByName;
   }
 
   void prefetch(List<String> names) {
@@ -47,7 +69,12 @@ final class EntryOverlay {
   void set(String name, @Nullable ByteString value) {
     checkOpen();
     Mutation mutation = new Mutation(name, value);
-    writtenBytes += getSizeBytes(mutation) - getSizeBytes(mutations.put(name, mutation));
+    if (mutationsByName == null && singleMutation == null) {
+      singleMutation = mutation;
+    } else {
+      writtenBytes -= getSizeBytes(getOrCreateMutationMap().put(name, mutation));
+    }
+    writtenBytes += getSizeBytes(mutation);
   }
 
   /** Returns the size of the names and values that are set. */
@@ -65,7 +92,8 @@ final class EntryOverlay {
   /** Deletes every entry without reading any, so the size of the key does not matter. */
   void clear() {
     checkOpen();
-    mutations.clear();
+    singleMutation = null;
+    mutationsByName = null;
     writtenBytes = 0;
     cleared = true;
   }
@@ -75,6 +103,7 @@ final class EntryOverlay {
     if (limit == 0 || (to != null && EntryNames.ORDER.compare(from, to) >= 0)) {
       return List.of();
     }
+    NavigableMap<String, Mutation> mutations = getOrCreateMutationMap();
     NavigableMap<String, Mutation> changes =
         to == null ? mutations.tailMap(from, true) : mutations.subMap(from, true, to, false);
     if (changes.isEmpty() && !cleared) {
@@ -124,7 +153,10 @@ final class EntryOverlay {
 
   /** Returns the clear, if there was one, and then the changes in ascending order of name. */
   List<Mutation> getMutations() {
-    List<Mutation> changes = new ArrayList<>(mutations.values());
+    if (singleMutation != null && !cleared) {
+      return List.of(singleMutation);
+    }
+    List<Mutation> changes = new ArrayList<>(getOrCreateMutationMap().values());
     if (cleared) {
       changes.add(0, Mutation.CLEAR);
     }
