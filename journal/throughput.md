@@ -494,6 +494,26 @@ so those pairs would give ratios of 8.0 and 4.0. Every peer therefore ran again,
 The overload result depends on its denominator: the goodputs are 93, 95 and 120% of the highest `peak`, but the first two are
 only 77 and 79% of the third.
 
+## Sixth pass: the Java client
+
+On a quiet machine, `client` had 545,000 to 607,000 writes/s at f3ab69b8, against 658,000 and 678,000 at c3e1efa.
+The profile showed no single cause. The table has shares of the three protocol threads' samples, from async-profiler
+with 10,000 Zipf keys. Each figure is one run on a **busy machine** (load 20 to 80), where rates could not be compared.
+The start is ad593a48.
+
+| Change | Method | Before | After |
+| --- | --- | --- | --- |
+| Insert submission ids in groups (af3e615c) | `AppliedSubmissions.add` | 4.1% | 0.9%; 1.3% |
+| Prefetch a client frame's requests, which the network thread decoded | `ClientSession.onMessage` | 10.5% | 7.4%; 6.9% |
+| Prefetch the callbacks and saved versions of a commit's writes | `UnsavedBatch.completeWrites` | 4.3% | 2.7%; 3.1% |
+| Keep a run's only mutation outside the sorted map | `EntryOverlay.set` and `getMutations` | 2.8%; 2.9% | 0.8% |
+| Prefetch the first and last fields of `HeldKey`, which has grown | `HeldKeyIndex.touchStates` | 10.6% | 11.2%; no gain shown |
+
+The last change aims at a cache miss of 0.8% in `HeldKey.recordRun`. Parsing of `LogImage` and `RunDirectory`, 5% of an
+earlier profile, came from takeovers and was not among the costs of the steady state. `FairScheduler`'s slices took about 2%
+besides their runs. Still open are five clock reads per write (3.1%), the cache misses on the counters of `PendingCalls` (2%),
+and the id filters of hot keys (6 to 8%), which are not in the group's prefetch.
+
 ## Not tried
 
 - A higher scheduling priority for the protocol thread, which the JVM cannot set without privileges.
