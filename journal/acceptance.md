@@ -198,3 +198,22 @@ so the route has its own request kind, which only the holder answers. `explain` 
 and one key moved from round 8 to 9 between two reads, 16 s after its new holder had joined. Every probe write was saved. Delaying the probe until the joins end
 would have weakened the 10 s bound. The probe therefore accepts another holder only at a higher round, and only if `/v1/members` showed it as standby or joining.
 At the end of the run every join must have ended, and the comparison is repeated with no exception. A second model read and accepted that change.
+
+These runs used 86af0e2 with those two changes. Each was made once, and none had a violation. The local machine was less busy than before,
+so the faults are those of the failed runs, and the load is not.
+
+| Replicas | Seed | Stream | Seconds | Faults | Of a stream writer | Attempts of events |
+| --- | ---: | --- | ---: | ---: | ---: | ---: |
+| 4, local | 90317 | Off | 120 | 19 | | 93,506 |
+| 4, local | 41871 | Off | 120 | 17 | | 148,558 |
+| 4, local | 90317 | On | 120 | 19 | 6 | 142,166 |
+| 4, local | 77203 | On | 120 | 16 | 5 | 165,834 |
+| 10 machines | 1 | On | 270 | 18 | 3 or more | 292,091 |
+| 3 machines, 40 MB of heap, default checkpoint period | 1 | Off | 150 | 5 | | 215,868 |
+
+On 10 machines, four replicas each wrote a stream for at least two logs 12 s after a writer's kill, although the load fitted one stream. I did not observe whether they merge.
+
+**Wrong guess.** I expected 40 MB to force the unloading of keys. The budget refused some fleet listings, but `state_loads_total` was 0 in the
+samples that I read, so no run of this test covers unloading. It needs a workload with large entries.
+
+The three runs at c953a63 in the [results](../docs/guarantees.md#results) had no violation either.
