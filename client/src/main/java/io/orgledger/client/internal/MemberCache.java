@@ -19,12 +19,17 @@ final class MemberCache {
   /** A member that no view has listed for this long is forgotten when the next view arrives. */
   private static final long RETENTION_NANOS = SECONDS.toNanos(30);
 
-  /** A member that was listed this recently may not have had the time to answer. */
-  private static final long MIN_RETENTION_NANOS = SECONDS.toNanos(1);
+  /** A joiner that was listed this recently may not have had the time to answer. */
+  private static final long JOINER_RETENTION_NANOS = SECONDS.toNanos(1);
 
   private final Map<Long, Entry> entriesByLogId = new HashMap<>();
 
-  private record Entry(Member member, long listedNanos) {}
+  private record Entry(Member member, long listedNanos) {
+    boolean isNewJoiner(long nowNanos) {
+      return member.state().compareTo(Member.State.JOINED) < 0
+          && nowNanos - listedNanos <= JOINER_RETENTION_NANOS;
+    }
+  }
 
   /**
    * Returns the merged view. A live member that is not in {@code members} stays only if it {@code
@@ -38,7 +43,7 @@ final class MemberCache {
             entry ->
                 entry.member().isLive()
                     && !listedIds.contains(entry.member().logId())
-                    && nowNanos - entry.listedNanos() > MIN_RETENTION_NANOS
+                    && !entry.isNewJoiner(nowNanos)
                     && !isAnswering.test(entry.member()));
     for (Member member : members) {
       Entry known = entriesByLogId.get(member.logId());
