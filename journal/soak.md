@@ -36,6 +36,6 @@ That burst alone, at its limits (1,600 jobs, 416 MB), gave small writes a p50 of
 | Busiest event loop | 57 to 69% on the three replicas |
 | Collections, in the whole run | None full; pauses of 3.6 to 4.4 s in all, the longest 73 ms |
 
-The 4,000 small writes of that run took about 4,000 requests, so they were delayed and not refused. Admission is fair per key, and this
+The 4,000 small writes of that run needed no retry, so they were delayed and not refused. Admission is fair per key, and this
 load is spread over 200 keys, of which none is heavy. The probable cause is that large values are copied through spills and merges of the log
 before a checkpoint stores them. Storing a large value once, as a page that the log only references, has not been tried.
