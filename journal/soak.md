@@ -18,6 +18,7 @@ pauses to the store's latency. CI leaves the latency unbounded, because it share
 | --- | --- | --- |
 | a9e125e, before the memory budget was used | Seed 1, 3,000 organizations | All three replicas exited with code 3 within 100 s |
 | 2ca06f7 | Seed 71503, 30 minutes, 15 kills, 668 bursts | No exit, exact totals. Small writes: p50 109 ms, p99 847 ms |
+| c953a63 | Seed 40219, 30 minutes, 15 kills, 678 bursts | No exit, exact totals. Small writes: p50 103 ms, p99 664 ms |
 
 The 30-minute runs had ten cores to themselves, while builds ran on the machine's other cores.
 
