@@ -12,5 +12,10 @@
       <groupId>io.orgledger</groupId>
       <artifactId>orgledger-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.orgledger</groupId>
+      <artifactId>orgledger-harness</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -147,6 +147,11 @@
       <artifactId>error_prone_annotations</artifactId>
       <version>2.42.0</version>
     </dependency>
+    <dependency>
+      <groupId>io.orgledger</groupId>
+      <artifactId>orgledger-harness</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

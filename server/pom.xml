@@ -47,5 +47,10 @@
       <version>4.53.0</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.orgledger</groupId>
+      <artifactId>orgledger-harness</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
