@@ -72,8 +72,3 @@ retries every put that has timed out and starts the spills and checkpoints that 
 
 The pages of a discarded state are abandoned too, or they would pass under the replica's next log. A put remains unstoppable from that
 check until its last byte has left the process, so the collection after a fence stays.
-
-## A false match of the simulator's check
-
-Seed 7300189 fails at c953a633 with erased content in another key's head. The marker, eight hex digits of a digest (`e8bfd416`), occurs by
-chance in that key's entry name `…000001a2ce8bfd41607`. Markers of 32 bits are too short for that search; the check is unchanged.

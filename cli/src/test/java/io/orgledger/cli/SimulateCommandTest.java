@@ -3,6 +3,7 @@ package io.orgledger.cli;
 import static io.orgledger.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Properties;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,6 +19,19 @@ final class SimulateCommandTest {
     assertThat(traced.out())
         .contains("client sends")
         .endsWith(plain.out().substring(plain.out().indexOf("digest")));
+  }
+
+  @Test
+  void leavesLogLevelOfCallingJvmUnchanged() {
+    String propertyName = "org.slf4j.simpleLogger.defaultLogLevel";
+    Properties original = (Properties) System.getProperties().clone();
+    try {
+      System.setProperty(propertyName, "info");
+      assertThat(runCommand("simulate --seed 2").exitCode()).isZero();
+      assertThat(System.getProperty(propertyName)).isEqualTo("info");
+    } finally {
+      System.setProperties(original);
+    }
   }
 
   @Test

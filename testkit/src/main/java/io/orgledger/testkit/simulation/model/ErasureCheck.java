@@ -11,9 +11,11 @@ import io.orgledger.testkit.simulation.SimulatedStore;
 import io.orgledger.testkit.simulation.StoreRequest;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,21 +97,27 @@ public final class ErasureCheck implements SimulatedStore.Observer {
 
   /** Returns the objects that have a value, result or message from below {@code version}. */
   public List<String> listObjectsWithContent(String key, long version) {
-    Set<Long> markers = model.getHistory(key).listContentBefore(version);
+    return listObjectsWithMarkers(objects, model.getHistory(key).listContentBefore(version));
+  }
+
+  /** Finds the {@code markers} as 8 big-endian bytes, and as 16 hexadecimal digits. */
+  static List<String> listObjectsWithMarkers(Map<String, Found> objects, Set<Long> markers) {
     boolean[] hasSuffix = new boolean[1 << Character.SIZE];
     markers.forEach(marker -> hasSuffix[(char) marker.longValue()] = true);
+    LongPredicate isMarker = window -> hasSuffix[(char) window] && markers.contains(window);
     return objects.entrySet().stream()
-        .filter(object -> containsAny(object.getValue().body(), markers, hasSuffix))
+        .filter(object -> containsMarker(object.getValue().body(), isMarker))
         .map(Map.Entry::getKey)
         .toList();
   }
 
-  /** Returns whether any eight consecutive bytes are one of the big-endian {@code markers}. */
-  private static boolean containsAny(ByteString body, Set<Long> markers, boolean[] hasSuffix) {
-    long window = 0;
+  private static boolean containsMarker(ByteString body, LongPredicate isMarker) {
+    long byteWindow = 0;
+    long hexWindow = 0;
     for (byte next : body.toByteArray()) {
-      window = window << Byte.SIZE | Byte.toUnsignedLong(next);
-      if (hasSuffix[(char) window] && markers.contains(window)) {
+      byteWindow = byteWindow << Byte.SIZE | Byte.toUnsignedLong(next);
+      hexWindow = HexFormat.isHexDigit(next) ? hexWindow << 4 | HexFormat.fromHexDigit(next) : 0;
+      if (isMarker.test(byteWindow) || isMarker.test(hexWindow)) {
         return true;
       }
     }

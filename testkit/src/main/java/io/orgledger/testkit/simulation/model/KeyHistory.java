@@ -1,7 +1,6 @@
 package io.orgledger.testkit.simulation.model;
 
 import static io.orgledger.testkit.audit.Violation.check;
-import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.orgledger.testkit.audit.Violation;
 import java.nio.ByteBuffer;
@@ -9,7 +8,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -174,8 +172,8 @@ final class KeyHistory {
   }
 
   /**
-   * Returns the first eight bytes of the values, results and messages that only executions below
-   * {@code version} have produced.
+   * Returns a 64-bit marker of each value, result and message that only executions below {@code
+   * version} have produced.
    */
   Set<Long> listContentBefore(long version) {
     Set<Long> earlier = new HashSet<>();
@@ -185,10 +183,6 @@ final class KeyHistory {
           if (node.action != null) {
             Set<Long> markers = node.version < version ? earlier : later;
             markers.add(digest);
-            markers.add(
-                ByteBuffer.wrap(
-                        HexFormat.of().toHexDigits(digest).substring(0, 8).getBytes(US_ASCII))
-                    .getLong());
             if (node.action.kind() == Action.Kind.PUT && node.action.amount() >= Long.BYTES) {
               markers.add(ByteBuffer.wrap(node.action.createValue(Long.BYTES)).getLong());
             }
