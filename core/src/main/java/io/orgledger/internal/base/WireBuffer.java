@@ -104,7 +104,7 @@ public final class WireBuffer {
     putVarint(start - 1, fieldLength);
   }
 
-  private void writeDelimitedTag(int fieldNumber) {
+  public void writeDelimitedTag(int fieldNumber) {
     writeVarint(fieldNumber << TAG_TYPE_BITS | WireFormat.WIRETYPE_LENGTH_DELIMITED);
   }
 

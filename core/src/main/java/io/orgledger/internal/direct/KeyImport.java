@@ -42,8 +42,11 @@ final class KeyImport {
   /** Far above the time after which a running holder ends the round of an idle vacant key. */
   private static final long HOLDER_TIMEOUT_NANOS = SECONDS.toNanos(8);
 
-  /** The heap of small entries, relative to their size. */
-  private static final int CONTENT_HEAP_FACTOR = 3;
+  /**
+   * The heap of the smallest entries and of their parsed source, relative to their size. It is
+   * reserved only until the content is built, and can be measured.
+   */
+  private static final int CONTENT_HEAP_FACTOR = 48;
 
   /** The copies of a batch of ids that is being written to pages, and the largest batch. */
   private static final int BATCH_COPY_COUNT = 3;

@@ -285,7 +285,7 @@ class StateTransaction extends StateReader implements Transaction {
     if (violation != null) {
       throw new RejectedException(ErrorCodes.LIMIT_EXCEEDED, violation);
     }
-    pins.checkWriteAdmitted(state.getLogBytes(), overlay.getWrittenBytes() + result.size());
+    pins.checkWriteAdmitted(mutations, result);
     state.applyWrite(mutations, requests, nowMillis, nextDueMillis);
     state.setDelayStartMillis(delayStartMillis);
   }

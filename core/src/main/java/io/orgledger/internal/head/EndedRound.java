@@ -5,9 +5,8 @@ import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.Offer;
-import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.StateStore;
-import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.state.StateStore.ReplayCallback;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -129,10 +128,12 @@ public final class EndedRound {
     return version;
   }
 
-  /** Returns the state after the round's last write. */
-  public KeyState replayRecords(StateStore stateStore) throws CorruptObjectException {
-    return etag == null
-        ? stateStore.openEmptyState(head.getKey())
-        : new StoredHead(head, etag).replayDeltas(stateStore, deltas);
+  /** Passes on the state after the round's last write, which is its base version. */
+  public void replayRecords(StateStore stateStore, ReplayCallback callback) {
+    if (etag == null) {
+      callback.onReplayed().accept(stateStore.openEmptyState(head.getKey()));
+    } else {
+      new StoredHead(head, etag).replayDeltas(stateStore, deltas, callback);
+    }
   }
 }

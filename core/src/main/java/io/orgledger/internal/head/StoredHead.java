@@ -6,10 +6,12 @@ import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.StateStore;
+import io.orgledger.internal.state.StateStore.ReplayCallback;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
@@ -40,24 +42,47 @@ public record StoredHead(Head head, String etag) {
     return head.getSnapshot().getBuffer().getLastVersion();
   }
 
-  /** Returns the snapshot with {@code deltas} applied, which may overlap but must leave no gap. */
-  public KeyState replayDeltas(StateStore stateStore, List<Delta> deltas)
+  /**
+   * Passes on the snapshot with {@code deltas} applied, which may overlap but must leave no gap.
+   * See {@link StateStore#replayState}.
+   */
+  public void replayDeltas(StateStore stateStore, List<Delta> deltas, ReplayCallback callback) {
+    try {
+      stateStore.replayState(head.getKey(), head.getSnapshot(), orderDeltas(deltas), callback);
+    } catch (CorruptObjectException e) {
+      callback.onCorrupt().accept(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /**
+   * Like {@link #replayDeltas}, but in one event, and the snapshot's version stays the base
+   * version. The caller must bound the size of the head and of {@code deltas}.
+   */
+  public KeyState openState(StateStore stateStore, List<Delta> deltas)
       throws CorruptObjectException {
     KeyState state = stateStore.openState(head.getKey(), head.getSnapshot());
-    for (Delta delta :
-        deltas.stream().sorted(Comparator.comparingLong(Delta::getAfterVersion)).toList()) {
-      if (delta.getAfterVersion() > state.getVersion()) {
-        throw new CorruptObjectException(
-            ObjectNames.getHeadName(head.getKey()),
-            "its log lacks versions "
-                + (state.getVersion() + 1)
-                + " to "
-                + delta.getAfterVersion());
-      }
-      if (delta.getLastVersion() > state.getVersion()) {
-        state.applyDelta(delta);
-      }
+    for (Delta delta : orderDeltas(deltas)) {
+      state.applyDelta(delta);
     }
     return state;
+  }
+
+  /** Returns the deltas that advance the version, in order. */
+  private List<Delta> orderDeltas(List<Delta> deltas) throws CorruptObjectException {
+    List<Delta> ordered = new ArrayList<>();
+    long version = getBaseVersion(head);
+    for (Delta delta :
+        deltas.stream().sorted(Comparator.comparingLong(Delta::getAfterVersion)).toList()) {
+      if (delta.getAfterVersion() > version) {
+        throw new CorruptObjectException(
+            ObjectNames.getHeadName(head.getKey()),
+            "its log lacks versions " + (version + 1) + " to " + delta.getAfterVersion());
+      }
+      if (delta.getLastVersion() > version) {
+        ordered.add(delta);
+        version = delta.getLastVersion();
+      }
+    }
+    return ordered;
   }
 }

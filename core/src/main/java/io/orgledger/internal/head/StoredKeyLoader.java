@@ -6,6 +6,7 @@ import io.orgledger.internal.log.RootRegister.StoredRoot;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.StateStore;
+import io.orgledger.internal.state.StateStore.ReplayCallback;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
@@ -82,7 +83,7 @@ public final class StoredKeyLoader {
       return;
     }
     if (stored.head().getLogId() == 0) {
-      callback.accept(replayDeltas(stored, null));
+      replayDeltas(stored, null, callback);
       return;
     }
     logs.getReader(stored.head().getLogId())
@@ -102,26 +103,34 @@ public final class StoredKeyLoader {
           } else if (!(result instanceof NotModified)) {
             callback.accept(new Corrupt("object " + name + ": deleted during the read"));
           } else if (log instanceof LogReader.Records records) {
-            callback.accept(replayDeltas(stored, records));
+            replayDeltas(stored, records, callback);
           } else {
             callback.accept(new Corrupt(((LogReader.Unreadable) log).reason()));
           }
         });
   }
 
-  private Result replayDeltas(StoredHead stored, LogReader.@Nullable Records records) {
+  private void replayDeltas(
+      StoredHead stored, LogReader.@Nullable Records records, Consumer<Result> callback) {
     List<Delta> deltas = records == null ? List.of() : records.getDeltas(stored.head().getKey());
-    try {
-      return new Loaded(
-          stored.replayDeltas(stateStore, deltas),
-          stored.head().getRound(),
-          stored.head().getLogId(),
-          records == null
-              ? null
-              : new StoredRoot(records.image().getRoot(), records.image().getEtag()),
-          records == null ? EndedRound.findInHead(stored) : EndedRound.findInLog(stored, records));
-    } catch (CorruptObjectException e) {
-      return new Corrupt(String.valueOf(e.getMessage()));
-    }
+    stored.replayDeltas(
+        stateStore,
+        deltas,
+        new ReplayCallback(
+            store::isActive,
+            state -> callback.accept(createLoaded(state, stored, records)),
+            reason -> callback.accept(new Corrupt(reason))));
+  }
+
+  private static Loaded createLoaded(
+      KeyState state, StoredHead stored, LogReader.@Nullable Records records) {
+    return new Loaded(
+        state,
+        stored.head().getRound(),
+        stored.head().getLogId(),
+        records == null
+            ? null
+            : new StoredRoot(records.image().getRoot(), records.image().getEtag()),
+        records == null ? EndedRound.findInHead(stored) : EndedRound.findInLog(stored, records));
   }
 }

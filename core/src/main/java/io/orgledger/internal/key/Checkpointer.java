@@ -19,7 +19,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Folds saved writes into heads (safety rule 6): by age, by size, for an erasure, and to drop
@@ -86,38 +85,49 @@ final class Checkpointer {
   }
 
   /**
-   * Returns whether timers must wait for checkpoints and unloads, which they do before small
-   * writes. {@code state} is null if it is not loaded.
+   * Returns whether timers must wait for checkpoints and unloads, as they do before small writes.
    */
-  boolean isBehind(@Nullable KeyState state) {
-    long keyLogBytes = state == null ? 0 : state.getLogBytes();
+  boolean isBehind(HeldKey held) {
     return evictor.isMemoryFull()
-        || !backlog.admitsWrite(keyLogBytes, settings.checkpointBytes() / 16);
+        || !backlog.admitsWrite(held, settings.checkpointBytes() / 16, /* overheadBytes= */ 0);
   }
 
-  boolean admitsFiring(long keyLogBytes, long writeBytes) {
-    return backlog.admitsFiring(keyLogBytes, writeBytes);
+  /** The writes of keys that are not due count as states, so their limit applies too. */
+  boolean admitsWrite(HeldKey held, long writeBytes, long overheadBytes) {
+    return (LogBacklog.isSmallWrite(writeBytes, overheadBytes) || !evictor.isMemoryFull())
+        && backlog.admitsWrite(held, writeBytes, overheadBytes);
+  }
+
+  boolean admitsFiring(HeldKey held, long writeBytes, long overheadBytes) {
+    return backlog.hasFiringHeadroom(writeBytes, overheadBytes)
+        && admitsWrite(held, writeBytes, overheadBytes);
+  }
+
+  /** Counts the writes that the head of a new round carries, and flushes them if they are due. */
+  void addKey(HeldKey held) {
+    measureKey(held);
+    if (backlog.isDue(held)) {
+      forceCheckpoint(held);
+    }
   }
 
   void removeKey(HeldKey held) {
-    setLogBytes(held, 0);
+    evictor.addStateBytes(backlog.removeKey(held));
     limiter.cancelTask(held);
   }
 
-  private void setLogBytes(HeldKey held, long keyLogBytes) {
-    long addedBytes = keyLogBytes - held.logBytes;
-    backlog.setLogBytes(held, keyLogBytes);
-    evictor.addStateBytes(addedBytes);
+  private void measureKey(HeldKey held) {
+    evictor.addStateBytes(backlog.updateKey(held));
   }
 
   void onWrite(HeldKey held, long nowNanos) {
-    setLogBytes(held, held.getListing().getLogBytes());
+    measureKey(held);
     if (held.checkpointDueNanos == null) {
       // Keys that were taken over together must not all checkpoint together.
       long period = settings.checkpointPeriodNanos();
       held.checkpointDueNanos = nowNanos + period / 2 + scheduler.getRandom().nextLong(period);
     }
-    if (!held.isCheckpointing() && held.logBytes >= settings.checkpointBytes()) {
+    if (!held.isCheckpointing() && backlog.isDue(held)) {
       startUrgentCheckpoint(held);
     }
   }
@@ -239,7 +249,8 @@ final class Checkpointer {
             held.getListing().advanceBaseVersion(version);
             checkpoint.onSaved().run();
             scheduleIdExpiry(held, requireNonNull(held.getListing().getState()));
-            setLogBytes(held, held.getListing().getLogBytes());
+            measureKey(held);
+            held.checkpointFailed = false;
             checkpointCount.increment();
             finishCheckpoint(held);
           } else {
@@ -255,6 +266,7 @@ final class Checkpointer {
   }
 
   private void failCheckpoint(HeldKey held, String reason) {
+    held.checkpointFailed = true;
     limiter.finishTask();
     log.confirmOpen(
         () -> {
@@ -269,7 +281,8 @@ final class Checkpointer {
     if (held.isReleaseRequested()) {
       return;
     }
-    if (held.getListing().isCheckpointed()) {
+    held.checkpointForced |= held.carriedBytes > 0;
+    if (held.getListing().isCheckpointed() && held.carriedBytes == 0) {
       held.checkpointDueNanos = null;
     } else {
       onWrite(held, scheduler.getNanos());

@@ -47,7 +47,13 @@ public final class HeldKey {
 
   @Nullable Long checkpointDueNanos;
   boolean checkpointForced;
+  boolean checkpointFailed;
   long idExpiryDueMillis = Long.MAX_VALUE;
+
+  /** For {@link LogBacklog}: the heap of the changes, and of carried writes that are due. */
+  long overheadBytes;
+
+  long carriedBytes;
 
   /** For {@link FairScheduler}: when the key is back within its share, and its waiting calls. */
   long busyUntilNanos;

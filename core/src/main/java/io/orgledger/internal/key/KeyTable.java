@@ -41,15 +41,13 @@ import org.jspecify.annotations.Nullable;
 public final class KeyTable {
   private static final int BUSIEST_KEY_COUNT = 10;
 
-  /** A head that carries more writes is checkpointed at once, or every load would read them. */
-  private static final int MAX_CARRIED_BYTES = 1 << 20;
-
   private final Scheduler scheduler;
   private final LogWriter log;
   private final Router router;
   private final RoundHistory history;
   private final StateStore stateStore;
   private final HeldKeyIndex keys;
+  private final LogBacklog backlog;
   private final StateEvictor evictor;
   private final Checkpointer checkpointer;
   private final TimerQueue timers;
@@ -116,7 +114,7 @@ public final class KeyTable {
     var corruption = new CorruptionReporter(metrics);
     keys = new HeldKeyIndex(log.getLogId());
     MemoryBudget memory = factory.memory;
-    var backlog = new LogBacklog(settings, memory);
+    backlog = new LogBacklog(settings, memory);
     evictor = new StateEvictor(keys.getKeys(), settings, memory, backlog, metrics);
     var loader =
         new StateLoader(
@@ -157,7 +155,7 @@ public final class KeyTable {
             committer,
             loader,
             fairScheduler,
-            backlog,
+            checkpointer,
             memory,
             explainer,
             corruption);
@@ -200,9 +198,7 @@ public final class KeyTable {
     evictor.onStateLoaded(held);
     timers.updateKey(held);
     pausedKeys.addKey(held, /* imported= */ event.getCause().equals("imported"));
-    if (head.getSnapshot().getBuffer().getSerializedSize() > MAX_CARRIED_BYTES) {
-      checkpointer.forceCheckpoint(held);
-    }
+    checkpointer.addKey(held);
     eraser.updateKey(held);
     history.recordTakeover(event);
     return held;
@@ -278,6 +274,11 @@ public final class KeyTable {
   /** Handles the parts of {@code message} that belong to erasures. */
   public void onMessage(long senderLogId, OwnershipMessage message) {
     purger.onMessage(senderLogId, message);
+  }
+
+  /** Returns whether there is memory to hold a key whose head carries {@code carriedBytes}. */
+  public boolean admitsRound(long carriedBytes) {
+    return backlog.admitsCarriedWrites(carriedBytes);
   }
 
   /** Returns why a request may not start a round here, or null if it may. */

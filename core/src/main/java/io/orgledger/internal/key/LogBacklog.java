@@ -2,12 +2,14 @@ package io.orgledger.internal.key;
 
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.PooledReservation;
+import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.state.StateSettings;
 
 /**
- * The logged writes of all keys. Those that are due for a checkpoint by their size hold a
- * reservation until it is saved, which covers their copies in a spill, merge or checkpoint. So the
- * work that frees them never waits for memory, and new writes are refused instead, large ones
- * first.
+ * The writes of all keys that are not in pages. Those that are due for a checkpoint by their size
+ * hold a reservation until it is saved, which covers their heap and their copies in a spill, merge
+ * or checkpoint. So the work that frees them never waits for memory, and new writes are refused
+ * instead: large ones first, and those of the keys that hold most.
  */
 final class LogBacklog {
   /** The state, and two of a spill, a merge and a checkpoint. */
@@ -16,15 +18,25 @@ final class LogBacklog {
   /** Only the limit of the log refuses such a write, so large ones cannot cause its refusal. */
   private static final int SMALL_WRITE_BYTES = 4 << 10;
 
-  /** Keeps handoffs small. */
+  /** Keeps handoffs and heads small. */
   private static final long MAX_KEY_LOG_BYTES = 24 << 20;
+
+  /** A due key must leave this multiple of its heap free, up to half of the limit. */
+  private static final int HEADROOM_PER_KEY_BYTE = 16;
 
   private final OwnershipSettings settings;
   private final PooledReservation reservation;
+
+  /** Bounds the heap of the due writes and, whatever the heap, the time of a recovery. */
+  private final long maxDueHeapBytes;
+
+  private final long maxCarriedBytes;
   private long logBytes;
 
-  /** The logged bytes of the keys that have reached the size for a checkpoint. */
-  private long largeKeyBytes;
+  // The sums over the keys that are due.
+  private long dueLogBytes;
+  private long dueOverheadBytes;
+  private long dueCarriedBytes;
 
   LogBacklog(OwnershipSettings settings, MemoryBudget memory) {
     this.settings = settings;
@@ -32,60 +44,139 @@ final class LogBacklog {
         memory.getAccount("logged_writes", MemoryBudget.Priority.REQUEST);
     account.releaseAll();
     reservation = new PooledReservation(account);
+    maxDueHeapBytes =
+        Math.min(
+            memory.getWorkLimitBytes(),
+            COPY_COUNT * Math.max(settings.maxLogBytes(), 2 * MAX_KEY_LOG_BYTES));
+    maxCarriedBytes = memory.getWorkLimitBytes() / 2;
   }
 
   long getLogBytes() {
     return logBytes;
   }
 
-  /** Returns the bytes that hold a reservation. */
+  /** Returns the part of the states' heap that holds a reservation. */
   long getDueBytes() {
-    return Math.max(largeKeyBytes, logBytes - settings.maxLogBytes());
+    return getDueLogBytes() + dueOverheadBytes + dueCarriedBytes;
   }
 
-  /** Returns whether a key with {@code keyLogBytes} may log {@code writeBytes} more. */
-  boolean admitsWrite(long keyLogBytes, long writeBytes) {
-    long maxDueBytes = getMaxDueBytes();
-    long dueBytes = getDueBytes();
-    if (keyLogBytes > MAX_KEY_LOG_BYTES
-        || dueBytes + MemoryBudget.getHeadroomBytes(writeBytes, maxDueBytes) > maxDueBytes) {
+  private long getDueLogBytes() {
+    return Math.max(dueLogBytes, logBytes - settings.maxLogBytes());
+  }
+
+  private static long computeHeapBytes(long encodedBytes, long overheadBytes) {
+    return COPY_COUNT * encodedBytes + overheadBytes;
+  }
+
+  static boolean isSmallWrite(long writeBytes, long overheadBytes) {
+    return computeHeapBytes(writeBytes, overheadBytes) < COPY_COUNT * SMALL_WRITE_BYTES;
+  }
+
+  /** Returns whether the writes of {@code held} have reached the size for a checkpoint. */
+  boolean isDue(HeldKey held) {
+    return held.logBytes >= settings.checkpointBytes()
+        || held.overheadBytes / COPY_COUNT >= settings.checkpointBytes()
+        || held.carriedBytes > 0;
+  }
+
+  /**
+   * Returns whether {@code held} may log {@code writeBytes} more, with that overhead on the heap.
+   */
+  boolean admitsWrite(HeldKey held, long writeBytes, long overheadBytes) {
+    long heapBytes = computeHeapBytes(writeBytes, overheadBytes);
+    boolean isSmall = isSmallWrite(writeBytes, overheadBytes);
+    if (getFreeBytes() < MemoryBudget.getHeadroomBytes(heapBytes, maxDueHeapBytes)
+        || (isDue(held) && !admitsDueKey(held, isSmall))) {
       return false;
     }
-    if (writeBytes < SMALL_WRITE_BYTES
-        || (dueBytes == 0 && writeBytes < settings.checkpointBytes())) {
+    if (isSmall || (getDueBytes() == 0 && heapBytes / COPY_COUNT < settings.checkpointBytes())) {
       return true;
     }
-    boolean isAvailable = reservation.tryAddBytes(COPY_COUNT * writeBytes);
-    // The write may replace logged bytes, so setLogBytes reserves the exact amount.
-    reservation.removeBytes(isAvailable ? COPY_COUNT * writeBytes : 0);
+    boolean isAvailable = reservation.tryAddBytes(heapBytes);
+    // The write may replace logged bytes, so updateKey reserves the exact amount.
+    reservation.removeBytes(isAvailable ? heapBytes : 0);
     return isAvailable;
   }
 
-  /** Like {@link #admitsWrite}, for a timer, which leaves three times the headroom of a request. */
-  boolean admitsFiring(long keyLogBytes, long writeBytes) {
-    long headroomBytes = 3 * MemoryBudget.getHeadroomBytes(writeBytes, getMaxDueBytes());
-    return getDueBytes() + headroomBytes <= getMaxDueBytes()
-        && admitsWrite(keyLogBytes, writeBytes);
+  /** Keys whose checkpoints fail or stall must not use up the limit that all keys share. */
+  private boolean admitsDueKey(HeldKey held, boolean isSmall) {
+    long heapBytes = computeHeapBytes(held.logBytes, held.overheadBytes);
+    // Small writes go on while the first checkpoint after the takeover of a full key runs.
+    long maxBufferedBytes = isSmall ? 2 * MAX_KEY_LOG_BYTES : MAX_KEY_LOG_BYTES;
+    return (isSmall || !held.checkpointFailed)
+        && heapBytes <= COPY_COUNT * MAX_KEY_LOG_BYTES
+        && held.logBytes + held.carriedBytes <= maxBufferedBytes
+        && getFreeBytes() >= Math.min(HEADROOM_PER_KEY_BYTE * heapBytes, maxDueHeapBytes / 2);
   }
 
-  /** Bounds the time of a recovery, whatever the heap. */
-  private long getMaxDueBytes() {
-    return Math.max(settings.maxLogBytes(), 2 * MAX_KEY_LOG_BYTES);
+  /** Returns whether a timer's write leaves three times the headroom of a request. */
+  boolean hasFiringHeadroom(long writeBytes, long overheadBytes) {
+    long heapBytes = computeHeapBytes(writeBytes, overheadBytes);
+    return getFreeBytes() >= 3 * MemoryBudget.getHeadroomBytes(heapBytes, maxDueHeapBytes);
   }
 
-  void setLogBytes(HeldKey held, long keyLogBytes) {
-    logBytes += keyLogBytes - held.logBytes;
-    largeKeyBytes += getLargeKeyBytes(keyLogBytes) - getLargeKeyBytes(held.logBytes);
+  /** Carried writes have their own limit, so one large head cannot stop the other keys. */
+  private long getFreeBytes() {
+    return maxDueHeapBytes
+        - computeHeapBytes(getDueLogBytes(), dueOverheadBytes)
+        - Math.min(dueCarriedBytes, maxDueHeapBytes / 2);
+  }
+
+  /**
+   * Returns whether a further key may carry {@code carriedBytes}. It counts as at most half of the
+   * limit, so that any size fits.
+   */
+  boolean admitsCarriedWrites(long carriedBytes) {
+    return carriedBytes <= StateSettings.MAX_CARRIED_BYTES
+        || dueCarriedBytes + Math.min(carriedBytes, maxCarriedBytes / 2) <= maxCarriedBytes;
+  }
+
+  /** Measures the writes of {@code held}, and returns the growth of its changes on the heap. */
+  long updateKey(HeldKey held) {
+    KeyState state = held.getListing().getState();
+    long carriedBytes = state == null ? 0 : state.getCarriedBytes();
+    return setKeyBytes(
+        held,
+        held.getListing().getLogBytes(),
+        state == null ? 0 : state.getChangeOverheadBytes(),
+        carriedBytes > StateSettings.MAX_CARRIED_BYTES ? carriedBytes : 0);
+  }
+
+  /** Like {@link #updateKey}, for a key whose round has ended. */
+  long removeKey(HeldKey held) {
+    return setKeyBytes(held, 0, 0, 0);
+  }
+
+  private long setKeyBytes(HeldKey held, long keyLogBytes, long overheadBytes, long carriedBytes) {
+    // Carried writes arrive with a state, which the evictor measures as a whole.
+    long growthBytes =
+        keyLogBytes
+            - held.logBytes
+            + overheadBytes
+            - held.overheadBytes
+            + Math.min(0, carriedBytes - held.carriedBytes);
+    addToSums(held, -1);
     held.logBytes = keyLogBytes;
-    long addedBytes = COPY_COUNT * getDueBytes() - reservation.getUsedBytes();
+    held.overheadBytes = overheadBytes;
+    held.carriedBytes = carriedBytes;
+    addToSums(held, 1);
+    long addedBytes =
+        computeHeapBytes(getDueLogBytes(), dueOverheadBytes + dueCarriedBytes)
+            - reservation.getUsedBytes();
     if (addedBytes > 0) {
       reservation.addBytes(addedBytes);
     } else if (addedBytes < 0) {
       reservation.removeBytes(-addedBytes);
     }
+    return growthBytes;
   }
 
-  private long getLargeKeyBytes(long keyLogBytes) {
-    return keyLogBytes >= settings.checkpointBytes() ? keyLogBytes : 0;
+  private void addToSums(HeldKey held, int sign) {
+    logBytes += sign * held.logBytes;
+    if (isDue(held)) {
+      dueLogBytes += sign * held.logBytes;
+      dueOverheadBytes += sign * held.overheadBytes;
+      dueCarriedBytes += sign * held.carriedBytes;
+    }
   }
 }

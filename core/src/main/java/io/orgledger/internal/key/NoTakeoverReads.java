@@ -116,7 +116,7 @@ final class NoTakeoverReads {
   private void readCopy(Call call) {
     HeldKey held = keys.findKey(call.getKey());
     KeyState state = getServingState(held);
-    if (held == null || state == null || state.getLogBytes() > settings.maxOfferBytes()) {
+    if (held == null || state == null || state.getBufferBytes() > settings.maxOfferBytes()) {
       readStore(call);
       return;
     }

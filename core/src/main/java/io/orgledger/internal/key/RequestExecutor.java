@@ -32,7 +32,7 @@ final class RequestExecutor {
   private final OutcomeCommitter committer;
   private final StateLoader loader;
   private final FairScheduler fairScheduler;
-  private final PagePins.WriteAdmission writeAdmission;
+  private final Checkpointer checkpointer;
   private final long maxPinnedBytes;
   private final KeyExplainer explainer;
   private final CorruptionReporter corruption;
@@ -44,7 +44,7 @@ final class RequestExecutor {
       OutcomeCommitter committer,
       StateLoader loader,
       FairScheduler fairScheduler,
-      LogBacklog backlog,
+      Checkpointer checkpointer,
       MemoryBudget memory,
       KeyExplainer explainer,
       CorruptionReporter corruption) {
@@ -54,7 +54,7 @@ final class RequestExecutor {
     this.committer = committer;
     this.loader = loader;
     this.fairScheduler = fairScheduler;
-    writeAdmission = backlog::admitsWrite;
+    this.checkpointer = checkpointer;
     maxPinnedBytes = Math.max(MIN_PINNED_LIMIT_BYTES, memory.getWorkLimitBytes() / 2);
     this.explainer = explainer;
     this.corruption = corruption;
@@ -79,11 +79,17 @@ final class RequestExecutor {
       return;
     }
     if (call.isWrite()
-        && !writeAdmission.admitsWrite(state.getLogBytes(), call.request.getInput().size())) {
+        && !checkpointer.admitsWrite(
+            held, call.request.getInput().size(), /* overheadBytes= */ 0)) {
       router.refuseCall(call, Refusals.LOG_FULL);
       return;
     }
-    PagePins pins = call.pins != null ? call.pins : new PagePins(writeAdmission);
+    PagePins pins =
+        call.pins != null
+            ? call.pins
+            : new PagePins(
+                (writeBytes, overheadBytes) ->
+                    checkpointer.admitsWrite(held, writeBytes, overheadBytes));
     Outcome outcome = runner.runRequest(held.getKey(), held.getRound(), state, call.request, pins);
     long endNanos = scheduler.getNanos();
     held.recordRun(startNanos, endNanos);

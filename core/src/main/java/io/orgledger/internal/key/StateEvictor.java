@@ -90,16 +90,16 @@ final class StateEvictor {
     for (HeldKey held : keys) {
       memoryBytes += held.getListing().getMemoryBytes();
     }
+    // A checkpoint is about to free due writes, and a load replays the others in one event.
     for (HeldKey held :
         ExcessSelector.selectKeys(
             keys,
             memoryBytes - backlog.getDueBytes(),
             getMemoryLimit(),
-            StateEvictor::getUnloadableBytes,
+            key -> backlog.isDue(key) ? 0 : getUnloadableBytes(key),
             key -> key.getLastUseNanos() - nowNanos)) {
       long stateBytes = held.getListing().getMemoryBytes();
-      // An unload would copy large logged writes, whose checkpoint is about to free them.
-      if (held.logBytes < settings.checkpointBytes() && held.tryUnloadState()) {
+      if (held.tryUnloadState()) {
         memoryBytes -= stateBytes - held.getListing().getMemoryBytes();
       }
     }

@@ -127,7 +127,7 @@ final class StateLoader {
             ObjectNames.getHeadName(held.getKey()), "changed during its round");
       }
       return StoredHead.decode(held.getKey(), found)
-          .replayDeltas(stateStore, List.of(held.getListing().encodeLoggedWrites()));
+          .openState(stateStore, List.of(held.getListing().encodeLoggedWrites()));
     } catch (CorruptObjectException e) {
       log.confirmOpen(() -> failBlockedCalls(held, String.valueOf(e.getMessage())));
       return null;

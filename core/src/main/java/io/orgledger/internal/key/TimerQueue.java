@@ -271,7 +271,11 @@ final class TimerQueue {
         memory.release();
         break;
       }
-      fireTimer(held, new PagePins(checkpointer::admitsFiring), memory);
+      PagePins pins =
+          new PagePins(
+              (writeBytes, overheadBytes) ->
+                  checkpointer.admitsFiring(held, writeBytes, overheadBytes));
+      fireTimer(held, pins, memory);
       count++;
     }
     return count;
@@ -335,7 +339,7 @@ final class TimerQueue {
     long dueMillis = getDueMillis(held);
     if (dueMillis == 0 || dueMillis > getWallMillis()) {
       updateKey(held);
-    } else if (checkpointer.isBehind(state)) {
+    } else if (checkpointer.isBehind(held)) {
       suspendKey(held, RETRY_MILLIS);
     } else if (state == null) {
       suspendedKeys.add(held);

@@ -46,6 +46,9 @@ public final class LogReader {
   /** The root or a run that it references is absent or damaged. */
   public record Unreadable(String reason) implements Result {}
 
+  /** The records in the runs of {@code image} have {@code sizeBytes}, and were not read. */
+  public record TooLarge(LogImage image, long sizeBytes) implements Result {}
+
   public LogReader(long logId, StoreClient store) {
     this.logId = logId;
     this.store = store;
@@ -67,11 +70,19 @@ public final class LogReader {
 
   /** Reads the log as of a time after this call; {@code queries} has each key at most once. */
   public void readRecords(List<RecordQuery> queries, Consumer<Result> callback) {
-    readRecords(queries, null, callback);
+    readRecords(queries, Long.MAX_VALUE, callback);
+  }
+
+  /** Like {@link #readRecords(List, Consumer)}, but is {@link TooLarge} above {@code maxBytes}. */
+  public void readRecords(List<RecordQuery> queries, long maxBytes, Consumer<Result> callback) {
+    readRecords(queries, maxBytes, null, callback);
   }
 
   private void readRecords(
-      List<RecordQuery> queries, @Nullable MissingRun missing, Consumer<Result> callback) {
+      List<RecordQuery> queries,
+      long maxBytes,
+      @Nullable MissingRun missing,
+      Consumer<Result> callback) {
     Consumer<Result> onImage =
         result -> {
           if (!(result instanceof Records records)) {
@@ -79,7 +90,7 @@ public final class LogReader {
           } else if (missing != null && missing.rootEtag().equals(records.image().getEtag())) {
             callback.accept(missing.toResult());
           } else {
-            readRanges(records.image(), queries, callback);
+            readRanges(records.image(), queries, maxBytes, callback);
           }
         };
     // A seal is final, so a sealed image stays right for as long as its runs exist.
@@ -170,12 +181,18 @@ public final class LogReader {
     }
   }
 
-  private void readRanges(LogImage source, List<RecordQuery> queries, Consumer<Result> callback) {
+  private void readRanges(
+      LogImage source, List<RecordQuery> queries, long maxBytes, Consumer<Result> callback) {
     RecordReads records = new RecordReads(logId, store);
     queries.forEach(query -> records.addQuery(query, source.getFragments(query.key())));
+    if (records.getSizeBytes() > maxBytes) {
+      callback.accept(new TooLarge(source, records.getSizeBytes()));
+      return;
+    }
     records.start(
         deltasByKey -> callback.accept(new Records(source, deltasByKey)),
-        runName -> readRecords(queries, new MissingRun(runName, source.getEtag()), callback),
+        runName ->
+            readRecords(queries, maxBytes, new MissingRun(runName, source.getEtag()), callback),
         reason -> callback.accept(new Unreadable(reason)));
   }
 

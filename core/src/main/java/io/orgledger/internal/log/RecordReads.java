@@ -59,6 +59,11 @@ final class RecordReads {
     }
   }
 
+  /** Returns the size of the records that {@link #start} reads from runs. */
+  long getSizeBytes() {
+    return stored.stream().mapToLong(record -> record.range().length()).sum();
+  }
+
   /** Runs exactly one callback; {@code onRead} gets each key's deltas in no particular order. */
   void start(
       Consumer<Map<String, List<Delta>>> onRead,

@@ -32,7 +32,7 @@ final class S3Exchange {
   /** A body extends the deadline by its transfer time at 2 MB/s, a fortieth of S3's usual rate. */
   private static final long MIN_BYTES_PER_MILLISECOND = 2_000;
 
-  private static final int MAX_INITIAL_BUFFER_BYTES = 64 << 20;
+  private static final int MAX_INITIAL_BUFFER_BYTES = 256 << 20;
 
   private final ContextInternal context;
   private final HttpClient client;

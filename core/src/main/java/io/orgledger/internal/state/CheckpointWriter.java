@@ -6,7 +6,6 @@ import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.state.KeyState.PageFailure;
 import io.orgledger.internal.store.CorruptObjectException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -19,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * writes no page. Otherwise it flushes the entries or the ids, whichever exceed half of the limit.
  */
 final class CheckpointWriter {
+  /** Bounds the time of one event, and the heap of its unpacked items. */
+  private static final int MAX_BATCH_ITEM_COUNT = 64 << 10;
+
   private final String key;
   private final long round;
   private final Scheduler scheduler;
@@ -38,23 +40,22 @@ final class CheckpointWriter {
   private int flushCount;
 
   private @Nullable PageFailure failure;
-  private List<Item> bufferedItems;
+  private List<Item> bufferedItems = List.of();
   private int flushedIdCount;
 
   /**
    * The state at one version.
    *
    * @param erasedVersion the version of the latest erasure, below which results are omitted
-   * @param items all buffered items, sorted by name
-   * @param recentItems those after the base version, newest first
+   * @param newestNames the values that stay in the buffer, as the likeliest to be rewritten
    * @param ids of which the first {@code idCount}, with a size of {@code idBytes}, are captured
    */
   record Capture(
       Layout layout,
       TimeBounds time,
       long erasedVersion,
-      List<Item> items,
-      List<Item> recentItems,
+      CapturedEntries entries,
+      Set<String> newestNames,
       IdRecords ids,
       int idCount,
       long idBytes) {}
@@ -85,21 +86,26 @@ final class CheckpointWriter {
     this.root = capture.layout().root();
     this.runs = new ArrayList<>(capture.layout().idRuns());
     this.idFloorMillis = capture.layout().idFloorMillis();
-    this.bufferedItems = capture.items();
   }
 
   /** Writes the pages, or fails at the first put after {@code isAbandoned} holds. */
   void start(BooleanSupplier isAbandoned) {
     this.isAbandoned = isAbandoned;
     int limitBytes = settings.headBufferBytes();
-    long itemBytes = Item.sumPackedBytes(capture.items());
+    List<Item> firstItems = readBatch("", Set.of());
+    long itemBytes = Item.sumPackedBytes(firstItems);
     boolean overflows = itemBytes + capture.idBytes() > limitBytes;
     flushCount = 2;
-    List<Item> flushedItems =
-        (overflows && itemBytes > limitBytes / 2) || deletesMostOfTree()
-            ? selectFlushedItems(limitBytes / 4)
-            : List.of();
-    scheduler.execute(() -> flushItems(flushedItems, new PagePins()));
+    if ((overflows && itemBytes > limitBytes / 2) || deletesMostOfTree(firstItems)) {
+      bufferedItems =
+          capture.entries().changes().stream()
+              .filter(item -> capture.newestNames().contains(item.name()))
+              .toList();
+      scheduler.execute(() -> flushItems("", new PagePins()));
+    } else {
+      bufferedItems = firstItems;
+      scheduler.execute(this::finishFlush);
+    }
     scheduler.execute(
         (overflows && capture.idBytes() > limitBytes / 2) || hasErasedResults() || hasStaleIds()
             ? this::flushIds
@@ -118,34 +124,36 @@ final class CheckpointWriter {
   }
 
   /** The key may get no further write, and its pages must not outlive their entries. */
-  private boolean deletesMostOfTree() {
-    long tombstoneCount =
-        capture.items().stream().filter(item -> item.kind() == Item.Kind.TOMBSTONE).count();
+  private boolean deletesMostOfTree(List<Item> items) {
+    long tombstoneCount = items.stream().filter(item -> item.kind() == Item.Kind.TOMBSTONE).count();
     return tombstoneCount > 0
         && root.items().getCount() > 0
         && 2 * tombstoneCount >= Node.sumItems(root.items().toList()).getEntryCount();
   }
 
-  /** Leaves the newest values in the buffer, since they are the likeliest to be rewritten. */
-  private List<Item> selectFlushedItems(int retainedLimitBytes) {
-    Set<String> retainedNames = new HashSet<>();
-    long retainedBytes = 0;
-    for (Item item : capture.recentItems()) {
-      if (item.kind() == Item.Kind.VALUE
-          && retainedBytes + item.getPackedBytes() <= retainedLimitBytes) {
-        retainedNames.add(item.name());
-        retainedBytes += item.getPackedBytes();
+  /** Returns the items from {@code firstName} on: all of them, or more than a head may buffer. */
+  private List<Item> readBatch(String firstName, Set<String> skippedNames) {
+    ItemCursor cursor = capture.entries().openCursor(firstName);
+    long maxBytes = (long) TreeRewrite.MAX_BATCH_PAGE_COUNT * settings.pageBytes();
+    List<Item> items = new ArrayList<>();
+    long sizeBytes = 0;
+    while (sizeBytes <= settings.headBufferBytes()
+        || (sizeBytes < maxBytes && items.size() < MAX_BATCH_ITEM_COUNT)) {
+      Item item = cursor.readNext();
+      if (item == null) {
+        break;
+      }
+      if (!skippedNames.contains(item.name())) {
+        items.add(item);
+        sizeBytes += item.getPackedBytes();
       }
     }
-    List<Item> flushedItems = new ArrayList<>();
-    bufferedItems = new ArrayList<>();
-    for (Item item : capture.items()) {
-      (retainedNames.contains(item.name()) ? bufferedItems : flushedItems).add(item);
-    }
-    return flushedItems;
+    return items;
   }
 
-  private void flushItems(List<Item> items, PagePins pins) {
+  /** Flushes the items from {@code firstName} on. None stays unpacked during a store request. */
+  private void flushItems(String firstName, PagePins pins) {
+    List<Item> items = readBatch(firstName, capture.newestNames());
     if (items.isEmpty()) {
       finishFlush();
       return;
@@ -164,7 +172,7 @@ final class CheckpointWriter {
           PageStore.Priority.BACKGROUND,
           loadFailure -> {
             if (loadFailure == null) {
-              flushItems(items, pins);
+              flushItems(firstName, pins);
             } else {
               failFlush(loadFailure);
             }
@@ -172,14 +180,14 @@ final class CheckpointWriter {
       return;
     }
     droppedPages.addAll(rewrite.droppedPages);
-    List<Item> remainingItems = items.subList(count, items.size());
+    String nextName = items.get(count - 1).name() + '\0';
     Countdown writes =
         new Countdown(
             scheduler,
             rewrite.newPages.size(),
             writeFailure -> {
               if (writeFailure == null) {
-                flushItems(remainingItems, new PagePins());
+                flushItems(nextName, new PagePins());
               } else {
                 failFlush(writeFailure);
               }

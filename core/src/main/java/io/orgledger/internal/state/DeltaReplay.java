@@ -14,10 +14,13 @@ final class DeltaReplay {
     }
   }
 
-  /** Advances buffers that are at {@code version}. A corrupt delta leaves them unchanged. */
-  static void replayDelta(String key, Delta delta, long version, EntryBuffer entries, IdBuffer ids)
-      throws CorruptObjectException {
-    String source = "log record of key " + key;
+  static String describeSource(String key) {
+    return "log record of key " + key;
+  }
+
+  /** Validates that {@code delta} follows {@code version}, and returns its ids. */
+  static IdRecords decodeIds(String key, Delta delta, long version) throws CorruptObjectException {
+    String source = describeSource(key);
     long lastVersion = delta.getLastVersion();
     if (delta.getAfterVersion() > version || lastVersion <= version) {
       throw new CorruptObjectException(
@@ -30,7 +33,6 @@ final class DeltaReplay {
               + version);
     }
     checkVersion(source, lastVersion);
-    List<Item> items = Item.unpackChanges(source, delta.getItems());
     IdRecords records = IdRecords.decode(source, delta.getIds());
     long nextVersion = lastVersion;
     for (int index = records.getCount() - 1; index >= 0; index--) {
@@ -39,6 +41,15 @@ final class DeltaReplay {
       }
       nextVersion = records.getVersion(index);
     }
+    return records;
+  }
+
+  /** Advances buffers that are at {@code version}. A corrupt delta leaves them unchanged. */
+  static void replayDelta(String key, Delta delta, long version, EntryBuffer entries, IdBuffer ids)
+      throws CorruptObjectException {
+    IdRecords records = decodeIds(key, delta, version);
+    List<Item> items = Item.unpackChanges(describeSource(key), delta.getItems());
+    long lastVersion = delta.getLastVersion();
     if (delta.getCleared()) {
       entries.clear(lastVersion);
     }

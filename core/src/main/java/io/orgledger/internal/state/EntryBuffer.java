@@ -4,10 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.WireBuffer;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -25,10 +26,11 @@ final class EntryBuffer {
   private static final int MAX_INLINE_BYTES = 256;
 
   private final TreeMap<String, Change> changes = new TreeMap<>(EntryNames.ORDER);
-  private SortedItems base;
+  private ChunkedItems base;
   private @Nullable Change newest;
   private long changePackedBytes;
   private long changeStateBytes;
+  private long changeOverheadBytes;
 
   /** The version of the latest clear that the tree still predates, or {@link #NOT_CLEARED}. */
   private long clearVersion = NOT_CLEARED;
@@ -94,7 +96,7 @@ final class EntryBuffer {
     }
   }
 
-  EntryBuffer(SortedItems base, boolean hidesTree) {
+  EntryBuffer(ChunkedItems base, boolean hidesTree) {
     this.base = base;
     clearVersion = hidesTree ? 0 : NOT_CLEARED;
   }
@@ -102,11 +104,12 @@ final class EntryBuffer {
   /** Removes all items and hides the tree, until a checkpoint of {@code version} replaces it. */
   void clear(long version) {
     clearVersion = version;
-    base = SortedItems.EMPTY;
+    base = ChunkedItems.EMPTY;
     changes.clear();
     newest = null;
     changePackedBytes = 0;
     changeStateBytes = 0;
+    changeOverheadBytes = 0;
   }
 
   boolean hidesTree() {
@@ -122,6 +125,7 @@ final class EntryBuffer {
     if (change == null) {
       change = new Change(item.name(), item.nameBytes());
       changes.put(item.name(), change);
+      changeOverheadBytes += computeOverheadBytes(item.name());
       linkAsNewest(change);
     } else if (change != newest) {
       unlink(change);
@@ -190,18 +194,29 @@ final class EntryBuffer {
         range.direction());
   }
 
-  /** Returns the items written after {@code version}, newest first. */
-  List<Item> getItemsAfter(long version) {
-    List<Item> items = new ArrayList<>(2);
-    for (Change change = newest;
-        change != null && change.version > version;
-        change = change.older) {
-      items.add(change.getItem());
-    }
-    return items;
+  /** Returns all items, packed in name order. Without changes, that copies nothing. */
+  ByteString encodeItems() {
+    return (changes.isEmpty() ? base : ChunkedItems.packItems(openCursor(ScanRange.ALL))).encode();
   }
 
-  /** Appends the packed form of {@link #getItemsAfter} to {@code output}. */
+  CapturedEntries captureItems() {
+    return new CapturedEntries(base, changes.values().stream().map(Change::getItem).toList());
+  }
+
+  /** Returns the names of the newest values after the base version that fit in {@code maxBytes}. */
+  Set<String> selectNewestValues(long maxBytes) {
+    Set<String> names = new HashSet<>();
+    long remainingBytes = maxBytes;
+    for (Change change = newest; change != null; change = change.older) {
+      if (change.packedBytes <= remainingBytes && change.getItem().kind() == Item.Kind.VALUE) {
+        names.add(change.name);
+        remainingBytes -= change.packedBytes;
+      }
+    }
+    return names;
+  }
+
+  /** Appends the packed items written after {@code version} to {@code output}, newest first. */
   void writeItemsAfter(long version, WireBuffer output) {
     for (Change change = newest;
         change != null && change.version > version;
@@ -216,12 +231,13 @@ final class EntryBuffer {
       return;
     }
     clearVersion = NOT_CLEARED;
-    base = newBase;
+    base = ChunkedItems.of(newBase);
     for (Iterator<Change> iterator = changes.values().iterator(); iterator.hasNext(); ) {
       Change change = iterator.next();
       if (change.version <= version) {
         unlink(change);
         addSizes(change, -1);
+        changeOverheadBytes -= computeOverheadBytes(change.name);
         iterator.remove();
       }
     }
@@ -237,7 +253,20 @@ final class EntryBuffer {
     return base.getStateBytes() + changeStateBytes;
   }
 
+  /** Returns the heap of a change of {@code name}, besides its packed item. */
+  static long computeOverheadBytes(String name) {
+    return CHANGE_OVERHEAD_BYTES + (long) Character.BYTES * name.length();
+  }
+
+  long getChangeOverheadBytes() {
+    return changeOverheadBytes;
+  }
+
+  long getBaseBytes() {
+    return base.getHeapBytes();
+  }
+
   long getHeapBytes() {
-    return base.getHeapBytes() + changePackedBytes + (long) CHANGE_OVERHEAD_BYTES * changes.size();
+    return base.getHeapBytes() + changePackedBytes + changeOverheadBytes;
   }
 }

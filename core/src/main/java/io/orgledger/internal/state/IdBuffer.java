@@ -120,6 +120,10 @@ final class IdBuffer {
     }
   }
 
+  long getBaseBytes() {
+    return baseBytes;
+  }
+
   long getLogBytes() {
     return records.getSizeBytes() - baseBytes;
   }

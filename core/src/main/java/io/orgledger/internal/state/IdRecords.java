@@ -1,6 +1,7 @@
 package io.orgledger.internal.state;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.orgledger.internal.base.WireBuffer;
 import io.orgledger.internal.proto.IdBlock;
 import io.orgledger.internal.store.CorruptObjectException;
@@ -139,12 +140,22 @@ final class IdRecords implements Page {
     }
   }
 
+  /** Replaces the results by copies, which do not retain the object that they were parsed from. */
+  void copyResults() {
+    for (int index = 0; index < results.length; index++) {
+      ByteString result = results[index];
+      results[index] =
+          result == null ? null : UnsafeByteOperations.unsafeWrap(result.toByteArray());
+    }
+  }
+
   /** Encodes the records from {@code start} (inclusive) to {@code end} (exclusive). */
   IdBlock encode(int start, int end) {
     IdBlock.Builder block =
         IdBlock.newBuilder()
             .setRecords(
-                ByteString.copyFrom(bytes, start * RECORD_BYTES, (end - start) * RECORD_BYTES));
+                UnsafeByteOperations.unsafeWrap(
+                    bytes, start * RECORD_BYTES, (end - start) * RECORD_BYTES));
     for (int index = start; index < Math.min(end, results.length); index++) {
       ByteString result = results[index];
       if (result != null) {

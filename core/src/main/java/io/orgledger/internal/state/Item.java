@@ -13,6 +13,7 @@ import io.orgledger.internal.proto.PageReference;
 import io.orgledger.internal.store.CorruptObjectException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * in UTF-8, the varint {@code payloadLength << 2 | kind}, and the payload.
  */
 record Item(String name, int nameBytes, Kind kind, ByteString payload) {
+  static final Comparator<Item> NAME_ORDER = Comparator.comparing(Item::name, EntryNames.ORDER);
+
   private static final int KIND_BITS = 2;
 
   /** The meaning of the payload. */
@@ -127,18 +130,46 @@ record Item(String name, int nameBytes, Kind kind, ByteString payload) {
   static List<Item> unpackChanges(String objectName, ByteString packed)
       throws CorruptObjectException {
     List<Item> items = new ArrayList<>();
-    CodedInputStream input = packed.newCodedInput();
+    for (int offset = 0; offset < packed.size(); ) {
+      Item item = readChange(objectName, packed, offset);
+      items.add(item);
+      offset += item.getPackedBytes();
+    }
+    // A payload must not retain its delta.
+    items.replaceAll(
+        item ->
+            new Item(
+                item.name,
+                item.nameBytes,
+                item.kind,
+                UnsafeByteOperations.unsafeWrap(item.payload.toByteArray())));
+    return items;
+  }
+
+  /**
+   * Reads the value or tombstone at {@code offset}. Its payload shares the bytes of {@code packed}.
+   */
+  static Item readChange(String objectName, ByteString packed, int offset)
+      throws CorruptObjectException {
+    CodedInputStream input = packed.substring(offset).newCodedInput();
     try {
-      while (!input.isAtEnd()) {
-        Item item = read(input);
-        if (item.kind == Kind.REFERENCE) {
-          throw new CorruptObjectException(objectName, "delta has a reference: " + item.name);
-        }
-        items.add(item);
+      String name = input.readStringRequireUtf8();
+      int descriptor = input.readRawVarint32();
+      Kind kind = Kind.parseCode(descriptor & ((1 << KIND_BITS) - 1));
+      if (kind == Kind.REFERENCE) {
+        throw new CorruptObjectException(
+            objectName, "item " + name + " has unexpected kind " + kind);
       }
+      int payloadOffset = offset + input.getTotalBytesRead();
+      input.skipRawBytes(descriptor >>> KIND_BITS);
+      ByteString payload = packed.substring(payloadOffset, offset + input.getTotalBytesRead());
+      Item item = new Item(name, Text.getUtf8Length(name), kind, payload);
+      if (item.getPackedBytes() != input.getTotalBytesRead()) {
+        throw new InvalidProtocolBufferException("overlong varint at offset " + offset);
+      }
+      return item;
     } catch (IOException e) {
       throw new CorruptObjectException(objectName, "malformed item: " + e.getMessage());
     }
-    return items;
   }
 }

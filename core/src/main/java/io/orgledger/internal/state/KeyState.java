@@ -49,7 +49,8 @@ public interface KeyState {
 
   /**
    * Advances to {@code delta.lastVersion}. The delta may overlap what is applied: {@code
-   * delta.afterVersion <= getVersion() < delta.lastVersion}. Reads no page.
+   * delta.afterVersion <= getVersion() < delta.lastVersion}. Reads no page. Indexes every item at
+   * once, so a delta of unbounded size needs {@link StateStore#replayState}.
    */
   void applyDelta(Delta delta) throws CorruptObjectException;
 
@@ -68,6 +69,17 @@ public interface KeyState {
 
   /** Estimates the encoded size of the writes after the base version, in constant time. */
   long getLogBytes();
+
+  /** Estimates the heap of the entries written after the base version, besides their encoding. */
+  long getChangeOverheadBytes();
+
+  /** Estimates the heap of the writes up to the base version that are in the head, not in pages. */
+  long getCarriedBytes();
+
+  /** Estimates the heap of the writes that {@link #encodeSnapshot} encodes. */
+  default long getBufferBytes() {
+    return getLogBytes() + getChangeOverheadBytes() + getCarriedBytes();
+  }
 
   /** Estimates the heap that this object retains outside the page cache, in constant time. */
   long getMemoryBytes();

@@ -54,6 +54,11 @@ final class PageLifecycle {
     mayCollect = false;
   }
 
+  /** Returns the size of the newest values that a checkpoint leaves in the buffer. */
+  int getRetainedLimitBytes() {
+    return settings.headBufferBytes() / 4;
+  }
+
   IdCompactor getCompactor() {
     return compactor;
   }

@@ -1,5 +1,6 @@
 package io.orgledger.internal.state;
 
+import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,13 +38,14 @@ public final class PagePins {
 
   private final WriteAdmission writeAdmission;
 
-  /** Decides whether a key with {@code keyLogBytes} may log {@code writeBytes} more. */
+  /** Decides whether a write may be applied. */
   public interface WriteAdmission {
-    boolean admitsWrite(long keyLogBytes, long writeBytes);
+    /** The write has {@code writeBytes} encoded, and takes {@code overheadBytes} more heap. */
+    boolean admitsWrite(long writeBytes, long overheadBytes);
   }
 
   public PagePins() {
-    this((keyLogBytes, writeBytes) -> true);
+    this((writeBytes, overheadBytes) -> true);
   }
 
   /** Creates the pins of a request whose write may be refused. */
@@ -52,8 +54,15 @@ public final class PagePins {
   }
 
   /** Throws a {@link WriteRefusedException} unless the request may apply its write. */
-  public void checkWriteAdmitted(long keyLogBytes, long writeBytes) {
-    if (!writeAdmission.admitsWrite(keyLogBytes, writeBytes)) {
+  public void checkWriteAdmitted(List<Mutation> mutations, ByteString result) {
+    long writeBytes = result.size();
+    long overheadBytes = 0;
+    for (Mutation mutation : mutations) {
+      ByteString value = mutation.value();
+      writeBytes += mutation.name().length() + (value == null ? 0L : value.size());
+      overheadBytes += EntryBuffer.computeOverheadBytes(mutation.name());
+    }
+    if (!writeAdmission.admitsWrite(writeBytes, overheadBytes)) {
       throw new WriteRefusedException();
     }
   }

@@ -4,7 +4,6 @@ import static io.orgledger.internal.base.Invariants.checkInvariant;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.UnsafeByteOperations;
 import io.orgledger.internal.base.WireBuffer;
 import io.orgledger.internal.proto.CollisionSearch;
 import io.orgledger.internal.proto.Delta;
@@ -44,9 +43,14 @@ final class PagedKeyState implements KeyState {
   private @Nullable ErasureProgress erasure;
 
   PagedKeyState(
-      String key, Snapshot snapshot, PageStore pages, PageLifecycle lifecycle, long maxStateBytes)
+      String key,
+      SnapshotReplay.Result replayed,
+      PageStore pages,
+      PageLifecycle lifecycle,
+      long maxStateBytes)
       throws CorruptObjectException {
     String headName = ObjectNames.getHeadName(key);
+    Snapshot snapshot = replayed.snapshot();
     Delta buffer = snapshot.getBuffer();
     this.key = key;
     this.pages = pages;
@@ -54,20 +58,13 @@ final class PagedKeyState implements KeyState {
     TimeBounds now = pages.readTime();
     this.layout = Layout.decode(headName, snapshot).withTimes(buffer, now.getLatestSeconds());
     this.layoutHeapBytes = layout.computeHeapBytes();
-    this.entries =
-        new EntryBuffer(
-            SortedItems.decode(headName, buffer.getItems(), kind -> kind != Item.Kind.REFERENCE),
-            buffer.getCleared());
-    this.ids = new IdBuffer(IdRecords.decode(headName, buffer.getIds()));
+    this.entries = new EntryBuffer(replayed.items(), buffer.getCleared());
+    this.ids = new IdBuffer(replayed.ids());
     this.entryReader = new EntryReader(key, pages, entries);
     this.idReader = new IdReader(key, pages, ids);
     this.limits = new SizeLimits(entries, entryReader, maxStateBytes);
     this.erasure = ErasureProgress.fromSnapshot(snapshot);
     this.baseVersion = buffer.getLastVersion();
-    DeltaReplay.checkVersion(headName, baseVersion);
-    if (ids.findFirstAfter(baseVersion) != ids.getRecords().getCount()) {
-      throw new CorruptObjectException(headName, "an id is newer than version " + baseVersion);
-    }
     advanceTo(buffer);
     idReader.setErasedVersion(buffer.getErasure().getVersion());
     idReader.setRuns(layout.idRuns(), now);
@@ -198,11 +195,8 @@ final class PagedKeyState implements KeyState {
 
   @Override
   public Snapshot encodeSnapshot() {
-    List<Item> items = entries.openCursor(ScanRange.ALL).readAll();
     Delta.Builder buffer =
-        encodeHeader()
-            .setItems(UnsafeByteOperations.unsafeWrap(Item.pack(items)))
-            .setCleared(entries.hidesTree());
+        encodeHeader().setItems(entries.encodeItems()).setCleared(entries.hidesTree());
     IdRecords records = ids.getRecords();
     if (records.getCount() > 0) {
       buffer.setIds(records.encode(0, records.getCount()));
@@ -215,6 +209,16 @@ final class PagedKeyState implements KeyState {
     return version == baseVersion
         ? 0
         : DELTA_OVERHEAD_BYTES + entries.getLogBytes() + ids.getLogBytes();
+  }
+
+  @Override
+  public long getChangeOverheadBytes() {
+    return entries.getChangeOverheadBytes();
+  }
+
+  @Override
+  public long getCarriedBytes() {
+    return entries.getBaseBytes() + ids.getBaseBytes();
   }
 
   @Override
@@ -434,8 +438,8 @@ final class PagedKeyState implements KeyState {
             layout.withRoot(getVisibleRoot(layout)),
             pages.readTime(),
             getErasure().getVersion(),
-            entries.openCursor(ScanRange.ALL).readAll(),
-            entries.getItemsAfter(baseVersion),
+            entries.captureItems(),
+            entries.selectNewestValues(lifecycle.getRetainedLimitBytes()),
             records,
             records.getCount(),
             records.getSizeBytes());

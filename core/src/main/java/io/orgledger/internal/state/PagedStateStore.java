@@ -3,12 +3,14 @@ package io.orgledger.internal.state;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.proto.WarmHint;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -78,7 +80,38 @@ public final class PagedStateStore implements StateStore {
 
   @Override
   public KeyState openState(String key, Snapshot snapshot) throws CorruptObjectException {
-    return new PagedKeyState(key, snapshot, pages, createLifecycle(key), settings.maxStateBytes());
+    return createState(key, SnapshotReplay.decodeSnapshot(key, snapshot));
+  }
+
+  private KeyState createState(String key, SnapshotReplay.Result replayed)
+      throws CorruptObjectException {
+    return new PagedKeyState(key, replayed, pages, createLifecycle(key), settings.maxStateBytes());
+  }
+
+  @Override
+  public void replayState(
+      String key, Snapshot snapshot, List<Delta> deltas, ReplayCallback callback) {
+    try {
+      continueReplay(key, new SnapshotReplay(key, snapshot, deltas), callback);
+    } catch (CorruptObjectException e) {
+      callback.onCorrupt().accept(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void continueReplay(String key, SnapshotReplay replay, ReplayCallback callback) {
+    if (!callback.isActive().getAsBoolean()) {
+      return;
+    }
+    try {
+      SnapshotReplay.Result result = replay.runStep();
+      if (result == null) {
+        scheduler.execute(() -> continueReplay(key, replay, callback));
+      } else {
+        callback.onReplayed().accept(createState(key, result));
+      }
+    } catch (CorruptObjectException e) {
+      callback.onCorrupt().accept(String.valueOf(e.getMessage()));
+    }
   }
 
   private PageLifecycle createLifecycle(String key) {

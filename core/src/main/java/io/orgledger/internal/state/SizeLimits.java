@@ -68,15 +68,20 @@ final class SizeLimits {
     for (Mutation mutation : mutations) {
       written.put(mutation.name(), Item.ofValue(mutation.name(), mutation.value()));
     }
-    long growthBytes = sumGrowth(written.values(), name -> reader.find(root, name, pins));
+    long growthBytes =
+        sumGrowth(
+            ItemCursor.of(written.values().iterator()), name -> reader.find(root, name, pins));
     if (growthBytes <= 0) {
       return null;
+    }
+    if (buffer.getBaseBytes() > StateSettings.MAX_CARRIED_BYTES) {
+      // The exact size needs a lookup for each item, and a checkpoint is about to flush them.
+      throw new WriteRefusedException();
     }
     long stateBytes =
         root.items().getStateBytes()
             + sumGrowth(
-                buffer.openCursor(ScanRange.ALL).readAll(),
-                name -> reader.findInTree(root, name, pins))
+                buffer.openCursor(ScanRange.ALL), name -> reader.findInTree(root, name, pins))
             + growthBytes;
     return findTotalViolation(stateBytes);
   }
@@ -87,11 +92,10 @@ final class SizeLimits {
         : describe("the key's state after this write", stateBytes, maxStateBytes);
   }
 
-  private static long sumGrowth(
-      Iterable<Item> items, Function<String, @Nullable Item> findReplaced) {
+  private static long sumGrowth(ItemCursor items, Function<String, @Nullable Item> findReplaced) {
     long sum = 0;
     boolean missed = false;
-    for (Item item : items) {
+    for (Item item = items.readNext(); item != null; item = items.readNext()) {
       try {
         Item replaced = findReplaced.apply(item.name());
         sum += item.getStateBytes() - (replaced == null ? 0 : replaced.getStateBytes());

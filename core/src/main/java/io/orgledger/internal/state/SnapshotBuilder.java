@@ -75,7 +75,12 @@ final class SnapshotBuilder {
     }
     try {
       writeBatch(
-          new PagedKeyState(key, initial.build(), pages, lifecycle, settings.maxStateBytes()));
+          new PagedKeyState(
+              key,
+              SnapshotReplay.decodeSnapshot(key, initial.build()),
+              pages,
+              lifecycle,
+              settings.maxStateBytes()));
     } catch (CorruptObjectException e) {
       throw new IllegalArgumentException("invalid image version " + image.version(), e);
     }

@@ -23,6 +23,9 @@ public record StateSettings(
   public static final int MAX_VALUE_BYTES = 8 << 20;
   public static final int MAX_RESULT_BYTES = 1 << 20;
 
+  /** A head that carries more writes is checkpointed at once, or every load would read them. */
+  public static final int MAX_CARRIED_BYTES = 1 << 20;
+
   /** A request id's record has 47 bits for the version. */
   public static final long MAX_VERSION = (1L << 47) - 1;
 

@@ -1,14 +1,27 @@
 package io.orgledger.internal.state;
 
+import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.proto.WarmHint;
 import io.orgledger.internal.store.CorruptObjectException;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Opens the states of one replica or reader, which share a page cache. */
 public interface StateStore {
   /** Opens {@code snapshot} without I/O; the default instance is the empty state at version 0. */
   KeyState openState(String key, Snapshot snapshot) throws CorruptObjectException;
+
+  /** Gets the outcome of {@link #replayState}, which stops once {@code isActive} is false. */
+  record ReplayCallback(
+      BooleanSupplier isActive, Consumer<KeyState> onReplayed, Consumer<String> onCorrupt) {}
+
+  /**
+   * Opens {@code snapshot} with {@code deltas} applied in order; the last version becomes the base
+   * version. A small state is complete within this call, and a large one takes several events.
+   */
+  void replayState(String key, Snapshot snapshot, List<Delta> deltas, ReplayCallback callback);
 
   default KeyState openEmptyState(String key) {
     try {

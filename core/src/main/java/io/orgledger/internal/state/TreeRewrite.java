@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TreeRewrite {
   /** Bounds a batch in leaves, and in page sizes of changes, and so its heap and CPU time. */
-  private static final int MAX_BATCH_PAGE_COUNT = 16;
+  static final int MAX_BATCH_PAGE_COUNT = 16;
 
   final List<PageStore.NewPage> newPages = new ArrayList<>();
   final List<PageAddress> droppedPages = new ArrayList<>();

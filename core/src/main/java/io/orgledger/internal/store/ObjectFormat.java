@@ -1,8 +1,10 @@
 package io.orgledger.internal.store;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.orgledger.internal.base.WireBuffer;
@@ -37,7 +39,7 @@ public enum ObjectFormat {
   private static final byte FORMAT_1 = 1;
   private static final int VERSION_OFFSET = 4;
   private static final int TYPE_OFFSET = 5;
-  private static final int HEADER_BYTES = 6;
+  public static final int HEADER_BYTES = 6;
 
   private final byte type;
 
@@ -61,6 +63,14 @@ public enum ObjectFormat {
 
   private ByteString encode(MessageLite message, int version) {
     int payloadBytes = message.getSerializedSize();
+    if (isShared(payloadBytes)) {
+      ByteString frame =
+          ByteString.copyFrom(new byte[] {0, 0, 0, 0, (byte) version, type})
+              .concat(SharedEncoding.encodeMessage((Message) message));
+      return ByteString.copyFrom(
+              ByteBuffer.allocate(Integer.BYTES).putInt(0, computeChecksum(frame)))
+          .concat(frame.substring(VERSION_OFFSET));
+    }
     WireBuffer frame = new WireBuffer(HEADER_BYTES + payloadBytes);
     beginFrame(frame);
     frame.getArray()[VERSION_OFFSET] = (byte) version;
@@ -72,6 +82,11 @@ public enum ObjectFormat {
     }
     endFrame(frame, 0);
     return frame.toByteString();
+  }
+
+  /** A head with carried writes shares its arrays with its frame: the heap may not fit a copy. */
+  private boolean isShared(int sizeBytes) {
+    return this == HEAD && sizeBytes >= SharedEncoding.MIN_SHARED_BYTES;
   }
 
   /** Appends a frame's header. The caller appends the payload, and then calls {@link #endFrame}. */
@@ -127,7 +142,11 @@ public enum ObjectFormat {
           objectName, "type byte " + frame.byteAt(TYPE_OFFSET) + " is not that of " + this);
     }
     try {
-      return parser.parseFrom(frame.substring(HEADER_BYTES));
+      CodedInputStream input = frame.substring(HEADER_BYTES).newCodedInput();
+      input.enableAliasing(isShared(frame.size()));
+      T message = parser.parseFrom(input);
+      input.checkLastTagWas(0);
+      return message;
     } catch (InvalidProtocolBufferException e) {
       throw new CorruptObjectException(objectName, "malformed payload: " + e.getMessage());
     }

@@ -73,6 +73,11 @@ public final class StoreClient {
     return budgets.getBudget(name).getMinPutIntervalNanos();
   }
 
+  /** Returns whether callbacks still run. */
+  public boolean isActive() {
+    return isActive.getAsBoolean();
+  }
+
   /** See {@link ObjectStore#getClockMillis}. */
   public long getClockMillis() {
     return store.getClockMillis();

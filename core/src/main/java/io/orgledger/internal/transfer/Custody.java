@@ -95,7 +95,7 @@ final class Custody {
     KeyState state = held.getListing().getState();
     if (state == null) {
       addRecords(held.getListing(), builder);
-    } else if (state.getLogBytes() <= maxOfferBytes) {
+    } else if (state.getBufferBytes() <= maxOfferBytes) {
       builder
           .setHead(held.getHead().createHead(state.encodeSnapshot()))
           .setHeadEtag(held.getHead().getEtag());

@@ -1,6 +1,7 @@
 package io.orgledger.internal.transfer;
 
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.head.HeadPrefix;
 import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.log.LogReaderCache;
@@ -41,6 +42,10 @@ final class RoundReader {
     lateOfferCount = metrics.getCounter("late_offers_total");
   }
 
+  void readHeadPrefix(String key, Consumer<GetResult> callback) {
+    store.get(HeadPrefix.createRequest(key), callback);
+  }
+
   void readHead(String key, Consumer<GetResult> callback) {
     store.get(GetRequest.of(ObjectNames.getHeadName(key)), callback);
   }
@@ -63,12 +68,13 @@ final class RoundReader {
   }
 
   /** Reads the records after {@code stored}, and reports what the view lacks to the membership. */
-  void readLog(StoredHead stored, Consumer<LogReader.Result> callback) {
+  void readLog(StoredHead stored, long maxBytes, Consumer<LogReader.Result> callback) {
     long logId = stored.head().getLogId();
     lateOfferCount.add(expectsOffers(logId) ? 1 : 0);
     LogReader logReader = logReaders.getReader(logId);
     logReader.readRecords(
         List.of(stored.getRecordQuery()),
+        maxBytes,
         result -> {
           if (result instanceof LogReader.Records records && !records.image().isOpen()) {
             membership.reportSealed(logId);

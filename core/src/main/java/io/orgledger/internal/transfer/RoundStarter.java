@@ -21,12 +21,15 @@ import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.PageMissException;
 import io.orgledger.internal.state.PagePins;
+import io.orgledger.internal.state.StateSettings;
 import io.orgledger.internal.state.StateStore;
+import io.orgledger.internal.state.StateStore.ReplayCallback;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.HedgePolicy;
 import io.orgledger.internal.store.StoreClient;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 final class RoundStarter {
   /** After a crash only a put that seems lost is hedged, since the store is at its busiest. */
   private static final int CRASH_HEDGE_FACTOR = 5;
+
+  /** Bounds the work of {@link #foldRecords}, which takes one event. */
+  private static final int MAX_FOLDED_ITEM_BYTES = 128 << 10;
 
   private final Scheduler scheduler;
   private final LocalPlacement placement;
@@ -53,6 +59,7 @@ final class RoundStarter {
     private final long previousLogId;
     private final long takeoverStartNanos;
     private StoreClient.@Nullable PendingSwap swap;
+    private boolean mayHedge;
     private boolean hedgedImmediately;
 
     private Attempt(EndedRound ended, long takeoverStartNanos) {
@@ -64,6 +71,7 @@ final class RoundStarter {
     /** A call that meets a handoff waits for three puts, so they are hedged at once. */
     void onCallWaiting() {
       if (swap != null
+          && mayHedge
           && cause == Cause.RELEASED
           && !hedgedImmediately
           && hedging.tryHedgeImmediately(scheduler.getNanos())) {
@@ -96,14 +104,35 @@ final class RoundStarter {
     conflictCount = metrics.getCounter("takeover_conflicts_total");
   }
 
-  KeyState replayRecords(EndedRound ended) throws CorruptObjectException {
-    return ended.replayRecords(stateStore);
+  /** Replays the records of {@code ended}, while this log is open and {@code isActive} holds. */
+  void replayRecords(
+      EndedRound ended,
+      BooleanSupplier isActive,
+      Consumer<KeyState> onReplayed,
+      Consumer<String> onCorrupt) {
+    ended.replayRecords(
+        stateStore,
+        new ReplayCallback(
+            () -> log.getLifetime().isActive() && isActive.getAsBoolean(), onReplayed, onCorrupt));
   }
 
-  /** Returns {@code stored} with {@code deltas} in its snapshot, or null if they leave a gap. */
+  /** Returns whether a round whose head and records have {@code sizeBytes} may start here. */
+  boolean admitsRound(long sizeBytes) {
+    return keys.admitsRound(sizeBytes);
+  }
+
+  /**
+   * Returns {@code stored} with {@code deltas} in its snapshot, or null if they leave a gap or
+   * either is large.
+   */
   @Nullable StoredHead foldRecords(StoredHead stored, List<Delta> deltas) {
+    long itemBytes = deltas.stream().mapToLong(delta -> delta.getItems().size()).sum();
+    if (stored.head().getSnapshot().getBuffer().getSerializedSize() + itemBytes
+        > MAX_FOLDED_ITEM_BYTES) {
+      return null;
+    }
     try {
-      Snapshot snapshot = stored.replayDeltas(stateStore, deltas).encodeSnapshot();
+      Snapshot snapshot = stored.openState(stateStore, deltas).encodeSnapshot();
       return new StoredHead(stored.head().toBuilder().setSnapshot(snapshot).build(), stored.etag());
     } catch (CorruptObjectException e) {
       // A holder that still runs may have checkpointed since the head was read.
@@ -127,6 +156,8 @@ final class RoundStarter {
       long takeoverStartNanos,
       Consumer<@Nullable HeldKey> callback) {
     Attempt attempt = new Attempt(ended, takeoverStartNanos);
+    // Each attempt copies the head to direct memory, and a rejected one reads it back.
+    attempt.mayHedge = finalState.getCarriedBytes() <= StateSettings.MAX_CARRIED_BYTES;
     long startNanos = scheduler.getNanos();
     long hedgeDelayNanos =
         hedging.startPut() * (attempt.cause == Cause.SEALED ? CRASH_HEDGE_FACTOR : 1);
@@ -136,11 +167,11 @@ final class RoundStarter {
             finalState,
             log.getLogId(),
             attempt.cause == Cause.CREATED ? firstRound.getAsLong() : 0,
-            isUrgent ? hedgeDelayNanos : 0,
+            isUrgent && attempt.mayHedge ? hedgeDelayNanos : 0,
             stored -> {
               hedging.finishPut(scheduler.getNanos() - startNanos);
               conflictCount.add(stored == null ? 1 : 0);
-              callback.accept(stored == null ? null : addKey(stored, attempt));
+              callback.accept(stored == null ? null : addKey(stored, finalState, attempt));
             });
     return attempt;
   }
@@ -156,7 +187,7 @@ final class RoundStarter {
     }
   }
 
-  private HeldKey addKey(StoredHead stored, Attempt attempt) {
+  private HeldKey addKey(StoredHead stored, KeyState state, Attempt attempt) {
     String key = stored.head().getKey();
     long round = stored.head().getRound();
     ListedKey released = custody.findListing(key);
@@ -167,13 +198,6 @@ final class RoundStarter {
         key,
         round,
         releasedRound);
-    KeyState state;
-    try {
-      // Opening the new head makes its version the base of the round.
-      state = stored.replayDeltas(stateStore, List.of());
-    } catch (CorruptObjectException e) {
-      throw new IllegalStateException("key=" + key + ": the new head is invalid", e);
-    }
     Member previousHolder = placement.getView().findMember(attempt.previousLogId);
     HandoffEvent event =
         HandoffEvent.newBuilder()
@@ -193,8 +217,14 @@ final class RoundStarter {
   }
 
   /** Lists and releases a round that names this log, but has never served (safety rule 4). */
-  void releaseAbandonedRound(StoredHead stored, List<Delta> deltas, Runnable onSaved)
-      throws CorruptObjectException {
-    custody.releaseRound(stored.head(), stored.replayDeltas(stateStore, deltas), onSaved);
+  void releaseAbandonedRound(
+      StoredHead stored, List<Delta> deltas, Runnable onSaved, Consumer<String> onCorrupt) {
+    stored.replayDeltas(
+        stateStore,
+        deltas,
+        new ReplayCallback(
+            log.getLifetime()::isActive,
+            state -> custody.releaseRound(stored.head(), state, onSaved),
+            onCorrupt));
   }
 }

@@ -9,6 +9,7 @@ import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.MemoryBudget.Reservation;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.head.EndedRound;
+import io.orgledger.internal.head.HeadPrefix;
 import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.key.HeldKey;
 import io.orgledger.internal.log.LogReader;
@@ -16,6 +17,7 @@ import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.routing.Call;
+import io.orgledger.internal.routing.Refusals;
 import io.orgledger.internal.routing.Router;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.CorruptObjectException;
@@ -23,6 +25,7 @@ import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +44,10 @@ final class Takeover {
 
   private static final int MAX_UNRESERVED_BYTES = 64 << 10;
 
-  /** The replayed state, its snapshot, and the encoded head. */
+  /** Larger records are read only with a reservation. */
+  private static final int MAX_UNRESERVED_RECORD_BYTES = 512 << 10;
+
+  /** The stored head and records, the replayed state, and the indexes of their items. */
   private static final int HEAD_COPY_COUNT = 3;
 
   private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(10);
@@ -71,13 +77,16 @@ final class Takeover {
     FORWARDING,
     /** The holder has refused a call or is unknown. Leads to IDLE, and the calls start over. */
     BACKING_OFF,
-    /** The round has ended. A put that loses leads to READING. */
+    /** The round has ended, and its records are applied to its head. */
+    REPLAYING,
+
+    /** The state is replayed. A put that loses leads to READING. */
     WRITING_HEAD,
     /** The put won, nothing waits any more, or the stored state is corrupt. */
     FINISHED;
 
     boolean hasSlot() {
-      return this == READING || this == WRITING_HEAD;
+      return this == READING || this == REPLAYING || this == WRITING_HEAD;
     }
   }
 
@@ -147,7 +156,7 @@ final class Takeover {
   }
 
   boolean isWritingHead() {
-    return state == State.WRITING_HEAD;
+    return state == State.REPLAYING || state == State.WRITING_HEAD;
   }
 
   /** Returns whether the takeover will go on without a further call or offer. */
@@ -230,7 +239,7 @@ final class Takeover {
       activityNanos = scheduler.getNanos();
     }
     EndedRound ended = EndedRound.findInOffer(offer);
-    if (ended != null && state != State.WRITING_HEAD) {
+    if (ended != null && !isWritingHead()) {
       takeOver(ended);
     } else if (state == State.AWAITING_OFFER) {
       waitForSlot();
@@ -291,7 +300,7 @@ final class Takeover {
     } else if (state.hasSlot() && !newState.hasSlot()) {
       transfers.releaseSlot();
     }
-    if (headMemory != null && newState != State.WRITING_HEAD) {
+    if (headMemory != null && !newState.hasSlot()) {
       headMemory.release();
       headMemory = null;
     }
@@ -331,11 +340,14 @@ final class Takeover {
     retainHead(null);
     int earlierCallCount = calls.size();
     boolean wasOffered = !offers.isEmpty();
-    reader.readHead(
+    reader.readHeadPrefix(
         key,
         bindToStep(
             result -> {
-              if (result instanceof Found found) {
+              long largeHeadBytes = HeadPrefix.estimateLargeHeadBytes(result);
+              if (largeHeadBytes > 0) {
+                reserveMemory(largeHeadBytes, this::readLargeHead);
+              } else if (result instanceof Found found) {
                 decodeHead(found);
               } else if (wasOffered) {
                 fail(
@@ -345,6 +357,20 @@ final class Takeover {
                 readHead();
               } else {
                 handleAbsentHead(earlierCallCount);
+              }
+            }));
+  }
+
+  private void readLargeHead() {
+    transitionTo(State.READING);
+    reader.readHead(
+        key,
+        bindToStep(
+            result -> {
+              if (result instanceof Found found) {
+                decodeHead(found);
+              } else {
+                readHead();
               }
             }));
   }
@@ -391,8 +417,7 @@ final class Takeover {
         && isLive) {
       forwardCalls(logId);
     } else if (isPrefetch ? reader.mayPrefetchLog(logId) : mayReadLog(logId, offer != null)) {
-      transitionTo(State.READING);
-      reader.readLog(stored, bindToStep(log -> inspectLog(stored, isLive, log)));
+      readLog(stored, isLive, MAX_UNRESERVED_RECORD_BYTES);
     } else if (isPrefetch) {
       retainHead(stored);
       transitionTo(State.IDLE);
@@ -418,6 +443,25 @@ final class Takeover {
             awaitOffer(logId, hasOffer);
           }
         });
+  }
+
+  private void readLog(StoredHead stored, boolean wasLive, long maxBytes) {
+    transitionTo(State.READING);
+    Consumer<LogReader.Result> onRead =
+        result -> {
+          if (!(result instanceof LogReader.TooLarge large)) {
+            inspectLog(stored, wasLive, result);
+          } else if (large.image().hasRoundEnded(key, stored.head().getRound())
+              || stored.head().getLogId() == placement.getLogId()) {
+            reserveMemory(
+                stored.head().getSerializedSize() + large.sizeBytes(),
+                () -> readLog(stored, wasLive, Long.MAX_VALUE));
+          } else {
+            // The round continues at its holder, so its records are not needed yet.
+            inspectLog(stored, wasLive, new LogReader.Records(large.image(), Map.of()));
+          }
+        };
+    reader.readLog(stored, maxBytes, bindToStep(onRead));
   }
 
   private void inspectLog(StoredHead stored, boolean wasLive, LogReader.Result result) {
@@ -453,12 +497,8 @@ final class Takeover {
       return;
     }
     transitionTo(State.WRITING_HEAD);
-    try {
-      starter.releaseAbandonedRound(
-          stored, records.getDeltas(key), () -> finish(null, router::route));
-    } catch (CorruptObjectException e) {
-      fail(String.valueOf(e.getMessage()));
-    }
+    starter.releaseAbandonedRound(
+        stored, records.getDeltas(key), () -> finish(null, router::route), this::fail);
   }
 
   private void forwardCalls(long logId) {
@@ -471,17 +511,29 @@ final class Takeover {
     removeCalls().forEach(call -> router.forwardCall(call, logId, true));
   }
 
-  /** The slots bound the memory of small keys. A large one waits for its own, without a slot. */
   private void takeOver(EndedRound ended) {
-    long sizeBytes = MemoryBudget.getArrayBytes(ended.getSizeBytes());
-    if (sizeBytes <= MAX_UNRESERVED_BYTES) {
-      putHead(ended);
+    long sizeBytes = ended.getSizeBytes();
+    if (sizeBytes > MAX_UNRESERVED_BYTES && headMemory == null) {
+      memory.resize(BASE_BYTES + MemoryBudget.getArrayBytes(sizeBytes));
+    }
+    reserveMemory(sizeBytes, () -> replayRecords(ended));
+  }
+
+  /**
+   * Runs {@code next} with memory for a head and records of {@code sizeBytes}. The slots bound the
+   * memory of small keys. A large one waits for its own, without a slot.
+   */
+  private void reserveMemory(long sizeBytes, Runnable next) {
+    long copyBytes = HEAD_COPY_COUNT * MemoryBudget.getArrayBytes(sizeBytes);
+    if (headMemory != null) {
+      headMemory.resize(copyBytes);
+    }
+    if (headMemory != null || sizeBytes <= MAX_UNRESERVED_BYTES) {
+      next.run();
       return;
     }
     transitionTo(State.QUEUED);
-    memory.resize(BASE_BYTES + sizeBytes);
     int expectedStepNumber = stepNumber;
-    long copyBytes = HEAD_COPY_COUNT * sizeBytes;
     memory
         .getAccount()
         .getLargeItemAccount()
@@ -496,20 +548,26 @@ final class Takeover {
               headMemory = reservation;
               if (placement.isDraining() && offers.isEmpty()) {
                 finish(null, router::route);
+              } else if (starter.admitsRound(sizeBytes)) {
+                next.run();
               } else {
-                putHead(ended);
+                // The custodian repeats its offer.
+                finish(null, call -> router.refuseCall(call, Refusals.LOG_FULL));
               }
             });
   }
 
-  private void putHead(EndedRound ended) {
-    KeyState finalState;
-    try {
-      finalState = starter.replayRecords(ended);
-    } catch (CorruptObjectException e) {
-      failIfRepeated(requireNonNull(ended.getEtag()), String.valueOf(e.getMessage()));
-      return;
-    }
+  private void replayRecords(EndedRound ended) {
+    transitionTo(State.REPLAYING);
+    int expectedStepNumber = stepNumber;
+    starter.replayRecords(
+        ended,
+        () -> stepNumber == expectedStepNumber,
+        finalState -> putHead(ended, finalState),
+        reason -> failIfRepeated(requireNonNull(ended.getEtag()), reason));
+  }
+
+  private void putHead(EndedRound ended, KeyState finalState) {
     // An offer is never refused, since the key's timers and its log's retirement depend on it.
     Response refusal = offers.isEmpty() ? starter.findRefusal(ended, finalState) : null;
     if (refusal != null) {
