@@ -30,6 +30,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RecoveryTest {
   private static final int SEGMENT_BYTES = 32 << 10;
 
+  /** After a header and a name of one byte. */
+  private static final int FIRST_BODY_OFFSET = 50;
+
   @TempDir Path dataDirectory;
 
   private interface Session {
@@ -156,6 +159,80 @@ class RecoveryTest {
   }
 
   @Test
+  void keepsPutsThatFollowDamagedBodyInNewestSegment() throws Exception {
+    EmulatorOptions options = createOptions().enableAudit(Pattern.compile("."));
+    runSession(
+        options,
+        connection -> {
+          connection.putObject("a", "first");
+          connection.putObject("b", "second");
+        });
+    flipBit(listFiles(dataDirectory, ".segment").get(0), FIRST_BODY_OFFSET);
+
+    runSession(
+        options,
+        connection -> {
+          assertThat(connection.getObject("b").getText()).isEqualTo("second");
+          assertThat(connection.getObject("a").status()).isEqualTo(500);
+        });
+    assertThat(readAuditTrail()).map(AuditRecord::name).containsExactly("a", "b");
+  }
+
+  /** The offsets are those of the checksum, the name length, the object size and the name. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6, 9, 49})
+  void refusesToTruncatePutsThatFollowDamagedHeader(int offset) throws Exception {
+    runSession(
+        createOptions(),
+        connection -> {
+          connection.putObject("a", "first");
+          connection.putObject("b", "second");
+        });
+    File segment = listFiles(dataDirectory, ".segment").get(0);
+    long sizeBytes = segment.length();
+    flipBit(segment, offset);
+
+    assertThatThrownBy(() -> Emulator.start(createOptions()).close())
+        .hasMessageContaining("invalid record at offset 0");
+    assertThat(segment).hasSize(sizeBytes);
+  }
+
+  @Test
+  void compactsOtherSegmentsAndCopiesNoDamagedBody() throws Exception {
+    runSession(
+        createOptions(),
+        connection -> {
+          connection.putObject("a", "x");
+          connection.putObject("overwritten", new byte[2 * SEGMENT_BYTES]);
+        });
+    File damaged = listFiles(dataDirectory, ".segment").get(0);
+    runSession(
+        createOptions(),
+        connection -> {
+          flipBit(damaged, FIRST_BODY_OFFSET);
+          for (int index = 0; index < 40; index++) {
+            connection.putObject("live-" + index, "value");
+            connection.putObject("overwritten", new byte[SEGMENT_BYTES]);
+          }
+          TestSupport.waitUntil(
+              "the segments are compacted",
+              () -> TestSupport.getDirectoryBytes(dataDirectory) < 12 * SEGMENT_BYTES);
+        });
+
+    assertThat(damaged).exists();
+    runSession(
+        createOptions(),
+        connection -> {
+          assertThat(connection.getObject("a").status()).isEqualTo(500);
+          for (int index = 0; index < 40; index++) {
+            assertThat(connection.getObject("live-" + index).getText()).isEqualTo("value");
+          }
+          connection.deleteObject("a");
+          TestSupport.waitUntil("the damaged segment is deleted", () -> !damaged.exists());
+        });
+  }
+
+  @Test
   void refusesToStartWithDamagedIndexFile() throws Exception {
     createIndexedSegment();
     flipLastBit(listFiles(dataDirectory, ".index").get(0));
@@ -184,8 +261,12 @@ class RecoveryTest {
   }
 
   private static void flipLastBit(File file) throws IOException {
+    flipBit(file, (int) file.length() - 1);
+  }
+
+  private static void flipBit(File file, int offset) throws IOException {
     byte[] bytes = Files.readAllBytes(file.toPath());
-    bytes[bytes.length - 1] ^= 1;
+    bytes[offset] ^= 1;
     Files.write(file.toPath(), bytes);
   }
 

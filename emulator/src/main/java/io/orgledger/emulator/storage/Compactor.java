@@ -1,5 +1,6 @@
 package io.orgledger.emulator.storage;
 
+import io.netty.buffer.ByteBuf;
 import io.orgledger.emulator.storage.Committer.SegmentLog;
 import io.orgledger.emulator.storage.DataDirectory.FileType;
 import java.io.IOException;
@@ -36,6 +37,10 @@ final class Compactor implements Runnable {
   private final Consumer<Mutation> committer;
   private final BlockingQueue<SegmentLog> fullLogs;
   private final Map<Segment, Long> indexedSegmentBytes = new HashMap<>();
+
+  /** The unreadable object of each segment that has one. A copy would look like a torn write. */
+  private final Map<Segment, Entry> damagedEntries = new HashMap<>();
+
   private int nextUnindexedId;
   private int indexFileCount;
   private long snapshotBytes;
@@ -103,6 +108,7 @@ final class Compactor implements Runnable {
     for (Segment segment : List.copyOf(indexedSegmentBytes.keySet())) {
       if (segment.getLiveBytes() == 0) {
         indexedSegmentBytes.remove(segment);
+        damagedEntries.remove(segment);
         index.removeSegment(segment);
         segment.close();
         Files.delete(directory.getPath(FileType.SEGMENT, segment.getId()));
@@ -130,6 +136,10 @@ final class Compactor implements Runnable {
     Segment sparsest = null;
     double minLiveFraction = 1;
     for (Map.Entry<Segment, Long> candidate : indexedSegmentBytes.entrySet()) {
+      Entry damaged = damagedEntries.get(candidate.getKey());
+      if (damaged != null && damaged.equals(index.getEntry(damaged.name()))) {
+        continue;
+      }
       long segmentLiveBytes = candidate.getKey().getLiveBytes();
       liveBytes += segmentLiveBytes;
       garbageBytes += candidate.getValue() - segmentLiveBytes;
@@ -164,11 +174,19 @@ final class Compactor implements Runnable {
     int pendingCount = 0;
     long pendingBytes = 0;
     for (Entry entry : entries) {
+      ByteBuf body;
+      try {
+        body = segment.readBody(entry);
+      } catch (IOException e) {
+        LOGGER.error(
+            "Segment {} stays until its damaged object is replaced: {}",
+            segment.getId(),
+            e.toString());
+        damagedEntries.put(segment, entry);
+        break;
+      }
       committer.accept(
-          new Mutation.Relocation(
-              entry,
-              segment.readBytes(entry.bodyOffset(), entry.sizeBytes()),
-              (outcome, relocated) -> completions.release()));
+          new Mutation.Relocation(entry, body, (outcome, relocated) -> completions.release()));
       pendingCount++;
       pendingBytes += entry.getRecordBytes();
       if (pendingBytes >= RELOCATION_BATCH_BYTES) {

@@ -7,6 +7,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** Reads the records of one file in order, and verifies their checksums. */
 final class RecordReader implements Closeable {
   record StoredRecord(Entry entry, String client, int flags, byte @Nullable [] body) {}
+
+  private static final int NAME_LENGTH_OFFSET = 6;
 
   private final Path path;
   private final InputStream input;
@@ -31,6 +34,14 @@ final class RecordReader implements Closeable {
 
   /** Returns null at the end of the file, and at the first incomplete or damaged record. */
   @Nullable StoredRecord readNext() throws IOException {
+    return readNext(/* damagedBodyAllowed= */ false);
+  }
+
+  /**
+   * With {@code damagedBodyAllowed}, a record whose body is damaged is returned without it, unless
+   * it is the last one, which may be a torn write.
+   */
+  @Nullable StoredRecord readNext(boolean damagedBodyAllowed) throws IOException {
     byte[] headerBytes = readBytes(RecordWriter.HEADER_BYTES, validBytes);
     if (headerBytes == null) {
       return null;
@@ -75,10 +86,13 @@ final class RecordReader implements Closeable {
       }
       checksum.reset();
       checksum.update(body);
-      if ((int) checksum.getValue() != entry.bodyChecksum()) {
-        return null;
-      }
       position += body.length;
+      if ((int) checksum.getValue() != entry.bodyChecksum()) {
+        if (!damagedBodyAllowed || !hasHeaderFrom(position, entry.segmentId())) {
+          return null;
+        }
+        body = null;
+      }
     }
     validBytes = position;
     return new StoredRecord(
@@ -92,6 +106,30 @@ final class RecordReader implements Closeable {
     }
     byte[] bytes = new byte[length];
     return input.readNBytes(bytes, 0, length) == length ? bytes : null;
+  }
+
+  /**
+   * Returns whether a record of this segment starts at or after {@code startOffset}. A header
+   * states its own position, so it is recognized without the lengths of the earlier records.
+   */
+  boolean hasHeaderFrom(long startOffset, int segmentId) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      ByteBuffer bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, fileBytes);
+      for (int offset = Math.toIntExact(startOffset);
+          offset + RecordWriter.HEADER_BYTES <= bytes.limit();
+          offset++) {
+        int textOffset = offset + RecordWriter.HEADER_BYTES;
+        int textLength =
+            Short.toUnsignedInt(bytes.getShort(offset + NAME_LENGTH_OFFSET))
+                + Byte.toUnsignedInt(bytes.get(offset + NAME_LENGTH_OFFSET + Short.BYTES));
+        if (bytes.getInt(textOffset - Integer.BYTES) == textOffset + textLength
+            && bytes.getInt(textOffset - 2 * Integer.BYTES) == segmentId
+            && bytes.get(offset + Integer.BYTES) == RecordWriter.FORMAT_VERSION) {
+          return true;
+        }
+      }
+      return false;
+    }
   }
 
   long getValidBytes() {

@@ -93,7 +93,8 @@ record Recovery(ObjectIndex index, int nextSegmentId, long snapshotBytes, long u
     try (RecordReader reader = new RecordReader(path);
         AuditWriter audit = new AuditWriter(auditPath);
         FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
-      for (StoredRecord stored = reader.readNext(); stored != null; stored = reader.readNext()) {
+      for (StoredRecord stored;
+          (stored = reader.readNext(/* damagedBodyAllowed= */ true)) != null; ) {
         byte[] body = stored.body();
         entries.add(stored.entry());
         audit.append(
@@ -102,8 +103,8 @@ record Recovery(ObjectIndex index, int nextSegmentId, long snapshotBytes, long u
             stored.flags(),
             body == null ? null : Unpooled.wrappedBuffer(body));
       }
-      if (!isNewest) {
-        // This segment was synced before the next one was created, so it has no torn tail.
+      // An older segment was synced before the next was created, and nothing follows a torn tail.
+      if (!isNewest || reader.hasHeaderFrom(reader.getValidBytes() + 1, id)) {
         reader.checkFullyRead();
       }
       if (reader.getValidBytes() < channel.size()) {

@@ -1,0 +1,17 @@
+# One damaged byte made the emulator lose later puts
+
+Found by the tools tester, a model.
+
+**Symptom.** After one changed byte, a compaction and a restart, 100 of 100 later acknowledged puts were truncated.
+
+**Cause.** Compaction copied a body without verifying it. Recovery took any invalid record of the newest segment for a torn tail.
+
+**Fix.** Compaction leaves a segment with a damaged object alone. Recovery truncates only if no record header follows; otherwise
+it keeps a damaged body, which gets 500, and refuses to start on a damaged header. Damage to the very last record still looks like
+a torn write, and drops that put.
+
+**Cost.** A damaged object keeps its segment of 64 MiB on disk. A power loss that persists a batch out of order now gives an error
+in place of a truncation.
+
+**Test.** `RecoveryTest`: `keepsPutsThatFollowDamagedBodyInNewestSegment`, `refusesToTruncatePutsThatFollowDamagedHeader` and
+`compactsOtherSegmentsAndCopiesNoDamagedBody`
