@@ -1,8 +1,5 @@
 package io.orgledger.backup;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import io.orgledger.api.KeyPage;
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.StoreReader;
@@ -57,14 +54,11 @@ public final class Exporter {
   /** Exports the store that {@code source} names, from the start or from the last checkpoint. */
   public Totals exportStore(String source, boolean resume)
       throws IOException, InterruptedException {
-    if (Files.exists(file)) {
-      throw new IOException(file + " already exists");
-    }
-    Totals totals;
-    try (FileChannel channel = FileChannel.open(partialFile, CREATE, WRITE)) {
-      if (channel.tryLock() == null) {
-        throw new IOException("another export is writing " + partialFile);
-      }
+    checkFileAbsent();
+    try (PartialFile partial = new PartialFile(partialFile)) {
+      FileChannel channel = partial.lockChannel();
+      // Another export may have finished since the first check.
+      checkFileAbsent();
       ExportCheckpoint start =
           resume
               ? readCheckpoint(source, channel.size())
@@ -73,11 +67,16 @@ public final class Exporter {
       start.writeFile(checkpointFile);
       channel.truncate(start.byteCount()).position(start.byteCount());
       exportPages(start, channel);
-      totals = start.totals();
+      Files.delete(checkpointFile);
+      partial.moveFile(file);
+      return start.totals();
     }
-    Files.move(partialFile, file);
-    Files.delete(checkpointFile);
-    return totals;
+  }
+
+  private void checkFileAbsent() throws IOException {
+    if (Files.exists(file)) {
+      throw new IOException(file + " already exists");
+    }
   }
 
   private ExportCheckpoint readCheckpoint(String source, long partialBytes) throws IOException {
