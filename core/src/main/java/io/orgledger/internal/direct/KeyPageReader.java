@@ -8,6 +8,7 @@ import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Listed;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -15,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lists one page of keys. A cursor holds the store's token of a listing page, and the last name
- * returned from that page. Heads are never deleted, so a listing from that token meets the name
- * again, whatever has been created since and however shards order their names.
+ * returned from that page. A listing is ordered by shard and then by name, so it continues after
+ * that name even if the head no longer exists.
  */
 final class KeyPageReader {
   private static final int CHECKSUM_DIGITS = 16;
@@ -48,18 +49,20 @@ final class KeyPageReader {
   }
 
   private void addPage(StoreOperation<KeyPage> operation, Listed page) {
-    // A foreign object may be deleted, so it must not become the position of a cursor either.
+    Comparator<String> order = operation.session.listingOrder;
+    // A foreign object may be in any shard, so it has no position in that order.
     List<String> names = page.names().stream().filter(ObjectNames::isHeadName).toList();
     for (int index = 0; index < names.size(); index++) {
       String name = names.get(index);
-      if (!lastName.isEmpty()) {
-        lastName = name.equals(lastName) ? "" : lastName;
-      } else if (keys.size() == limit) {
+      if (!lastName.isEmpty() && order.compare(name, lastName) <= 0) {
+        continue;
+      }
+      lastName = "";
+      if (keys.size() == limit) {
         operation.complete(new KeyPage(keys, encodeCursor(names.get(index - 1), token)));
         return;
-      } else {
-        keys.add(ObjectNames.parseHeadName(name));
       }
+      keys.add(ObjectNames.parseHeadName(name));
     }
     token = page.continuationToken();
     if (token == null || keys.size() == limit) {

@@ -8,6 +8,7 @@ import io.orgledger.internal.state.StateSettings;
 import io.orgledger.internal.state.StateStore;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.StoreClient;
+import java.util.Comparator;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -25,6 +26,7 @@ final class StoreSession {
   final StoreClient client;
   final StateStore states;
   final StoredKeyLoader loader;
+  final Comparator<String> listingOrder;
 
   private final BooleanSupplier isStopped;
 
@@ -36,6 +38,8 @@ final class StoreSession {
 
   StoreSession(Scheduler scheduler, ObjectStore store, BooleanSupplier isStopped) {
     this.isStopped = isStopped;
+    listingOrder =
+        Comparator.comparingInt(store::getShardIndex).thenComparing(Comparator.naturalOrder());
     client =
         new StoreClient(store, scheduler, () -> !isStopped() && (!retired || operationCount > 0));
     states = new PagedStateStore(scheduler, client, client, new Metrics(), STATE_SETTINGS);
