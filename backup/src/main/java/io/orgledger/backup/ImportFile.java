@@ -16,14 +16,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Groups the lines of a file into whole organizations. An import cannot be amended, so anything
- * that may be a fragment is refused: a missing part, or an organization that starts twice.
+ * that may be a fragment is refused: a missing part, or an organization with any other line, even a
+ * malformed one.
  */
 final class ImportFile {
   private final Path file;
   private final Set<Long> repeatedOrgs = new HashSet<>();
   private final List<String> manifestProblems = new ArrayList<>();
   private final ExportVerifier verifier = new ExportVerifier(manifestProblems::add);
-  private boolean validLineFound;
+
+  /** The latest valid line of the first pass. */
+  private @Nullable Part previousPart;
 
   /**
    * The consecutive parts of one organization, which {@link #readParts(Org, Consumer)} reads again.
@@ -48,13 +51,14 @@ final class ImportFile {
     // Sorts hashes, which take 16 MB for 2 million organizations.
     LongStream.Builder builder = LongStream.builder();
     readParts(
-        reportedInSecondPass -> {},
+        (problem, line) -> MalformedLine.findOrgs(line).forEach(org -> builder.add(hashOrg(org))),
         (start, part) -> {
-          validLineFound = true;
           verifier.addLine(part);
-          if (part.kind() != Part.Kind.MANIFEST && part.number() == 1) {
+          if (part.kind() != Part.Kind.MANIFEST
+              && (previousPart == null || !part.followsPart(previousPart))) {
             builder.add(hashOrg(part.org()));
           }
+          previousPart = part.withoutJson();
         });
     verifier.finishFile();
     if (hasFormat1Lines() && file.toString().endsWith(Exporter.PARTIAL_SUFFIX)) {
@@ -73,7 +77,7 @@ final class ImportFile {
   }
 
   boolean hasValidLine() {
-    return validLineFound;
+    return previousPart != null;
   }
 
   boolean isExport() {
@@ -86,9 +90,21 @@ final class ImportFile {
 
   /** Passes each whole organization to {@code onOrg}, in the order of the file. */
   void readOrgs(Consumer<String> onBadLine, Consumer<Org> onOrg) throws IOException {
-    OrgAssembler assembler = new OrgAssembler(onBadLine, onOrg);
+    OrgAssembler assembler =
+        new OrgAssembler(
+            onBadLine,
+            org -> {
+              if (repeatedOrgs.contains(hashOrg(org.first().org()))) {
+                onBadLine.accept(
+                    org.first()
+                        .formatProblem(
+                            "the organization starts on several lines; merge them, or number them with part and more"));
+              } else {
+                onOrg.accept(org);
+              }
+            });
     readParts(
-        onBadLine,
+        (problem, line) -> onBadLine.accept(problem),
         (start, part) -> {
           if (part.kind() == Part.Kind.MANIFEST) {
             assembler.discardParts();
@@ -98,10 +114,7 @@ final class ImportFile {
                     "the export is incomplete, because it could not read this organization: "
                         + JsonFields.parseObject(part.json())
                             .getText(SnapshotFormat.UNREADABLE_MEMBER)));
-          } else if (repeatedOrgs.contains(hashOrg(part.org()))) {
-            onBadLine.accept(
-                part.formatProblem(
-                    "the organization starts on several lines; merge them, or number them with part and more"));
+
           } else {
             assembler.addPart(start, part);
           }
@@ -130,9 +143,7 @@ final class ImportFile {
 
     void addPart(LineReader.Position start, Part part) {
       Org org = current;
-      if (org == null
-          || part.number() != org.last().number() + 1
-          || !part.org().equals(org.last().org())) {
+      if (org == null || !part.followsPart(org.last())) {
         discardParts();
         if (part.number() != 1) {
           onBadLine.accept(
@@ -166,7 +177,7 @@ final class ImportFile {
       for (byte[] line;
           reader.getLineNumber() < org.last().lineNumber()
               && (line = reader.readLine()) != null; ) {
-        Part part = parseLine(reader.getLineNumber(), line, reportedEarlier -> {});
+        Part part = parseLine(reader.getLineNumber(), line, (reportedEarlier, unused) -> {});
         if (part != null
             && part.org().equals(org.first().org())
             && part.kind() != Part.Kind.UNREADABLE) {
@@ -180,7 +191,8 @@ final class ImportFile {
     }
   }
 
-  private void readParts(Consumer<String> onError, BiConsumer<LineReader.Position, Part> onPart)
+  private void readParts(
+      BiConsumer<String, byte[]> onError, BiConsumer<LineReader.Position, Part> onPart)
       throws IOException {
     try (LineReader reader = new LineReader(file, LineReader.Position.START)) {
       LineReader.Position start = reader.getPosition();
@@ -193,12 +205,12 @@ final class ImportFile {
     }
   }
 
-  private static @Nullable Part parseLine(long lineNumber, byte[] line, Consumer<String> onError)
-      throws IOException {
+  private static @Nullable Part parseLine(
+      long lineNumber, byte[] line, BiConsumer<String, byte[]> onError) throws IOException {
     try {
       return Part.parseLine(lineNumber, line);
     } catch (InvalidInputException e) {
-      onError.accept("line " + lineNumber + ": " + e.getMessage());
+      onError.accept("line " + lineNumber + ": " + e.getMessage(), line);
       return null;
     }
   }

@@ -36,7 +36,7 @@ record Part(
     MANIFEST
   }
 
-  private static final JsonFactory FACTORY = JsonSyntax.newFactory(Decimals.MAX_TEXT_LENGTH);
+  static final JsonFactory FACTORY = JsonSyntax.newFactory(Decimals.MAX_TEXT_LENGTH);
 
   /** Checks the syntax without building a tree. Returns null for a blank line. */
   static @Nullable Part parseLine(long lineNumber, byte[] line) throws IOException {
@@ -112,6 +112,10 @@ record Part(
       throw new InvalidInputException("org is required");
     }
     return new Part(lineNumber, kind, org == null ? "" : org, number, hasMore, checksum, line);
+  }
+
+  boolean followsPart(Part previous) {
+    return previous.hasMore && number == previous.number + 1 && org.equals(previous.org);
   }
 
   Part withoutJson() {

@@ -23,6 +23,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class ImportCommandTest {
@@ -117,6 +119,27 @@ class ImportCommandTest {
         .isEqualTo(7);
     assertThat(expectJson(0, deployment.runCommand("get", "old")).at("/meters/m/total").asInt())
         .isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'org':'a','part':1}\n{'org':'a','part':2}",
+        "{'org':'a','more':true}\n{'org':'a','part':2}\n{'org':'a','part':3}",
+        "{'org':'a','more':true}\n{'org':'a','part':2}\n{'org':'a','part':2}",
+        "{'org':'a','part':2}\n{'org':'a','part':1}",
+        "{'org':'a'}\n{'org':'a','entries':{'org':'valid'},}",
+        "{'org':'a'}\n{'entries':{'b':1,},'org' : '\\u0061'}",
+        "{'org':'a'}\n{'part':0,'org':'a'}",
+        "{'org':'a'}\n{'org':'b'}{'org':'a'}",
+        "{'org':'7'}\n[{'org':7}]"
+      })
+  void importsNoFragmentOfOrganizationWithBadLine(String lines) throws IOException {
+    JsonNode first = expectJson(1, deployment.importText(lines + "\n{'org':'valid'}"));
+    JsonNode second = expectJson(0, deployment.importText("{'org':'valid'}"));
+
+    assertThat(first.get("created_orgs").asInt()).isEqualTo(1);
+    assertThat(second.get("already_imported_orgs").asInt()).isEqualTo(1);
   }
 
   @Test
