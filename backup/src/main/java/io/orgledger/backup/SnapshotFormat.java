@@ -162,7 +162,7 @@ final class SnapshotFormat {
     } else if (format == 1) {
       transaction.restoreFormat1Entry(new Entry(item.getText("entry"), decodeBytes(item, "value")));
     } else {
-      transaction.put(item.getText("entry"), decodeBytes(item, "value"));
+      transaction.restoreEntry(new Entry(item.getText("entry"), decodeBytes(item, "value")));
     }
   }
 

@@ -3,16 +3,21 @@ package io.orgledger.cli;
 import static io.orgledger.cli.TestDeployment.expectJson;
 import static io.orgledger.cli.TestDeployment.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
+import io.orgledger.api.ImportTransaction;
+import io.orgledger.api.Limits;
 import io.orgledger.api.Namespace;
 import io.orgledger.api.Outbox;
 import io.orgledger.api.Pauses;
+import io.orgledger.api.Query;
 import io.orgledger.api.RejectedException;
 import io.orgledger.api.Replica;
 import io.orgledger.api.RequestId;
+import io.orgledger.api.StoreWriter;
 import io.orgledger.api.WriteResult;
 import io.orgledger.ledger.Ledger;
 import io.orgledger.ledger.Organizations;
@@ -73,6 +78,26 @@ class ExportRoundTripTest {
           Codec.LONG,
           (transaction, none) -> transaction.getLong(EntryNames.ERASURE_COUNT));
 
+  private static final String TIMER_ERROR = "e".repeat(450);
+
+  private static final Command<Empty, Empty> FAIL =
+      Command.of(
+          "fail",
+          1,
+          Codec.EMPTY,
+          Codec.EMPTY,
+          (transaction, none) -> {
+            throw new RejectedException("failed", TIMER_ERROR);
+          });
+
+  private static final Query<Empty, String> READ_TIMER_ERROR =
+      Query.of(
+          "timer-error",
+          1,
+          Codec.EMPTY,
+          Codec.STRING,
+          (view, none) -> view.findTimer("timer").lastError());
+
   private final List<String> deliveries = new CopyOnWriteArrayList<>();
 
   @Test
@@ -107,6 +132,49 @@ class ExportRoundTripTest {
     }
   }
 
+  @Test
+  @Timeout(180)
+  void restoresKeyThatFailedTimerTookAboveSizeLimit(@TempDir Path directory) throws Exception {
+    String backup = directory.resolve("backup.jsonl").toString();
+    try (var source = new TestDeployment(directory.resolve("source"));
+        var target = new TestDeployment(directory.resolve("target"))) {
+      try (StoreWriter writer = StoreWriter.open(source.getLocation())) {
+        assertThatThrownBy(() -> writer.importKey(KEY, state -> fillKey(state, 0)).join())
+            .hasMessageContaining("the imported state has");
+        writer.importKey(KEY, state -> fillKey(state, 400)).join();
+      }
+      try (Replica replica = startReplica(source)) {
+        submit(replica, "load", READ_ERASURE_COUNT, Empty.INSTANCE).requireValue();
+        waitUntil(
+            () ->
+                replica
+                    .query(KEY, READ_TIMER_ERROR, Empty.INSTANCE)
+                    .join()
+                    .requireValue()
+                    .contains(TIMER_ERROR));
+      }
+      expectJson(0, source.runCommand("export", "--json", backup));
+
+      expectJson(0, target.runCommand("import", "--json", backup));
+
+      try (Replica replica = startReplica(target)) {
+        assertThat(replica.query(KEY, READ_TIMER_ERROR, Empty.INSTANCE).join().requireValue())
+            .contains(TIMER_ERROR);
+        assertThat(Pauses.resumeAll(replica)).isEqualTo(1);
+      }
+    }
+  }
+
+  /** Sets a due timer that fails, and values that leave {@code freeBytes} for it and all names. */
+  private static void fillKey(ImportTransaction state, int freeBytes) {
+    int valueBytes = 4 << 20;
+    for (int index = 0; index < Limits.MAX_STATE_BYTES / valueBytes; index++) {
+      state.put(String.valueOf(index), new byte[valueBytes - (index == 0 ? freeBytes : 0)]);
+    }
+    state.setTimer("timer", state.getTime(), FAIL, Empty.INSTANCE);
+    state.setPaused(false);
+  }
+
   private Replica startReplica(TestDeployment deployment) {
     Outbox.Handler<String, Empty> handler =
         delivery -> {
@@ -118,6 +186,8 @@ class ExportRoundTripTest {
             .setStore(deployment.getLocation())
             .addApplication(Ledger.newApplication())
             .addCommand(ADD)
+            .addCommand(FAIL)
+            .addQuery(READ_TIMER_ERROR)
             .addCommand(ENQUEUE_PAUSED)
             .addCommand(READ_ERASURE_COUNT)
             .addOutbox(MAIL, handler)

@@ -2,7 +2,11 @@ package io.orgledger.api;
 
 import java.util.function.Consumer;
 
-/** The initially empty state of an imported key. {@link Limits#MAX_WRITE_BYTES} does not apply. */
+/**
+ * The initially empty state of an imported key. {@link Limits#MAX_WRITE_BYTES} does not apply. What
+ * the {@code restore} methods add does not count toward {@link Limits#MAX_STATE_BYTES} either,
+ * because a key records failed attempts even beyond that limit.
+ */
 public interface ImportTransaction extends Transaction {
   /** Sets the key's version, which is 1 by default. The next write gets {@code version + 1}. */
   void setVersion(long version);
@@ -22,9 +26,13 @@ public interface ImportTransaction extends Transaction {
   /** Restores an exported request id. Its 24 hours start again. */
   void restoreRequest(SavedRequest request);
 
+  /** Restores an entry of {@link KeyVisitor#onEntry}. */
+  void restoreEntry(Entry entry);
+
   /**
    * Restores an entry from an export of format 1, which does not say whether the entry is the
-   * ledger's or the application's. {@link #put} restores the entries of a {@link KeyVisitor}.
+   * ledger's or the application's. {@link #restoreEntry} restores the entries of a {@link
+   * KeyVisitor}.
    */
   void restoreFormat1Entry(Entry entry);
 

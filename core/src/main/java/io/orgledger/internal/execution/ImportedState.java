@@ -61,6 +61,10 @@ public final class ImportedState extends StateTransaction implements ImportTrans
   private ErasureMark completedErasure = ErasureMark.getDefaultInstance();
   private @Nullable Long contentHash;
   private boolean pauseChosen;
+  private boolean restoring;
+
+  /** The part of the written bytes that the size limit does not cover. */
+  private long restoredBytes;
 
   /**
    * The source of images to store. Unless vacant, each includes {@code contentHash} as an entry.
@@ -170,11 +174,17 @@ public final class ImportedState extends StateTransaction implements ImportTrans
   }
 
   @Override
+  public void restoreEntry(Entry entry) {
+    restoreItem(() -> put(entry.name(), entry.value()));
+  }
+
+  @Override
   public void restoreFormat1Entry(Entry entry) {
-    overlay.set(
-        StoredNames.escapeName(StoredNames.checkName("entry name", entry.name())),
-        ByteString.copyFrom(checkValueSize("entry value", entry.value())));
-    checkWriteSize();
+    restoreItem(
+        () ->
+            overlay.set(
+                StoredNames.escapeName(StoredNames.checkName("entry name", entry.name())),
+                ByteString.copyFrom(checkValueSize("entry value", entry.value()))));
   }
 
   @Override
@@ -204,17 +214,31 @@ public final class ImportedState extends StateTransaction implements ImportTrans
 
   @Override
   public void restoreTimer(Timer timer) {
-    putTimer(timer);
+    restoreItem(() -> putTimer(timer));
   }
 
   @Override
   public void restoreOutboxEntry(OutboxEntry entry) {
-    putOutboxEntry(entry);
+    restoreItem(() -> putOutboxEntry(entry));
+  }
+
+  private void restoreItem(Runnable write) {
+    long previousBytes = overlay.getWrittenBytes();
+    restoring = true;
+    try {
+      write.run();
+    } finally {
+      restoring = false;
+      restoredBytes += overlay.getWrittenBytes() - previousBytes;
+    }
   }
 
   @Override
   void checkWriteSize() {
-    checkSize("the imported state", overlay.getWrittenBytes(), Limits.MAX_STATE_BYTES);
+    if (!restoring) {
+      checkSize(
+          "the imported state", overlay.getWrittenBytes() - restoredBytes, Limits.MAX_STATE_BYTES);
+    }
   }
 
   /** Validates the content and ends the transaction. */
@@ -234,7 +258,6 @@ public final class ImportedState extends StateTransaction implements ImportTrans
         entries.add(new StateEntry(mutation.name(), mutation.value()));
       }
     }
-    checkWriteSize();
     if (maxRequestVersion > version) {
       throw new IllegalArgumentException(
           "a request has version " + maxRequestVersion + ", above the key's version " + version);
