@@ -3,7 +3,8 @@
 #   orgledger init --store s3://billing/prod
 # Do not move that into an init container, where a mistyped prefix would create a second ledger.
 #   kubectl create secret generic orgledger --from-literal=api-token="$(openssl rand -hex 32)"
-# Both ports are plain TCP here; docs/operations.md has the TLS flags.
+# Both ports are plain TCP here; docs/operations.md has the TLS flags. With them, set the scheme
+# of both probes to HTTPS.
 apiVersion: v1
 kind: ServiceAccount
 metadata:
@@ -75,11 +76,11 @@ spec:
             requests: {cpu: "1", memory: 1Gi}
             limits: {memory: 1Gi}
           readinessProbe:
-            httpGet: {path: /readyz, port: http}
+            httpGet: {path: /readyz, port: http, scheme: HTTP}
             periodSeconds: 2
           # Not /readyz: a restart does not help a replica that waits for the store.
           livenessProbe:
-            httpGet: {path: /healthz, port: http}
+            httpGet: {path: /healthz, port: http, scheme: HTTP}
             initialDelaySeconds: 15
             timeoutSeconds: 5
             failureThreshold: 6

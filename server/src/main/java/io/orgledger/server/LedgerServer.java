@@ -1,10 +1,10 @@
 package io.orgledger.server;
 
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.orgledger.api.Replica;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.embedded.EmbeddedReplica;
+import io.orgledger.internal.runtime.ServerTls;
 import io.orgledger.server.endpoint.Endpoints;
 import io.orgledger.server.http.AccessControl;
 import io.orgledger.server.http.BodyWorkers;
@@ -13,8 +13,8 @@ import io.orgledger.server.http.HttpListener;
 import io.orgledger.server.http.HttpMemory;
 import io.orgledger.server.http.RequestDispatcher;
 import io.vertx.core.Vertx;
-import io.vertx.core.net.PemKeyCertOptions;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -126,11 +126,8 @@ public final class LedgerServer implements AutoCloseable {
     if (settings.certificateChain() == null) {
       return null;
     }
-    // Netty's own reader accepts only PKCS #8 keys.
-    PemKeyCertOptions files =
-        new PemKeyCertOptions()
-            .setCertPath(settings.certificateChain().toString())
-            .setKeyPath(String.valueOf(settings.privateKey()));
-    return SslContextBuilder.forServer(files.getKeyManagerFactory(vertx)).build();
+    return ServerTls.createBuilder(
+            vertx, settings.certificateChain(), Objects.requireNonNull(settings.privateKey()))
+        .build();
   }
 }

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -106,6 +107,42 @@ class HttpConnectionTest {
 
     assertThat(connection.sendText(request + "0\r\n\r\n").readAnswer()).contains("saved");
     assertThat(connection.sendText(request + "x\r\n").readToEnd()).startsWith("HTTP/1.1 400");
+  }
+
+  @Test
+  void readsNoBodyWithoutContentLengthOrTransferEncoding() throws IOException {
+    connection.sendText(
+        "GET /healthz HTTP/1.1\r\nSec-WebSocket-Key1: 1\r\nSec-WebSocket-Key2: 2\r\n\r\n" + write);
+
+    assertThat(connection.readAnswer()).startsWith("HTTP/1.1 200");
+    assertThat(connection.readAnswer()).contains("saved");
+  }
+
+  @Test
+  void closesOldestUnauthenticatedConnectionAtConnectionLimit() throws IOException {
+    var settings = new ServerSettings(FREE_PORT, "token", null, null, null, 1);
+    String authorized = write.replace("HTTP/1.1", "HTTP/1.1\r\nAuthorization: Bearer token");
+    List<RawConnection> idleConnections = new ArrayList<>();
+    // This budget allows about 200 connections.
+    try (var limited =
+            LedgerServer.start(
+                cluster.getReplica(0), settings, new MemoryBudget(2 << 20), () -> false);
+        var authenticated = new RawConnection(limited)) {
+      assertThat(authenticated.sendText(authorized).readAnswer()).contains("saved");
+
+      for (int index = 0; index < 300; index++) {
+        idleConnections.add(new RawConnection(limited));
+        assertThat(idleConnections.get(index).sendText(PROBE).readAnswer())
+            .startsWith("HTTP/1.1 200");
+      }
+
+      assertThat(idleConnections.get(0).readToEnd()).isEmpty();
+      assertThat(authenticated.sendText(authorized).readAnswer()).contains("duplicate");
+    } finally {
+      for (RawConnection idle : idleConnections) {
+        idle.close();
+      }
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.orgledger.internal.runtime;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 
 /** Operations on Netty channels that Vert.x does not offer. */
@@ -7,14 +8,18 @@ final class Channels {
   private Channels() {}
 
   /**
-   * Closes the channel of {@code context} and discards its unsent bytes. Vert.x closes only after a
-   * flush, which never ends if the other side does not read.
+   * Closes {@code channel} and discards its unsent bytes. Vert.x closes only after a flush, which
+   * never ends if the other side does not read.
    */
-  static void abortChannel(ChannelHandlerContext context) {
+  static void abortChannel(Channel channel) {
     // The first context skips the handlers that would wait for a flush or a TLS close_notify.
-    ChannelHandlerContext firstContext = context.pipeline().firstContext();
+    ChannelHandlerContext firstContext = channel.pipeline().firstContext();
     if (firstContext != null) {
       firstContext.close();
     }
+  }
+
+  static void abortChannel(ChannelHandlerContext context) {
+    abortChannel(context.channel());
   }
 }

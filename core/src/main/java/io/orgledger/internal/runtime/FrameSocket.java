@@ -67,6 +67,7 @@ final class FrameSocket {
   private int frameWaitTickCount;
   private FrameHandler frameHandler = unused -> close("unexpected frame");
   private int maxFrameBytes = MAX_HANDSHAKE_FRAME_BYTES;
+  private Runnable onAuthenticated = () -> {};
   private boolean authenticated;
   private boolean paused;
   private boolean outputClosed;
@@ -104,10 +105,15 @@ final class FrameSocket {
     this.frameHandler = frameHandler;
   }
 
+  void setAuthenticationListener(Runnable onAuthenticated) {
+    this.onAuthenticated = onAuthenticated;
+  }
+
   /** Ends the handshake's limits on time and frame size. */
   void setAuthenticated(int maxFrameBytes) {
     this.maxFrameBytes = maxFrameBytes;
     authenticated = true;
+    onAuthenticated.run();
     awaitingAnswer = false;
     waitTickCount = 0;
     acknowledgementWaitTickCount = 0;
@@ -179,7 +185,7 @@ final class FrameSocket {
   /** Closes at once, without waiting for unsent bytes. */
   void close(String reason) {
     if (closeReason.tryComplete(reason)) {
-      Channels.abortChannel(socket.channelHandlerContext());
+      Channels.abortChannel(socket.channelHandlerContext().channel());
     }
   }
 

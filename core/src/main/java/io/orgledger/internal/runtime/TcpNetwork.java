@@ -1,5 +1,9 @@
 package io.orgledger.internal.runtime;
 
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import io.orgledger.api.TlsSettings;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
@@ -10,9 +14,10 @@ import io.orgledger.internal.runtime.Connection.CloseCause;
 import io.orgledger.internal.runtime.Handshake.Policy;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
+import io.vertx.core.internal.net.NetSocketInternal;
 import io.vertx.core.net.NetServer;
 import io.vertx.core.net.NetServerOptions;
-import io.vertx.core.net.PemKeyCertOptions;
+import io.vertx.core.net.NetSocket;
 import io.vertx.core.net.SocketAddress;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -20,6 +25,7 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,10 +40,17 @@ public final class TcpNetwork implements Network, AutoCloseable {
   private static final int ACCEPT_BACKLOG = 4_096;
   private static final int CLOSE_TIMEOUT_SECONDS = 1;
 
+  /** The heap of a connection with TLS. A heap of 512 MB allows 1,600 concurrent handshakes. */
+  private static final int HANDSHAKE_BYTES = 16 << 10;
+
+  private static final int HANDSHAKE_MEMORY_DIVISOR = 8;
+
   private final EventLoop loop;
   private final PeerKeys peerKeys;
   private final Transport transport;
   private final NetServer server;
+  private final @Nullable SslContext tlsContext;
+  private final ConnectionLimiter handshakeLimiter;
   private final boolean isLoopback;
   private final Map<String, Connection<PeerMessage>> connectionsByAddress = new HashMap<>();
   private final Map<Long, PeerListener> listenersByLogId = new HashMap<>();
@@ -75,19 +88,17 @@ public final class TcpNetwork implements Network, AutoCloseable {
     failureCounter = metrics.getCounter("peer_connection_failures_total");
     metrics.setGauge("peer_connections", connectionsByAddress::size);
 
+    tlsContext = tls == null ? null : createTlsContext(loop, address, tls);
+    handshakeLimiter =
+        new ConnectionLimiter(
+            memory.getAccount("peer_handshakes", MemoryBudget.Priority.LOAD),
+            memory.getWorkLimitBytes() / HANDSHAKE_MEMORY_DIVISOR);
     server =
         loop.getNetworkContext()
             .owner()
-            .createNetServer(createServerOptions(tls))
-            .exceptionHandler(
-                e -> warningLog.logWarning("cannot accept a connection: {}", e.toString()))
-            .connectHandler(
-                socket ->
-                    Handshake.acceptHandshake(
-                        transport.addSocket(socket),
-                        peerKeys,
-                        this::acceptPeer,
-                        () -> clientPolicy));
+            .createNetServer(
+                new NetServerOptions().setAcceptBacklog(ACCEPT_BACKLOG).setTcpKeepAlive(true))
+            .connectHandler(this::acceptSocket);
     Promise<NetServer> listening = Promise.promise();
     loop.getNetworkContext()
         .runOnContext(
@@ -184,22 +195,44 @@ public final class TcpNetwork implements Network, AutoCloseable {
     return message.hasPing() || message.hasAck();
   }
 
-  private static NetServerOptions createServerOptions(@Nullable TlsSettings tls) {
-    NetServerOptions options =
-        new NetServerOptions().setAcceptBacklog(ACCEPT_BACKLOG).setTcpKeepAlive(true);
-    if (tls == null) {
-      return options;
-    }
+  private static SslContext createTlsContext(EventLoop loop, String address, TlsSettings tls) {
     if (tls.certificateChain() == null || tls.privateKey() == null) {
       throw new IllegalArgumentException(
           "a replica's TLS settings need certificateChain and privateKey");
     }
-    return options
-        .setSsl(true)
-        .setKeyCertOptions(
-            new PemKeyCertOptions()
-                .setCertPath(tls.certificateChain().toString())
-                .setKeyPath(tls.privateKey().toString()));
+    try {
+      return ServerTls.createBuilder(
+              loop.getNetworkContext().owner(), tls.certificateChain(), tls.privateKey())
+          .sslProvider(SslProvider.JDK)
+          .build();
+    } catch (Exception e) {
+      throw Futures.newFailure("cannot listen on " + address + ": " + Futures.describeError(e));
+    }
+  }
+
+  /** Adds TLS here, because Vert.x would report a connection only after its TLS handshake. */
+  private void acceptSocket(NetSocket netSocket) {
+    Channel channel = ((NetSocketInternal) netSocket).channelHandlerContext().channel();
+    FrameSocket socket = transport.addSocket(netSocket);
+    if (tlsContext != null) {
+      SslHandler tlsHandler = tlsContext.newHandler(channel.alloc());
+      tlsHandler
+          .handshakeFuture()
+          .addListener(
+              handshake -> {
+                if (handshake.cause() instanceof SSLException e) {
+                  warningLog.logWarning("cannot accept a connection: {}", e.toString());
+                }
+              });
+      channel.pipeline().addFirst(tlsHandler);
+    }
+    Handshake.acceptHandshake(socket, peerKeys, this::acceptPeer, () -> clientPolicy);
+    ConnectionLimiter.Permit permit = handshakeLimiter.addConnection(channel, HANDSHAKE_BYTES);
+    socket.setAuthenticationListener(
+        () -> {
+          permit.markAuthenticated();
+          permit.release();
+        });
   }
 
   private void acceptPeer(FrameSocket socket) {

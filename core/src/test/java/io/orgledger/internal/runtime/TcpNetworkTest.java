@@ -30,6 +30,8 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -374,6 +376,39 @@ class TcpNetworkTest {
     sender.network.close();
 
     assertThat(receiver.events.take()).isEqualTo(createMessage(1 << 20));
+  }
+
+  @Test
+  void boundsIncompleteTlsHandshakesAndStillAcceptsPeer(@TempDir Path directory) throws Exception {
+    TestCertificate files = TestCertificate.createCertificate(directory, "replicas.test");
+    TlsSettings tls =
+        TlsSettings.forReplica(files.certificate(), files.privateKey())
+            .withTrustedCertificates(files.certificate())
+            .withServerName("replicas.test");
+    Peer receiver = new Peer(bucket, tls, false);
+    Peer sender = new Peer(bucket, tls, false);
+    // A record of 16 KiB with the first half of a ClientHello.
+    byte[] record = Arrays.copyOf(HexFormat.of().parseHex("160301400001007fff"), 5 + (16 << 10));
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (int index = 0; index < 700; index++) {
+        sockets.add(new Socket(InetAddress.getLoopbackAddress(), receiver.network.getPort()));
+        sockets.get(index).getOutputStream().write(record);
+      }
+      // Shorter than the handshake timeout, which would also close the connection.
+      sockets.get(0).setSoTimeout(4_000);
+      assertThat(sockets.get(0).getInputStream().read()).isEqualTo(-1);
+
+      sender.sendMessages(receiver.address, List.of(createMessage(1)));
+      assertThat(receiver.events.take()).isEqualTo(createMessage(1));
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+    while (receiver.memory.getReservedBytes() > 0) {
+      Thread.sleep(10);
+    }
   }
 
   @Test

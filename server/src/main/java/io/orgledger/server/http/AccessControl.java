@@ -31,6 +31,11 @@ public final class AccessControl {
     }
   }
 
+  /** Returns whether {@code request} has a valid token, or needs none. */
+  boolean isAuthenticated(HttpRequest request) {
+    return apiToken == null || hasToken(request, apiToken) || hasToken(request, adminToken);
+  }
+
   private void checkApiAccess(HttpRequest request) {
     if (apiToken == null) {
       // Any web page can make a browser post to loopback. Browsers mark such requests with Origin.
@@ -38,7 +43,7 @@ public final class AccessControl {
           && request.headers().contains(HttpHeaderNames.ORIGIN)) {
         throw new Problem(403, "forbidden", "a write with an Origin header requires --api-token");
       }
-    } else if (!hasToken(request, apiToken) && !hasToken(request, adminToken)) {
+    } else if (!isAuthenticated(request)) {
       throw new Problem(401, "unauthorized", "send the API token as 'Authorization: Bearer TOKEN'");
     }
   }

@@ -15,7 +15,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
-import io.orgledger.internal.base.MemoryBudget.Reservation;
+import io.orgledger.internal.runtime.ConnectionLimiter.Permit;
 import io.orgledger.server.http.HttpMemory.BufferReservation;
 import java.io.IOException;
 import java.util.Objects;
@@ -39,7 +39,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
   private final RequestDecoder decoder;
   private final RequestDispatcher dispatcher;
   private final BooleanSupplier acceptsRequests;
-  private final Reservation connectionMemory;
+  private final Permit connectionMemory;
   private final BufferReservation inputMemory;
   private final TransferDeadline deadline = new TransferDeadline();
   private @Nullable ChannelHandlerContext context;
@@ -58,7 +58,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
       RequestDecoder decoder,
       RequestDispatcher dispatcher,
       BooleanSupplier acceptsRequests,
-      Reservation connectionMemory) {
+      Permit connectionMemory) {
     this.decoder = decoder;
     this.dispatcher = dispatcher;
     this.acceptsRequests = acceptsRequests;
@@ -104,7 +104,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
   @Override
   public void channelInactive(ChannelHandlerContext unusedContext) {
     inputMemory.release();
-    connectionMemory.release();
+
     if (receivingExchange != null) {
       receivingExchange.finishExchange();
       receivingExchange = null;
@@ -196,6 +196,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
       ReferenceCountUtil.release(request);
       return;
     }
+    if (!connectionMemory.isAuthenticated() && dispatcher.isAuthenticated(request)) {
+      connectionMemory.markAuthenticated();
+    }
     if (headBytes > maxHeadBytes) {
       countLineBuffer(headBytes);
     }
@@ -210,8 +213,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
 
   /** The decoder keeps a buffer for its longest line until the connection closes. */
   private void countLineBuffer(int headBytes) {
-    long byteCount = connectionMemory.getByteCount() + headBytes - maxHeadBytes;
-    closing |= !getContext().channel().isActive() || !connectionMemory.tryResize(byteCount);
+    closing |= !connectionMemory.tryAddBytes(headBytes - maxHeadBytes);
     maxHeadBytes = headBytes;
   }
 

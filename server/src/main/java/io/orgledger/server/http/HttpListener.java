@@ -16,7 +16,9 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.ImmediateEventExecutor;
-import io.orgledger.internal.base.MemoryBudget.Reservation;
+import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.runtime.ConnectionLimiter;
+import io.orgledger.internal.runtime.ConnectionLimiter.Permit;
 import io.vertx.core.Vertx;
 import io.vertx.core.impl.buffer.VertxByteBufAllocator;
 import io.vertx.core.internal.VertxInternal;
@@ -28,7 +30,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -72,7 +73,7 @@ public final class HttpListener {
   private final IdentityHashMap<EventExecutor, Set<HttpConnection>> connectionsByLoop =
       new IdentityHashMap<>();
 
-  private final AtomicLong refusalCount = new AtomicLong();
+  private final ConnectionLimiter limiter;
   private volatile @Nullable Channel serverChannel;
   private volatile boolean draining;
 
@@ -81,6 +82,12 @@ public final class HttpListener {
       Vertx vertx, RequestDispatcher dispatcher, BooleanSupplier isReady, Duration idleTimeout) {
     this.vertx = (VertxInternal) vertx;
     this.dispatcher = dispatcher;
+    MemoryBudget budget = dispatcher.getMemory().getBudget();
+    // Only other connections can cause a refusal, because a probe needs a new connection.
+    limiter =
+        new ConnectionLimiter(
+            budget.getAccount("http_connections", MemoryBudget.Priority.LOAD),
+            budget.getWorkLimitBytes() / 2);
     acceptsRequests = () -> !draining && isReady.getAsBoolean();
     for (EventExecutor eventLoop : this.vertx.nettyEventLoopGroup()) {
       Set<HttpConnection> connections = new HashSet<>();
@@ -138,38 +145,22 @@ public final class HttpListener {
   }
 
   private void addConnection(Channel channel, @Nullable SslContext tls) {
-    Reservation reservation =
-        dispatcher
-            .getMemory()
-            .tryReserveConnection(tls == null ? PLAIN_CONNECTION_BYTES : TLS_CONNECTION_BYTES);
-    if (reservation == null) {
-      refuseConnection(channel);
-      return;
-    }
+
     channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_SOCKET_BYTES);
     if (tls != null) {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
     }
     var decoder = new RequestDecoder();
-    var connection = new HttpConnection(decoder, dispatcher, acceptsRequests, reservation);
-    channel.pipeline().addLast(decoder, new HttpResponseEncoder(), connection);
+    channel.pipeline().addLast(decoder, new HttpResponseEncoder());
+    Permit permit =
+        limiter.addConnection(channel, tls == null ? PLAIN_CONNECTION_BYTES : TLS_CONNECTION_BYTES);
+    var connection = new HttpConnection(decoder, dispatcher, acceptsRequests, permit);
+    channel.pipeline().addLast(connection);
     Set<HttpConnection> connections =
         Objects.requireNonNull(connectionsByLoop.get(channel.eventLoop()));
     connections.add(connection);
     Object unused = channel.closeFuture().addListener(closed -> connections.remove(connection));
     channels.add(channel);
-  }
-
-  private void refuseConnection(Channel channel) {
-    Object unused = channel.close();
-    long count = refusalCount.incrementAndGet();
-    // Only at powers of two, since refused clients reconnect.
-    if (Long.bitCount(count) == 1) {
-      LOG.warn(
-          "closed a new HTTP connection ({} so far), because {} are open; use fewer or raise -Xmx",
-          count,
-          channels.size());
-    }
   }
 
   private void checkTimeouts(Set<HttpConnection> connections, long idleTimeoutMillis) {

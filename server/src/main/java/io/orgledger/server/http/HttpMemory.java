@@ -8,7 +8,6 @@ import io.orgledger.internal.base.MemoryBudget.Account;
 import io.orgledger.internal.base.MemoryBudget.Priority;
 import io.orgledger.internal.base.MemoryBudget.Reservation;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The HTTP server's accounts in the replica's memory budget. Thread-safe.
@@ -30,7 +29,6 @@ public final class HttpMemory {
   private static final long CONTENTION_NANOS = SECONDS.toNanos(2);
 
   private final MemoryBudget budget;
-  private final Account connections;
   private final Account requests;
   private final Account smallBuffers;
   private final Account mediumBuffers;
@@ -40,7 +38,6 @@ public final class HttpMemory {
 
   public HttpMemory(MemoryBudget budget) {
     this.budget = budget;
-    connections = budget.getAccount("http_connections", Priority.LOAD);
     requests = budget.getAccount("http_requests", Priority.REQUEST);
     smallBuffers = budget.getAccount("http_small_buffers", Priority.REQUEST);
     mediumBuffers = budget.getAccount("http_medium_buffers", Priority.BACKGROUND);
@@ -74,16 +71,6 @@ public final class HttpMemory {
   /** Returns whether a reservation was refused recently, or the core now refuses large items. */
   boolean isContended() {
     return System.nanoTime() - contentionEndNanos < 0 || getFreeHeadroomFraction() < 1;
-  }
-
-  /** Only other connections can cause a refusal, because a probe needs a new connection. */
-  @Nullable Reservation tryReserveConnection(int byteCount) {
-    if (connections.getHeldBytes() + byteCount > budget.getWorkLimitBytes() / 2) {
-      return null;
-    }
-    Reservation reservation = connections.createReservation();
-    reservation.resize(byteCount);
-    return reservation;
   }
 
   /** Reserves memory that is held only while the server works, or throws a {@link Problem}. */

@@ -5,7 +5,10 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
@@ -85,6 +88,13 @@ final class RequestDecoder extends HttpRequestDecoder {
     } catch (Exception e) {
       context.fireExceptionCaught(e);
     }
+  }
+
+  /** RFC 9112, section 6.3. Netty would read 8 bytes after the headers of a WebSocket draft. */
+  @Override
+  protected boolean isContentAlwaysEmpty(HttpMessage message) {
+    return !HttpUtil.isContentLengthSet(message)
+        && !message.headers().contains(HttpHeaderNames.TRANSFER_ENCODING);
   }
 
   @Override

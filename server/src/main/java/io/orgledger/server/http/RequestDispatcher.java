@@ -33,6 +33,10 @@ public final class RequestDispatcher {
     return memory;
   }
 
+  boolean isAuthenticated(HttpRequest request) {
+    return accessControl.isAuthenticated(request);
+  }
+
   void countAnswer(int status) {
     router.getStatusCounts().incrementCount(status);
   }
