@@ -160,7 +160,7 @@ class RecoveryTest {
 
   @Test
   void keepsPutsThatFollowDamagedBodyInNewestSegment() throws Exception {
-    EmulatorOptions options = createOptions().enableAudit(Pattern.compile("."));
+    EmulatorOptions options = createOptions().enableAudit(Pattern.compile(".+"));
     runSession(
         options,
         connection -> {
