@@ -1,5 +1,6 @@
 package io.orgledger.cli;
 
+import io.orgledger.ledger.value.Rejections;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Collections;
@@ -24,6 +25,7 @@ final class BulkWriter implements AutoCloseable {
   private final Semaphore permits;
   private final AtomicLong successCount = new AtomicLong();
   private final AtomicLong failureCount = new AtomicLong();
+  private final AtomicLong unconfirmedCount = new AtomicLong();
 
   record Outcome(long successCount, long failureCount) {}
 
@@ -48,8 +50,13 @@ final class BulkWriter implements AutoCloseable {
               err.println(count + " requests saved");
             }
           } catch (IOException | InterruptedException | RuntimeException e) {
-            failureCount.incrementAndGet();
-            err.println("POST " + path + ": " + e.getMessage());
+            if (e instanceof ReplicaApi.ProblemException problem
+                && problem.code.equals(Rejections.CONFIRMATION_REQUIRED)) {
+              unconfirmedCount.incrementAndGet();
+            } else {
+              failureCount.incrementAndGet();
+              err.println("POST " + path + ": " + e.getMessage());
+            }
           } finally {
             permits.release();
           }
@@ -61,6 +68,11 @@ final class BulkWriter implements AutoCloseable {
     permits.acquire(concurrency);
     permits.release(concurrency);
     return new Outcome(successCount.get(), failureCount.get());
+  }
+
+  /** Returns how many collections their holders refused to resend. They are not failures. */
+  long getUnconfirmedCount() {
+    return unconfirmedCount.get();
   }
 
   @Override

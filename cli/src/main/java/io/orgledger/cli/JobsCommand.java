@@ -93,7 +93,7 @@ final class JobsCommand implements Callable<Integer> {
                 + ", failed "
                 + outcome.failureCount()
                 + ", parked collections skipped "
-                + skippedCount);
+                + (skippedCount + writer.getUnconfirmedCount()));
       }
       return outcome.failureCount() + unreadableCount == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
     }
@@ -141,11 +141,17 @@ final class JobsCommand implements Callable<Integer> {
   private void retryItem(BulkWriter writer, String listingPath, JsonNode item)
       throws InterruptedException {
     String status = item.path("status").asText();
-    if (status.equals("parked") && item.hasNonNull("invoice_id") && !parkedCollectionsIncluded) {
+    boolean isCollection = item.hasNonNull("invoice_id");
+    // The listing may be stale, so the holder checks the age again.
+    if (status.equals("parked") && isCollection && !parkedCollectionsIncluded) {
       skippedCount++;
     } else if (RETRYABLE_STATUSES.contains(status)) {
       writer.submitCommand(
-          listingPath + "/" + ReplicaApi.encodeSegment(item.path("id").asText()) + "/retry");
+          listingPath
+              + "/"
+              + ReplicaApi.encodeSegment(item.path("id").asText())
+              + "/retry"
+              + (isCollection && parkedCollectionsIncluded ? "?confirm_not_charged=true" : ""));
     }
   }
 }

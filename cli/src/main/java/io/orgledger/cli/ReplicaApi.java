@@ -38,6 +38,18 @@ final class ReplicaApi {
     void handlePage(JsonNode page) throws IOException, InterruptedException;
   }
 
+  /** An answer with a problem document. */
+  static final class ProblemException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    final String code;
+
+    ProblemException(String code, String message) {
+      super(message);
+      this.code = code;
+    }
+  }
+
   ReplicaApi(HttpClient http, String baseUrl, @Nullable String apiToken) {
     this.http = http;
     this.baseUrl = baseUrl;
@@ -103,7 +115,9 @@ final class ReplicaApi {
       throw new IOException(summary + ": --api-token is missing or wrong");
     }
     if (response.statusCode() != 200) {
-      throw new IOException(summary + ": " + TextOutput.escapeText(body.path("detail").asText()));
+      throw new ProblemException(
+          body.path("code").asText(),
+          summary + ": " + TextOutput.escapeText(body.path("detail").asText()));
     }
     return body;
   }

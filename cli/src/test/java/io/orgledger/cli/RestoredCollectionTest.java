@@ -3,6 +3,7 @@ package io.orgledger.cli;
 import static io.orgledger.cli.TestDeployment.expectJson;
 import static io.orgledger.cli.TestDeployment.waitUntil;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.api.Empty;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,12 +49,16 @@ class RestoredCollectionTest {
     final Map<String, Long> chargesById = new ConcurrentHashMap<>();
     final List<String> jobWebhookIds = new CopyOnWriteArrayList<>();
     volatile boolean statesAmount = true;
+    volatile boolean losesAnswers;
 
     @Override
     public CompletionStage<CollectionAnswer> collectInvoice(Delivery<Webhook> delivery) {
       long amount =
           chargesById.computeIfAbsent(
               delivery.id(), id -> delivery.message().getInvoice().getTotal());
+      if (losesAnswers) {
+        return failedFuture(new IOException("connection reset"));
+      }
       var answer = CollectionAnswer.newBuilder().setResult(CollectionResult.COLLECTION_RESULT_PAID);
       return completedFuture((statesAmount ? answer.setAmount(amount) : answer).build());
     }
@@ -136,6 +142,26 @@ class RestoredCollectionTest {
     provider.statesAmount = false;
     source.requestJson("POST", ORG + "/invoices", INVOICE.formatted(false));
     restoreTarget();
+
+    target.requestJson("POST", ORG + "/invoices/x/collect", "");
+
+    waitUntilPaid(target, "x");
+    assertThat(provider.chargesById.values()).containsExactly(5L);
+  }
+
+  @Test
+  void resendsAnUnansweredIdThatIsInTheBackup() throws Exception {
+    provider.losesAnswers = true;
+    source.requestJson("POST", ORG + "/invoices", INVOICE.formatted(true));
+    waitUntil(() -> !provider.chargesById.isEmpty());
+    var timeoutMillis = new AtomicInteger(9000);
+    waitUntil(
+        () -> {
+          String path = ORG + "/invoices/x/settle?timeout_ms=" + timeoutMillis.incrementAndGet();
+          return source.sendRequest("POST", path, "{\"status\":\"declined\"}").contains("\"open\"");
+        });
+    restoreTarget();
+    provider.losesAnswers = false;
 
     target.requestJson("POST", ORG + "/invoices/x/collect", "");
 

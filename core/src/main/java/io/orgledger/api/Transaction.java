@@ -119,6 +119,13 @@ public interface Transaction extends StateView {
   boolean retryOutboxEntry(String id);
 
   /**
+   * Makes the maximum age of the entry {@code id}, in every outbox, count from {@code time}, or
+   * from its next attempt if that is null. An entry that is enqueued again can thus keep the age
+   * that its id has at the receiver. Returns whether there is such an entry.
+   */
+  boolean setFirstAttemptTime(String id, @Nullable Instant time);
+
+  /**
    * Pauses or resumes all timers and outbox entries of the key, including those added during the
    * pause. What became due during the pause runs after it.
    */

@@ -111,8 +111,11 @@ public final class InvoiceJson {
           .putText("webhook_id", invoice.getCollectionId())
           .putNumber("count", invoice.getCollectionCount())
           .putText("result", result)
-          .putObjects("payments", invoice.getPaymentsList(), InvoiceJson::putPayment)
-          .endObject();
+          .putObjects("payments", invoice.getPaymentsList(), InvoiceJson::putPayment);
+      if (Invoices.hasUnansweredCollection(invoice)) {
+        json.putBoolean("unanswered", true);
+      }
+      json.endObject();
     }
   }
 

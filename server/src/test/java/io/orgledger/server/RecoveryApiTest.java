@@ -68,7 +68,9 @@ class RecoveryApiTest {
         .isEqualTo("collecting");
 
     provider.setBehavior("parked", call -> Reply.PAID);
-    api.sendWrite("POST", "/v1/orgs/parked/deliveries/" + id + "/retry", "").expectStatus(200);
+    api.sendWrite(
+            "POST", "/v1/orgs/parked/deliveries/" + id + "/retry?confirm_not_charged=true", "")
+        .expectStatus(200);
     waitUntil(
         () -> api.getJson("/v1/orgs/parked/invoices/a").get("status").asText().equals("paid"));
     assertThat(provider.getCalls("parked")).extracting(Call::webhookId).containsOnly(id);

@@ -68,11 +68,12 @@ public final class ApplicationRunner implements OperationRunner {
                 handlerExecutors.get());
           });
     }
-    dispatcher = new OutboxDispatcher(outboxes.reportCommand, scheduler, metrics, lanes);
+    dispatcher = new OutboxDispatcher(outboxes, scheduler, metrics, lanes);
     application.getCommands().forEach(command -> addCommand(commands, command));
     application.getCommands().forEach(commands::addAliases);
     application.getQueries().forEach(query -> addQuery(queries, query));
     addCommand(commands, outboxes.reportCommand);
+    addCommand(commands, outboxes.renewCommand);
     requests =
         new RequestRunner(
             scheduler,

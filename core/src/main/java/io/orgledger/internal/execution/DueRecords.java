@@ -78,7 +78,7 @@ final class DueRecords {
     return Math.max(1, entry.getMessageVersion());
   }
 
-  private static long encodeOptionalTime(@Nullable Instant time) {
+  static long encodeOptionalTime(@Nullable Instant time) {
     return time == null ? 0 : toQueueMillis(time.toEpochMilli());
   }
 

@@ -1,6 +1,7 @@
 package io.orgledger.internal.execution;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
@@ -17,17 +18,19 @@ import io.orgledger.internal.execution.OutboxTransitions.Attempt;
 import io.orgledger.internal.proto.AttemptReport;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.proto.StoredOutboxEntry;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -40,9 +43,16 @@ import org.jspecify.annotations.Nullable;
 final class OutboxDispatcher implements OperationRunner.Deliveries {
   private static final long REPORT_TIMEOUT_NANOS = SECONDS.toNanos(30);
   private static final long RESUBMIT_DELAY_NANOS = SECONDS.toNanos(3);
-  private static final int MAX_RESUBMIT_COUNT = 20;
 
-  private final Command<AttemptReport, Empty> reportCommand;
+  /**
+   * The maximum time from an attempt's write to the call of its handler. After a longer one, as in
+   * a pause of the process or a stall of the store, another holder may have cancelled the entry,
+   * and the stored deadline is too early, so the attempt is renewed first. The limit doubles with
+   * each renewal, so that attempts also start on a store that is always slow.
+   */
+  private static final long START_TIMEOUT_MILLIS = 2_000;
+
+  private final OutboxTransitions transitions;
   private final Scheduler scheduler;
   private final Map<String, Lane> lanesByOutbox;
   private final Queue<Lane> laneRotation;
@@ -50,6 +60,10 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
   private final Metrics.Counter failureCount;
   private final Metrics.Counter completionCount;
   private final Set<AttemptInFlight> attempts = new LinkedHashSet<>();
+
+  /** The answers that are being resubmitted, without the number of their attempt. */
+  private final Set<UnsavedAnswer> unsavedAnswers = new HashSet<>();
+
   private @Nullable Submitter submitter;
   private int pendingReportCount;
   private boolean stopped;
@@ -57,12 +71,14 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
   /** What the attempts of one outbox share. */
   record Lane(DeliverySlots slots, Executor executor) {}
 
+  private record UnsavedAnswer(String key, AttemptReport report) {}
+
   OutboxDispatcher(
-      Command<AttemptReport, Empty> reportCommand,
+      OutboxTransitions transitions,
       Scheduler scheduler,
       Metrics metrics,
       Map<String, Lane> lanesByOutbox) {
-    this.reportCommand = reportCommand;
+    this.transitions = transitions;
     this.scheduler = scheduler;
     this.lanesByOutbox = lanesByOutbox;
     laneRotation = new ArrayDeque<>(lanesByOutbox.values());
@@ -111,7 +127,7 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
 
   @Override
   public boolean isIdle() {
-    return attempts.isEmpty() && pendingReportCount == 0;
+    return attempts.isEmpty() && pendingReportCount == 0 && unsavedAnswers.isEmpty();
   }
 
   @Override
@@ -131,14 +147,34 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
     return inFlight::start;
   }
 
+  private void submitRequest(Request request, Consumer<Response> callback) {
+    pendingReportCount++;
+    requireNonNull(submitter, "setSubmitter was not called")
+        .submit(
+            request,
+            REPORT_TIMEOUT_NANOS,
+            response -> {
+              pendingReportCount--;
+              callback.accept(response);
+            });
+  }
+
+  private static boolean isSaved(Response response) {
+    return response.getStatus() == Status.STATUS_SAVED
+        || response.getStatus() == Status.STATUS_DUPLICATE;
+  }
+
   private final class AttemptInFlight {
     private final Attempt attempt;
     private final Executor handlerExecutor;
     private final Runnable slotRelease;
     private final Duration timeout;
-    private final Scheduler.Cancellable timeoutTimer;
+    private Scheduler.Cancellable timeoutTimer;
+    private long writeNanos = scheduler.getNanos();
+    private long writeWallMillis = scheduler.getWallMillis();
+    private int renewalCount;
     private boolean started;
-    private int resubmitCount;
+    private boolean isResubmitting;
 
     /** Volatile, so that a handler task that waited past the timeout is skipped. */
     private volatile boolean released;
@@ -153,10 +189,47 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
 
     void start() {
       if (!released) {
-        started = true;
         attemptCount.increment();
-        handlerExecutor.execute(this::callHandler);
+        submitHandlerTask();
       }
+    }
+
+    private void submitHandlerTask() {
+      started = true;
+      handlerExecutor.execute(this::callHandler);
+    }
+
+    /** Reads both clocks, since the monotonic one stops while the machine is suspended. */
+    private boolean isStartOverdue() {
+      long elapsedMillis =
+          Math.max(
+              NANOSECONDS.toMillis(scheduler.getNanos() - writeNanos),
+              scheduler.getWallMillis() - writeWallMillis);
+      return elapsedMillis > Math.min(START_TIMEOUT_MILLIS << renewalCount, timeout.toMillis());
+    }
+
+    /**
+     * If the renewal is not saved, the attempt ends without a report, like that of a dead holder.
+     */
+    private void renewAttempt() {
+      if (released) {
+        return;
+      }
+      started = false;
+      renewalCount++;
+      writeNanos = scheduler.getNanos();
+      writeWallMillis = scheduler.getWallMillis();
+      timeoutTimer.cancel();
+      timeoutTimer = scheduler.schedule(timeout.toNanos(), this::expire);
+      submitRequest(
+          encodeRequest(transitions.renewCommand, newReport().build()),
+          response -> {
+            if (!released && isSaved(response)) {
+              submitHandlerTask();
+            } else {
+              release();
+            }
+          });
     }
 
     private void expire() {
@@ -177,14 +250,13 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
         return;
       }
       try {
-        deliver(attempt.binding())
-            .whenComplete((answer, error) -> scheduler.execute(() -> finish(answer, error)));
+        deliver(attempt.binding());
       } catch (Throwable error) {
         scheduler.execute(() -> finish(null, error));
       }
     }
 
-    private <M, A> CompletionStage<ByteString> deliver(OutboxBinding<M, A> binding) {
+    private <M, A> void deliver(OutboxBinding<M, A> binding) {
       M message = binding.outbox().messageCodec().decode(attempt.message().toByteArray());
       var delivery =
           new Delivery<>(
@@ -193,10 +265,15 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
               attempt.round(),
               attempt.entry().getAttemptCount(),
               message);
-      return binding
+      if (isStartOverdue()) {
+        scheduler.execute(this::renewAttempt);
+        return;
+      }
+      binding
           .handler()
           .deliver(delivery)
-          .thenApply(answer -> ByteString.copyFrom(binding.outbox().answerCodec().encode(answer)));
+          .thenApply(answer -> ByteString.copyFrom(binding.outbox().answerCodec().encode(answer)))
+          .whenComplete((answer, error) -> scheduler.execute(() -> finish(answer, error)));
     }
 
     private void finish(@Nullable ByteString answer, @Nullable Throwable error) {
@@ -238,46 +315,43 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
           .setAttempt(attempt.entry().getAttemptCount());
     }
 
-    private void submitReport(AttemptReport report) {
+    private Request encodeRequest(Command<AttemptReport, Empty> command, AttemptReport report) {
       RandomGenerator random = scheduler.getRandom();
       var requestId = new RequestId(random.nextLong(), random.nextInt(), null);
-      Request request =
-          Messages.encodeWrite(Write.of(attempt.key(), requestId, reportCommand, report));
+      return Messages.encodeWrite(Write.of(attempt.key(), requestId, command, report));
+    }
+
+    private void submitReport(AttemptReport report) {
+      Request request = encodeRequest(transitions.reportCommand, report);
       Response violation = Messages.findSizeViolation(request);
       if (violation != null) {
         handleResponse(report, violation);
         return;
       }
-      pendingReportCount++;
-      requireNonNull(submitter, "setSubmitter was not called")
-          .submit(
-              request,
-              REPORT_TIMEOUT_NANOS,
-              response -> {
-                pendingReportCount--;
-                handleResponse(report, response);
-              });
+      submitRequest(request, response -> handleResponse(report, response));
     }
 
     private void handleResponse(AttemptReport report, Response response) {
       if (report.hasError()) {
         return;
       }
-      switch (response.getStatus()) {
-        case STATUS_SAVED, STATUS_DUPLICATE -> completionCount.increment();
-        case STATUS_REJECTED -> {
-          if (!response.getErrorCode().equals(OutboxTransitions.STALE_REPORT)) {
-            String error = response.getErrorCode() + ": " + response.getErrorMessage();
-            // A separate event, because the engine is in the middle of answering.
-            scheduler.execute(() -> reportError(error));
-          }
+      var answer = new UnsavedAnswer(attempt.key(), report.toBuilder().clearAttempt().build());
+      if (isSaved(response)) {
+        completionCount.increment();
+      } else if (response.getStatus() == Status.STATUS_REJECTED) {
+        if (!response.getErrorCode().equals(OutboxTransitions.STALE_REPORT)) {
+          String error = response.getErrorCode() + ": " + response.getErrorMessage();
+          // A separate event, because the engine is in the middle of answering.
+          scheduler.execute(() -> reportError(error));
         }
-        default -> {
-          // If the entry is gone, no later attempt repeats this answer.
-          if (report.hasMessage() && resubmitCount++ < MAX_RESUBMIT_COUNT) {
-            scheduler.schedule(RESUBMIT_DELAY_NANOS, () -> submitReport(report));
-          }
-        }
+      } else if (report.hasMessage() && (isResubmitting || unsavedAnswers.add(answer))) {
+        // If the entry is gone, no later attempt repeats this answer.
+        isResubmitting = true;
+        scheduler.schedule(RESUBMIT_DELAY_NANOS, () -> submitReport(report));
+        return;
+      }
+      if (isResubmitting) {
+        unsavedAnswers.remove(answer);
       }
     }
   }

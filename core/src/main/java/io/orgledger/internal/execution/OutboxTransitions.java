@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>Due: count an attempt and queue the entry for after its timeout and backoff, so that a
  *       holder that dies during the attempt leaves nothing to recover.
+ *   <li>A renewal of the latest attempt, whose handler is not called yet: restart its timeout.
  *   <li>Due and past its maximum age: park it, outside the due queue.
  *   <li>An answer, from any attempt: remove it and run the completion. If it is gone, run the late
  *       completion.
@@ -41,14 +42,16 @@ final class OutboxTransitions {
 
   private static final long UNSUPPORTED_DELAY_MILLIS = 10_000;
 
+  private static final Codec<AttemptReport> REPORT_CODEC =
+      Codec.of(AttemptReport::toByteArray, OutboxTransitions::parseReport);
+
   /** Saves the outcome of an attempt, at whichever replica holds the key by then. */
   final Command<AttemptReport, Empty> reportCommand =
-      Command.of(
-          "orgledger.outbox.report",
-          1,
-          Codec.of(AttemptReport::toByteArray, OutboxTransitions::parseReport),
-          Codec.EMPTY,
-          this::applyReport);
+      Command.of("orgledger.outbox.report", 1, REPORT_CODEC, Codec.EMPTY, this::applyReport);
+
+  /** Confirms there that a delayed attempt may still start. Its input has no outcome. */
+  final Command<AttemptReport, Empty> renewCommand =
+      Command.of("orgledger.outbox.renew", 1, REPORT_CODEC, Codec.EMPTY, this::renewAttempt);
 
   private final Map<OutboxVersion, OutboxBinding<?, ?>> bindings = new HashMap<>();
   private final Containment containment;
@@ -135,30 +138,66 @@ final class OutboxTransitions {
     return new Attempt(binding, transaction.getKey(), round, id, entry.build(), message);
   }
 
-  private Empty applyReport(Transaction publicTransaction, AttemptReport report) {
-    var transaction = (StateTransaction) publicTransaction;
+  /** Returns the entry that {@code report} is about, or null if it is removed or replaced. */
+  private static @Nullable StoredOutboxEntry findEntry(
+      StateTransaction transaction, AttemptReport report) {
     StoredOutboxEntry entry =
         OutboxRecords.findEntry(
             DueTable.OUTBOX.find(transaction.overlay, report.getId()), report.getOutbox());
-    if (entry == null || entry.getEnqueueVersion() != report.getEnqueueVersion()) {
+    return entry != null && entry.getEnqueueVersion() == report.getEnqueueVersion() ? entry : null;
+  }
+
+  private Empty renewAttempt(Transaction publicTransaction, AttemptReport report) {
+    var transaction = (StateTransaction) publicTransaction;
+    long nowMillis = transaction.nowMillis;
+    StoredOutboxEntry stored = findEntry(transaction, report);
+    if (stored == null
+        || stored.getAttemptCount() != report.getAttempt()
+        || stored.getAttemptDeadlineMillis() <= nowMillis
+        || !isQueuedByAttempt(stored)
+        || transaction.isPaused()) {
+      throw new RejectedException(STALE_REPORT, "the attempt has ended, or the key is paused");
+    }
+    RetryPolicy policy = getBinding(stored).outbox().retryPolicy();
+    long timeoutMillis = policy.attemptTimeout().toMillis();
+    StoredOutboxEntry.Builder entry =
+        Delays.adjustToClock(stored, nowMillis).setAttemptDeadlineMillis(nowMillis + timeoutMillis);
+    queueAfterBackoff(entry, policy, nowMillis, timeoutMillis);
+    transaction.putStoredOutboxEntry(report.getId(), entry.build());
+    return Empty.INSTANCE;
+  }
+
+  /** Returns false if {@code entry} is parked, or an operator has just unparked it. */
+  private static boolean isQueuedByAttempt(StoredOutboxEntry entry) {
+    return entry.getNextAttemptMillis() != 0 && entry.getFirstAttemptMillis() != 0;
+  }
+
+  private OutboxBinding<?, ?> getBinding(StoredOutboxEntry entry) {
+    OutboxBinding<?, ?> binding = bindings.get(new OutboxVersion(entry));
+    if (binding == null) {
+      throw new RejectedException(ErrorCodes.UNSUPPORTED_COMMAND, describeUnsupported(entry));
+    }
+    return binding;
+  }
+
+  private Empty applyReport(Transaction publicTransaction, AttemptReport report) {
+    var transaction = (StateTransaction) publicTransaction;
+    StoredOutboxEntry entry = findEntry(transaction, report);
+    if (entry == null) {
       applyLateAnswer(transaction, report);
       return Empty.INSTANCE;
     }
     if (report.hasError() && entry.getAttemptCount() != report.getAttempt()) {
       throw new RejectedException(STALE_REPORT, "the entry is in a later attempt");
     }
-    OutboxBinding<?, ?> binding = bindings.get(new OutboxVersion(entry));
-    if (binding == null) {
-      throw new RejectedException(ErrorCodes.UNSUPPORTED_COMMAND, describeUnsupported(entry));
-    }
+    OutboxBinding<?, ?> binding = getBinding(entry);
     if (report.hasError()) {
       StoredOutboxEntry.Builder failed =
           Delays.adjustToClock(entry, transaction.nowMillis).setLastError(report.getError());
       if (!report.getAbandoned()) {
         failed.setAttemptDeadlineMillis(failed.getEarlierDeadlineMillis());
       }
-      // Without these two times the entry is parked, or an operator has just retried it.
-      if (entry.getNextAttemptMillis() != 0 && entry.getFirstAttemptMillis() != 0) {
+      if (isQueuedByAttempt(entry)) {
         StoredOutboxEntry.Builder requeued = failed.clone();
         if (report.getAbandoned()) {
           Delays.startDelay(requeued, transaction.nowMillis, 0);

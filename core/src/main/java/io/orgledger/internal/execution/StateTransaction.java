@@ -199,6 +199,18 @@ class StateTransaction extends StateReader implements Transaction {
   }
 
   @Override
+  public boolean setFirstAttemptTime(String id, @Nullable Instant time) {
+    List<Item<StoredOutboxEntry>> items = findOutboxItems(null, id);
+    for (Item<StoredOutboxEntry> item : items) {
+      StoredOutboxEntry.Builder entry = item.value().toBuilder().clearClockStepMillis();
+      putStoredOutboxEntry(
+          item.storedId(),
+          entry.setFirstAttemptMillis(DueRecords.encodeOptionalTime(time)).build());
+    }
+    return !items.isEmpty();
+  }
+
+  @Override
   public void setPaused(boolean paused) {
     overlay.set(StoredNames.PAUSED, paused ? ByteString.EMPTY : null);
     dueTimeChanged = true;

@@ -12,10 +12,13 @@ import io.orgledger.api.OutboxEntry;
 import io.orgledger.internal.execution.OperationRunner.Completed;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OutboxExecutionTest {
   private static final Duration ATTEMPT_TIMEOUT = Outbox.RetryPolicy.DEFAULT.attemptTimeout();
@@ -152,6 +155,65 @@ class OutboxExecutionTest {
     fixture.fireDueTimers();
 
     assertThat(deliveries).extracting(Delivery::attempt).containsExactly(2);
+  }
+
+  @Test
+  void countsTimeoutFromHandlerCallAfterSlowSave() {
+    enqueue("a");
+    Completed delayed = fixture.fireTimer();
+    fixture.advance(Duration.ofSeconds(27));
+    delayed.afterSave().run();
+    fixture.advance(Duration.ZERO);
+    Instant expectedDeadline = fixture.getTime().plus(ATTEMPT_TIMEOUT);
+
+    fixture.advance(Duration.ofSeconds(29));
+    fixture.fireDueTimers();
+
+    assertThat(fixture.<Instant>read(view -> view.findAttemptDeadline(PAYMENTS, "a")))
+        .isEqualTo(expectedDeadline);
+    assertThat(deliveries).extracting(Delivery::attempt).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pause", "erase", "cancel", "timeout"})
+  void skipsDelayedAttemptThatHasEndedMeanwhile(String cause) {
+    enqueue("a");
+    Completed delayed = fixture.fireTimer();
+    fixture.advance(Duration.ofSeconds(5));
+    switch (cause) {
+      case "pause" -> fixture.write(transaction -> transaction.setPaused(true));
+      case "erase" -> fixture.write(transaction -> transaction.clearKey());
+      case "cancel" -> fixture.write(transaction -> transaction.cancelOutboxEntry("a"));
+      // No timer runs, as in a process that has just resumed.
+      default -> fixture.stepClock(ATTEMPT_TIMEOUT);
+    }
+
+    delayed.afterSave().run();
+    fixture.advance(Duration.ZERO);
+
+    assertThat(deliveries).isEmpty();
+  }
+
+  @Test
+  void resubmitsLateAnswerUntilItIsSaved() {
+    var answer = new CompletableFuture<Long>();
+    fixture.deploy(
+        Application.newBuilder()
+            .addOutbox(PAYMENTS.withLateCompletion(PAYMENTS.completion()), delivery -> answer),
+        ExecutionSettings.DEFAULT);
+    enqueue("a");
+    fixture.fireDueTimers();
+    fixture.write(transaction -> transaction.cancelOutboxEntry("a"));
+
+    fixture.isCutOff = true;
+    answer.complete(500L);
+    for (int second = 0; second < 600; second++) {
+      fixture.advance(Duration.ofSeconds(1));
+    }
+    fixture.isCutOff = false;
+    fixture.advance(Duration.ofSeconds(3));
+
+    assertThat(readPaid()).isEqualTo(500);
   }
 
   @Test

@@ -68,6 +68,9 @@ final class RunnerFixture implements Scheduler {
   long storeClockMillis;
   int pageMissCount;
 
+  /** Makes the writes that the runner itself submits unavailable. */
+  boolean isCutOff;
+
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::number));
   private final SplittableRandom random = new SplittableRandom(1);
@@ -110,7 +113,11 @@ final class RunnerFixture implements Scheduler {
             () -> storeClockMillis,
             memory,
             settings);
-    runner.setSubmitter((request, timeoutNanos, callback) -> callback.accept(run(request)));
+    Response unavailable =
+        Response.newBuilder().setStatus(Response.Status.STATUS_UNAVAILABLE).build();
+    runner.setSubmitter(
+        (request, timeoutNanos, callback) ->
+            callback.accept(isCutOff ? unavailable : run(request)));
   }
 
   Response run(Request request) {

@@ -4,27 +4,41 @@ import static io.orgledger.ledger.invoice.InvoiceStore.editInvoice;
 import static io.orgledger.ledger.invoice.InvoiceStore.newStatusError;
 import static io.orgledger.ledger.invoice.InvoiceStore.putInvoice;
 import static io.orgledger.ledger.storage.LedgerOperations.newCompletion;
+import static java.util.Objects.requireNonNullElse;
 
 import io.orgledger.api.Outbox;
+import io.orgledger.api.OutboxEntry;
 import io.orgledger.api.RejectedException;
 import io.orgledger.api.Transaction;
 import io.orgledger.ledger.proto.CollectionAnswer;
+import io.orgledger.ledger.proto.CollectionRecord;
 import io.orgledger.ledger.proto.CollectionResult;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.Invoice.Status;
+import io.orgledger.ledger.proto.InvoiceOrBuilder;
 import io.orgledger.ledger.proto.Payment;
 import io.orgledger.ledger.proto.Settlement;
 import io.orgledger.ledger.proto.Webhook;
 import io.orgledger.ledger.storage.Codecs;
 import io.orgledger.ledger.value.InvalidInputException;
+import io.orgledger.ledger.webhook.DeduplicationWindow;
 import io.orgledger.ledger.webhook.Deliveries;
+import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
-/** Starts and ends the collection of an invoice. */
+/**
+ * Starts and ends the collection of an invoice.
+ *
+ * <p>An invoice gets a new webhook id only after the provider has declined the previous one. An
+ * operator's settlement does not count: a paused sender can still deliver that id at any time, and
+ * only the provider's deduplication then prevents a second charge.
+ */
 final class InvoiceCollection {
   /** The code in the {@code last_error} of a delivery whose "paid" was not accepted. */
   private static final String AMOUNT_MISMATCH = "amount_mismatch";
+
+  private static final Duration MAX_CLOCK_OFFSET = Duration.ofMinutes(1);
 
   static final Outbox<Webhook, CollectionAnswer> OUTBOX =
       Outbox.of(
@@ -41,24 +55,80 @@ final class InvoiceCollection {
     return invoice.getTotal() > 0;
   }
 
-  static Invoice startCollection(Transaction transaction, Invoice.Builder invoice) {
+  /** {@code isConfirmed} is an operator's statement that the last webhook id has no charge. */
+  static Invoice startCollection(
+      Transaction transaction, Invoice.Builder invoice, boolean isConfirmed) {
     if (!isCollectable(invoice)) {
       throw newStatusError(
           invoice.getId(), "has nothing to collect: its total is " + invoice.getTotal());
     }
+    return invoice.getCollectionCount() == 0 || getRecord(invoice).getIsDeclined()
+        ? collectUnderNewId(transaction, invoice)
+        : resendCollection(transaction, invoice, isConfirmed);
+  }
+
+  static boolean hasUnansweredCollection(Invoice invoice) {
+    return invoice.getCollectionResult() == CollectionResult.COLLECTION_RESULT_DECLINED
+        && !getRecord(invoice).getIsDeclined()
+        && !hasPayment(invoice, invoice.getCollectionId());
+  }
+
+  /** Without a stored record, the outcome is unknown, and no attempt precedes the invoice. */
+  private static CollectionRecord.Builder getRecord(InvoiceOrBuilder invoice) {
+    return invoice.getCollectionRecord().getWebhookId().equals(invoice.getCollectionId())
+        ? invoice.getCollectionRecord().toBuilder()
+        : newRecord(invoice.getCollectionId(), invoice.getCreatedAtMillis());
+  }
+
+  private static CollectionRecord.Builder newRecord(String webhookId, long timeMillis) {
+    return CollectionRecord.newBuilder()
+        .setWebhookId(webhookId)
+        .setTimeMillis(timeMillis)
+        .setFirstAttemptMillis(timeMillis);
+  }
+
+  private static Invoice collectUnderNewId(Transaction transaction, Invoice.Builder invoice) {
     int count = invoice.getCollectionCount() + 1;
-    // A new id for each collection, or the provider would repeat its earlier "declined".
     String webhookId = Deliveries.deriveId(transaction, "collect " + count + " " + invoice.getId());
+    return enqueueCollection(
+        transaction,
+        invoice.setCollectionCount(count),
+        newRecord(webhookId, transaction.getTime().toEpochMilli()));
+  }
+
+  private static Invoice resendCollection(
+      Transaction transaction, Invoice.Builder invoice, boolean isConfirmed) {
+    CollectionRecord.Builder record = getRecord(invoice).setIsResent(true);
+    Instant firstAttemptTime = Instant.ofEpochMilli(record.getFirstAttemptMillis());
+    if (isConfirmed) {
+      return enqueueCollection(transaction, invoice, record);
+    }
+    if (isInFuture(transaction, firstAttemptTime)
+        || DeduplicationWindow.hasEnded(transaction, firstAttemptTime)) {
+      throw DeduplicationWindow.newConfirmationError(record.getWebhookId());
+    }
+    Invoice collecting = enqueueCollection(transaction, invoice, record);
+    transaction.setFirstAttemptTime(record.getWebhookId(), firstAttemptTime);
+    return collecting;
+  }
+
+  /** If so, one of two clocks was wrong, and {@code time} gives no age. */
+  private static boolean isInFuture(Transaction transaction, Instant time) {
+    return time.isAfter(transaction.getTime().plus(MAX_CLOCK_OFFSET));
+  }
+
+  private static Invoice enqueueCollection(
+      Transaction transaction, Invoice.Builder invoice, CollectionRecord.Builder record) {
     invoice
         .setStatus(Status.STATUS_COLLECTING)
-        .setCollectionCount(count)
-        .setCollectionId(webhookId)
+        .setCollectionId(record.getWebhookId())
+        .clearCollectionRecord()
         .clearCollectionResult();
     transaction.enqueue(
         OUTBOX,
-        webhookId,
+        record.getWebhookId(),
         Webhook.newBuilder()
-            .setTimeMillis(transaction.getTime().toEpochMilli())
+            .setTimeMillis(record.getTimeMillis())
             .setInvoice(
                 invoice
                     .clone()
@@ -67,7 +137,7 @@ final class InvoiceCollection {
                     .clearDeferredUsage()
                     .clearPayments())
             .build());
-    return putInvoice(transaction, invoice);
+    return putInvoice(transaction, invoice.setCollectionRecord(record));
   }
 
   static Invoice settleInvoice(Transaction transaction, Settlement settlement) {
@@ -81,8 +151,22 @@ final class InvoiceCollection {
               + deadline
               + "; settle it as declined after that, as a new request");
     }
-    transaction.cancelOutboxEntry(OUTBOX, invoice.getCollectionId());
+    cancelDelivery(transaction, invoice);
     return endCollection(transaction, invoice, settlement.getResult());
+  }
+
+  /** Removes the outbox entry, and keeps on {@code invoice} what a resend needs. */
+  private static void cancelDelivery(Transaction transaction, Invoice.Builder invoice) {
+    OutboxEntry entry = transaction.findOutboxEntry(OUTBOX, invoice.getCollectionId());
+    if (entry != null) {
+      Instant firstAttemptTime = requireNonNullElse(entry.firstAttemptTime(), entry.enqueueTime());
+      invoice.setCollectionRecord(
+          getRecord(invoice)
+              .setTimeMillis(Deliveries.WEBHOOK_CODEC.decode(entry.message()).getTimeMillis())
+              .setFirstAttemptMillis(
+                  isInFuture(transaction, firstAttemptTime) ? 0 : firstAttemptTime.toEpochMilli()));
+      transaction.cancelOutboxEntry(OUTBOX, entry.id());
+    }
   }
 
   /** Throws, and so leaves the delivery to an operator, if "paid" may be for another amount. */
@@ -95,23 +179,45 @@ final class InvoiceCollection {
       if (mismatch != null) {
         throw new RejectedException(AMOUNT_MISMATCH, mismatch);
       }
-      invoice.addPayments(Payment.newBuilder().setWebhookId(webhookId).setAnswer(answer));
+      if (!hasPayment(invoice, webhookId)) {
+        invoice.addPayments(Payment.newBuilder().setWebhookId(webhookId).setAnswer(answer));
+      }
+    } else if (getRecord(invoice).getIsResent()) {
+      // This may repeat a decision that precedes the request to collect, which is due a new one.
+      collectUnderNewId(transaction, invoice);
+      return;
+    } else {
+      markDeclined(invoice);
     }
     endCollection(transaction, invoice, answer.getResult());
   }
 
-  /** Records a charge that is reported after its collection has ended. */
+  private static Invoice.Builder markDeclined(Invoice.Builder invoice) {
+    return invoice.setCollectionRecord(getRecord(invoice).setIsDeclined(true));
+  }
+
+  private static boolean hasPayment(InvoiceOrBuilder invoice, String webhookId) {
+    return invoice.getPaymentsList().stream()
+        .anyMatch(payment -> payment.getWebhookId().equals(webhookId));
+  }
+
+  /** Records an answer that is reported after its collection has ended. */
   private static void applyLateAnswer(
       Transaction transaction, String webhookId, Webhook webhook, CollectionAnswer answer) {
     // By number, since an erased invoice's id may have been used again.
     Invoice stored = InvoiceStore.findInvoice(transaction, webhook.getInvoice().getNumber());
-    if (answer.getResult() != CollectionResult.COLLECTION_RESULT_PAID
-        || stored == null
-        || stored.getPaymentsList().stream()
-            .anyMatch(payment -> payment.getWebhookId().equals(webhookId))) {
+    if (stored == null || hasPayment(stored, webhookId)) {
       return;
     }
     Invoice.Builder invoice = stored.toBuilder();
+    if (answer.getResult() != CollectionResult.COLLECTION_RESULT_PAID) {
+      if (answer.getResult() == CollectionResult.COLLECTION_RESULT_DECLINED
+          && webhookId.equals(stored.getCollectionId())
+          && hasUnansweredCollection(stored)) {
+        putInvoice(transaction, markDeclined(invoice));
+      }
+      return;
+    }
     invoice.addPayments(
         Payment.newBuilder().setWebhookId(webhookId).setAnswer(answer).setIsLate(true));
     // A void invoice stays void, since another one may bill its usage by now.

@@ -69,9 +69,24 @@ public final class Invoices {
   public static final Command<String, Invoice> WRITE_OFF =
       newOpenInvoiceCommand("invoice.write_off", Invoices::voidInvoice);
 
-  /** Starts a collection. The total must be positive. */
+  /**
+   * Starts a collection. The total must be positive. If the provider has not answered the last
+   * webhook id, this sends that id again, or is refused if the provider may have forgotten it.
+   */
   public static final Command<String, Invoice> COLLECT =
-      newOpenInvoiceCommand("invoice.collect", InvoiceCollection::startCollection);
+      newOpenInvoiceCommand(
+              "invoice.collect_or_resend",
+              (transaction, invoice) ->
+                  InvoiceCollection.startCollection(transaction, invoice, /* isConfirmed= */ false))
+          // A holder that knows only this name would use a new id.
+          .withAlias("invoice.collect");
+
+  /** Like {@link #COLLECT}, at any age: an operator has found no charge under the last id. */
+  public static final Command<String, Invoice> COLLECT_CONFIRMED =
+      newOpenInvoiceCommand(
+          "invoice.collect_confirmed",
+          (transaction, invoice) ->
+              InvoiceCollection.startCollection(transaction, invoice, /* isConfirmed= */ true));
 
   /**
    * Records the outcome of a collection that an operator has looked up at the provider. "Declined"
@@ -151,6 +166,11 @@ public final class Invoices {
     return view.callInNamespace(NAMESPACE, () -> view.getLong(EntryNames.ofInvoiceId(id)) != 0);
   }
 
+  /** Returns whether the last collection ended as declined without an answer of the provider. */
+  public static boolean hasUnansweredCollection(Invoice invoice) {
+    return InvoiceCollection.hasUnansweredCollection(invoice);
+  }
+
   /** Returns the name of {@code status} in the HTTP API and in messages. */
   public static String formatStatus(Status status) {
     return InvoiceStore.formatStatus(status);
@@ -188,7 +208,7 @@ public final class Invoices {
             .setNumber(number)
             .setRequiresAmount(transaction.isRestored());
     return request.getCollect() && InvoiceCollection.isCollectable(invoice)
-        ? InvoiceCollection.startCollection(transaction, invoice)
+        ? InvoiceCollection.startCollection(transaction, invoice, /* isConfirmed= */ false)
         : putInvoice(transaction, invoice);
   }
 

@@ -33,9 +33,30 @@ public final class Deliveries {
 
   private static final Codec<Delivery> DELIVERY_CODEC = Codecs.of(Delivery::parseFrom);
 
-  /** Makes a webhook due now, with the same id. A parked one gets another 20 hours. */
+  /**
+   * Makes a webhook due now, with the same id. A job's parked webhook gets another 20 hours. A
+   * collection that is parked, or as old as that, is refused.
+   */
   public static final Command<String, Delivery> RETRY =
-      newCommand("delivery.retry", 1, Codec.STRING, DELIVERY_CODEC, Deliveries::retryDelivery);
+      newCommand(
+              "delivery.retry_unexpired",
+              1,
+              Codec.STRING,
+              DELIVERY_CODEC,
+              (transaction, id) -> retryDelivery(transaction, id, /* isConfirmed= */ false))
+          // A holder that knows only this name would not check the age.
+          .withAlias("delivery.retry");
+
+  /**
+   * Like {@link #RETRY}, also for such a collection: an operator has found no charge under its id.
+   */
+  public static final Command<String, Delivery> RETRY_CONFIRMED =
+      newCommand(
+          "delivery.retry_confirmed",
+          1,
+          Codec.STRING,
+          DELIVERY_CODEC,
+          (transaction, id) -> retryDelivery(transaction, id, /* isConfirmed= */ true));
 
   /** Gives up a job's webhook. A collection is ended by {@code Invoices.SETTLE} instead. */
   public static final Command<String, Delivery> CANCEL =
@@ -65,9 +86,23 @@ public final class Deliveries {
     }
   }
 
-  private static Delivery retryDelivery(Transaction transaction, String id) {
+  private static Delivery retryDelivery(Transaction transaction, String id, boolean isConfirmed) {
+    OutboxEntry entry = transaction.findOutboxEntry(id);
+    if (entry != null && isExpiredCollection(transaction, entry)) {
+      if (!isConfirmed) {
+        throw DeduplicationWindow.newConfirmationError(id);
+      }
+      transaction.setFirstAttemptTime(id, null);
+    }
     transaction.retryOutboxEntry(id);
     return getDelivery(transaction, id);
+  }
+
+  private static boolean isExpiredCollection(StateView view, OutboxEntry entry) {
+    Instant firstAttemptTime = entry.firstAttemptTime();
+    return WEBHOOK_CODEC.decode(entry.message()).hasInvoice()
+        && (entry.isParked()
+            || (firstAttemptTime != null && DeduplicationWindow.hasEnded(view, firstAttemptTime)));
   }
 
   private static Delivery cancelDelivery(Transaction transaction, String id) {

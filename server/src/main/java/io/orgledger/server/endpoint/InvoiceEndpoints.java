@@ -7,6 +7,7 @@ import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.Page;
 import io.orgledger.ledger.proto.Settlement;
+import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.server.endpoint.Paging.Listing;
 import io.orgledger.server.http.Exchange;
 import io.orgledger.server.http.HttpRouter;
@@ -14,6 +15,8 @@ import java.util.stream.Stream;
 
 /** Creating, reading, closing and collecting invoices. */
 record InvoiceEndpoints(OwnerCalls owner) {
+  static final String CONFIRMATION_PARAMETER = "confirm_not_charged";
+
   private static final String INVOICES = "/v1/orgs/{org}/invoices";
   private static final String INVOICE = INVOICES + "/{id}";
   private static final OwnerCalls.Resource<Invoice> RESOURCE =
@@ -29,8 +32,19 @@ record InvoiceEndpoints(OwnerCalls owner) {
     router.addRoute(
         "POST", INVOICE + "/pay", exchange -> owner.changeById(exchange, Invoices.PAY, RESOURCE));
     router.addRoute("POST", INVOICE + "/void", this::voidInvoice).allowBody();
-    router.addRoute("POST", INVOICE + "/collect", this::collectInvoice);
+    router
+        .addRoute("POST", INVOICE + "/collect", this::collectInvoice)
+        .allowParameters(CONFIRMATION_PARAMETER);
     router.addRoute("POST", INVOICE + "/settle", this::settleInvoice).allowBody();
+  }
+
+  /** Returns whether the caller allows the resend of a collection that is over 20 hours old. */
+  static boolean isConfirmed(Exchange exchange) {
+    String value = exchange.getQueryParameter(CONFIRMATION_PARAMETER);
+    if (value != null && !value.equals("true") && !value.equals("false")) {
+      throw new InvalidInputException(CONFIRMATION_PARAMETER, "be true or false", value);
+    }
+    return "true".equals(value);
   }
 
   private void createInvoice(Exchange exchange) {
@@ -64,7 +78,10 @@ record InvoiceEndpoints(OwnerCalls owner) {
   private void collectInvoice(Exchange exchange) {
     // After "declined" the invoice is open again, and a retry would start a second collection.
     OwnerCalls.requireIdempotencyKey(exchange);
-    owner.writeById(exchange, Invoices.COLLECT, InvoiceJson::putInvoice);
+    owner.writeById(
+        exchange,
+        isConfirmed(exchange) ? Invoices.COLLECT_CONFIRMED : Invoices.COLLECT,
+        InvoiceJson::putInvoice);
   }
 
   private void settleInvoice(Exchange exchange) {

@@ -40,14 +40,20 @@ record JobEndpoints(OwnerCalls owner) {
     router
         .addRoute("GET", DELIVERIES, exchange -> DELIVERY_LISTING.sendPage(owner, exchange))
         .allowParameters("limit", "cursor", "status");
-    router.addRoute(
-        "POST",
-        DELIVERY + "/retry",
-        exchange -> owner.writeById(exchange, Deliveries.RETRY, JobJson::putDelivery));
+    router
+        .addRoute("POST", DELIVERY + "/retry", this::retryDelivery)
+        .allowParameters(InvoiceEndpoints.CONFIRMATION_PARAMETER);
     router.addRoute(
         "DELETE",
         DELIVERY,
         exchange -> owner.writeById(exchange, Deliveries.CANCEL, JobJson::putDelivery));
+  }
+
+  private void retryDelivery(Exchange exchange) {
+    owner.writeById(
+        exchange,
+        InvoiceEndpoints.isConfirmed(exchange) ? Deliveries.RETRY_CONFIRMED : Deliveries.RETRY,
+        JobJson::putDelivery);
   }
 
   private void putJob(Exchange exchange) {

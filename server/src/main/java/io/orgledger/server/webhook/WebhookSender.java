@@ -1,10 +1,12 @@
 package io.orgledger.server.webhook;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.orgledger.api.Empty;
 import io.orgledger.api.Outbox.Delivery;
 import io.orgledger.internal.base.HttpOrigin;
+import io.orgledger.internal.runtime.InterimResponseFilter;
 import io.orgledger.json.InvoiceJson;
-import io.orgledger.json.JsonFields;
 import io.orgledger.json.JsonLimitException;
 import io.orgledger.json.JsonWriter;
 import io.orgledger.ledger.proto.CollectionAnswer;
@@ -57,7 +59,8 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
   /** In addition to {@link #MAX_CONNECTION_COUNT}, so that they never delay a new attempt. */
   private static final int MAX_LATE_CONNECTION_COUNT = 256;
 
-  private static final int MAX_ANSWER_BYTES = 64 << 10;
+  /** Of the status line, and of all headers together. */
+  private static final int MAX_HEADER_BYTES = 256 << 10;
 
   /** Vert.x would use a resolved address for 5 minutes, whatever its TTL. */
   private static final Duration ADDRESS_LIFETIME = Duration.ofSeconds(5);
@@ -68,8 +71,9 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
   private final Context context;
   private final HttpClient client;
   private final Semaphore lateConnectionPermits = new Semaphore(MAX_LATE_CONNECTION_COUNT);
+  private final AnswerReader answerReader = new AnswerReader();
 
-  /** The status and the first {@link #MAX_ANSWER_BYTES} of the body. */
+  /** The status, and the body of a 2xx response to a collection. */
   private record Answer(int status, Buffer body) {}
 
   /** Validates the settings. Messages omit the URL, which may contain a secret. */
@@ -82,27 +86,41 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
     signer = new WebhookSigner(secrets);
     vertx = EventLoops.newVertx(1);
     context = vertx.getOrCreateContext();
+    HttpClientOptions options =
+        new HttpClientOptions()
+            .setMaxInitialLineLength(MAX_HEADER_BYTES)
+            .setMaxHeaderSize(MAX_HEADER_BYTES);
     client =
-        vertx.createHttpClient(
-            new HttpClientConfig(new HttpClientOptions())
-                .setResolverConfig(new ClientResolverConfig().setMaxKeepAlive(ADDRESS_LIFETIME)),
-            new PoolOptions().setHttp1MaxSize(MAX_CONNECTION_COUNT + MAX_LATE_CONNECTION_COUNT));
+        vertx
+            .httpClientBuilder()
+            .with(
+                new HttpClientConfig(options)
+                    .setResolverConfig(
+                        new ClientResolverConfig().setMaxKeepAlive(ADDRESS_LIFETIME)))
+            .with(
+                new PoolOptions().setHttp1MaxSize(MAX_CONNECTION_COUNT + MAX_LATE_CONNECTION_COUNT))
+            .withConnectHandler(InterimResponseFilter::addToConnection)
+            .build();
   }
 
   @Override
   public CompletionStage<CollectionAnswer> collectInvoice(Delivery<Webhook> delivery) {
+    long startNanos = System.nanoTime();
     JsonWriter body = beginBody("invoice.collect", delivery).beginObject("invoice");
     InvoiceJson.putSummary(body, delivery.message().getInvoice()).endObject();
-    return postBody(delivery, body).compose(WebhookSender::parseResult).toCompletionStage();
+    return postBody(delivery, body, startNanos)
+        .compose(WebhookSender::parseResult)
+        .toCompletionStage();
   }
 
   @Override
   public CompletionStage<Empty> sendJobWebhook(Delivery<Webhook> delivery) {
+    long startNanos = System.nanoTime();
     JsonWriter body =
         beginBody("job.run", delivery)
             .putText("job_id", delivery.message().getJobId())
             .putJson("payload", delivery.message().getPayloadJson());
-    return postBody(delivery, body)
+    return postBody(delivery, body, startNanos)
         .compose(
             answer ->
                 answer.status() / 100 == 2
@@ -130,8 +148,7 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
       return failAttempt("answered " + answer.status());
     }
     try {
-      return Future.succeededFuture(
-          InvoiceJson.parseCollectionAnswer(JsonFields.parseObject(answer.body().getBytes())));
+      return Future.succeededFuture(AnswerReader.parseBody(answer.body()));
     } catch (InvalidInputException | JsonLimitException e) {
       return failAttempt(
           "answered "
@@ -141,7 +158,7 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
     }
   }
 
-  private Future<Answer> postBody(Delivery<Webhook> delivery, JsonWriter json) {
+  private Future<Answer> postBody(Delivery<Webhook> delivery, JsonWriter json, long startNanos) {
     byte[] body = json.endObject().endObject().toByteArray();
     long timestampSeconds = Instant.now().getEpochSecond();
     RequestOptions options =
@@ -160,23 +177,33 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
     Promise<Answer> answer = Promise.promise();
     // On the client's own context, the body handler is set before any of the body arrives.
     context.runOnContext(
-        unused -> sendRequest(options, body, delivery.message().hasInvoice()).onComplete(answer));
+        unused ->
+            sendRequest(options, body, delivery.message().hasInvoice(), startNanos)
+                .onComplete(answer));
     return answer.future();
   }
 
   private Future<Answer> sendRequest(
-      RequestOptions options, byte[] body, boolean awaitsLateAnswer) {
+      RequestOptions options, byte[] body, boolean isCollection, long startNanos) {
     return client
         .request(options)
         .compose(
             request -> {
-              Future<Answer> answer =
-                  request.send(Buffer.buffer(body)).compose(WebhookSender::readAnswer);
               Runnable abort = () -> request.reset(0, new TimeoutException());
+              // After a pause of the process, this runs before the connect timeout's timer.
+              if (NANOSECONDS.toMillis(System.nanoTime() - startNanos) > CONNECT_TIMEOUT_MILLIS) {
+                request.exceptionHandler(unused -> {});
+                abort.run();
+                return Future.<Answer>failedFuture(new TimeoutException());
+              }
+              Future<Answer> answer =
+                  request
+                      .send(Buffer.buffer(body))
+                      .compose(response -> readAnswer(response, isCollection));
               setTimeout(
                   answer,
                   ANSWER_TIMEOUT_MILLIS,
-                  awaitsLateAnswer ? () -> awaitLateAnswer(answer, abort) : abort);
+                  isCollection ? () -> awaitLateAnswer(answer, abort) : abort);
               return answer;
             })
         .recover(failure -> failAttempt("did not answer: " + describeFailure(failure)));
@@ -197,13 +224,12 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
     answer.onComplete(unused -> vertx.cancelTimer(timerId));
   }
 
-  private static Future<Answer> readAnswer(HttpClientResponse response) {
-    Buffer body = Buffer.buffer();
-    response.handler(
-        chunk ->
-            body.appendBuffer(
-                chunk, 0, Math.min(chunk.length(), MAX_ANSWER_BYTES - body.length())));
-    return response.end().map(unused -> new Answer(response.statusCode(), body));
+  private Future<Answer> readAnswer(HttpClientResponse response, boolean isCollection) {
+    Future<Buffer> body =
+        isCollection && response.statusCode() / 100 == 2
+            ? answerReader.readBody(response)
+            : response.end().map(Buffer.buffer());
+    return body.map(content -> new Answer(response.statusCode(), content));
   }
 
   private static String describeFailure(Throwable failure) {

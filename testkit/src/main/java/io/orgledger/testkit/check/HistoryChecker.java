@@ -170,7 +170,10 @@ public final class HistoryChecker {
               || (code.equals(ErrorCodes.INVALID) && header.getHasLargeClockJumps());
       case TRANSACTION -> code.equals(Rejections.CONDITION_FAILED);
       case VOID, WRITE_OFF, COLLECT, DECLINE ->
-          code.equals(Rejections.INVALID_STATUS) || code.equals(Rejections.NOT_FOUND);
+          code.equals(Rejections.INVALID_STATUS)
+              || code.equals(Rejections.NOT_FOUND)
+              // A collection that a wrong clock shows as too old must not be resent.
+              || (code.equals(Rejections.CONFIRMATION_REQUIRED) && header.getHasLargeClockJumps());
       default -> false;
     };
   }

@@ -6,7 +6,6 @@ import io.orgledger.testkit.history.proto.FinalInvoice;
 import io.orgledger.testkit.history.proto.Header;
 import io.orgledger.testkit.history.proto.Kind;
 import io.orgledger.testkit.history.proto.WebhookDelivery;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -17,14 +16,12 @@ final class SettlementCheck {
 
   /** {@code deliveries} are all webhooks of the key. */
   static void checkKey(Header header, KeyRecords records, List<WebhookDelivery> deliveries) {
-    Set<String> declinedIds = new HashSet<>();
     for (RecordedWrite write : records.getWrites(Kind.DECLINE)) {
       Attempt saved = write.acknowledgement;
       if (saved == null) {
         continue;
       }
       records.addChecked(Property.CHARGES, 1);
-      declinedIds.add(saved.getWebhookId());
       // To a holder whose clock is days ahead, every attempt has timed out.
       if (saved.getOverlapsAttempt() && !header.getHasLargeClockJumps()) {
         records.addViolation(
@@ -34,16 +31,13 @@ final class SettlementCheck {
     RunNames names = new RunNames(header.getMeter());
     for (FinalInvoice invoice : records.getLastState().getInvoicesList()) {
       if (names.isPeriodInvoice(invoice.getId())) {
-        checkPayments(records, invoice, deliveries, declinedIds);
+        checkPayments(records, invoice, deliveries);
       }
     }
   }
 
   private static void checkPayments(
-      KeyRecords records,
-      FinalInvoice invoice,
-      List<WebhookDelivery> deliveries,
-      Set<String> declinedIds) {
+      KeyRecords records, FinalInvoice invoice, List<WebhookDelivery> deliveries) {
     List<String> paymentIds = invoice.getPaymentIdsList();
     Set<String> chargedIds = new TreeSet<>();
     Set<String> missingIds = new TreeSet<>();
@@ -51,14 +45,17 @@ final class SettlementCheck {
       String id = delivery.getWebhookId();
       if (delivery.getSubjectId().equals(invoice.getId()) && delivery.getIsCharged()) {
         chargedIds.add(id);
-        // A collection that a settlement or a late payment ends is not sent again, so a fault can
-        // lose its answer.
-        boolean mayBeLost =
-            declinedIds.contains(id) || paymentIds.stream().anyMatch(declinedIds::contains);
-        if (!paymentIds.contains(id) && (delivery.getIsAnsweredWithoutFaults() || !mayBeLost)) {
+        // A void invoice is never sent again, so it can only show the id whose answer was lost.
+        boolean isShownAsUnanswered = invoice.getIsVoid() && invoice.getUnansweredId().equals(id);
+        if (!paymentIds.contains(id)
+            && (delivery.getIsAnsweredWithoutFaults() || !isShownAsUnanswered)) {
           missingIds.add(id);
         }
       }
+    }
+    if (chargedIds.size() > 1) {
+      records.addViolation(
+          Property.CHARGES, "invoice %s is charged under the ids %s", invoice.getId(), chargedIds);
     }
     if (!missingIds.isEmpty()) {
       records.addViolation(

@@ -107,6 +107,7 @@ public final class LedgerRun {
    */
   public Map<Property, Long> finish() {
     periods.settleBeforeLateAnswer();
+    periods.collectOpenInvoices();
     erasures.checkErasure();
     workload.sendClosingInvoices();
     jobEdits.sendFinalResume();
@@ -161,7 +162,7 @@ public final class LedgerRun {
               Write.of(
                   key,
                   RequestId.of("retry-" + world.getNanos()),
-                  Deliveries.RETRY,
+                  Deliveries.RETRY_CONFIRMED,
                   delivery.getId());
           Call call =
               cluster.submitRequest(

@@ -23,6 +23,8 @@ import io.orgledger.testkit.simulation.Sampler;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiConsumer;
 
 /**
@@ -54,6 +56,7 @@ final class PeriodWorkload {
   private final SimulatedReceiver receiver;
   private final Duration meanGap;
   private final int timeStepCount;
+  private final List<String> collectedInvoiceIds = new ArrayList<>();
   private long nextId = FIRST_ID;
   private boolean stopped;
 
@@ -119,6 +122,13 @@ final class PeriodWorkload {
     sendWrite(createTemplate(Kind.PAUSE), Organizations.RESUME, Empty.INSTANCE);
   }
 
+  /** Collects the invoices that are open again, which resolves each id whose answer was lost. */
+  void collectOpenInvoices() {
+    for (String id : collectedInvoiceIds) {
+      sendWrite(createTemplate(Kind.COLLECT).setInvoiceId(id), Invoices.COLLECT_CONFIRMED, id);
+    }
+  }
+
   private void sendEvent() {
     int quantity = sampler.random().nextInt(-MAX_QUANTITY / 10, MAX_QUANTITY);
     long millis = sampleTime();
@@ -137,6 +147,7 @@ final class PeriodWorkload {
     boolean collects = sampler.sampleBoolean(0.5);
     sendInvoice(id, beforeMillis, collects);
     if (collects) {
+      collectedInvoiceIds.add(id);
       scheduleStep(50, 3_000, () -> sendDecline(id));
       scheduleStep(1_000, 6_000, () -> sendCollect(id));
     }

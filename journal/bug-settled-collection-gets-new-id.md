@@ -1,0 +1,42 @@
+# A settled collection was charged again under a new id
+
+Found by the billing tester, a model, on real processes. The lost answer was a known issue, which the simulator's check exempted.
+
+## How it showed
+
+- A holder was paused for 33 s in a billing run. The operator saw that the provider had never received the ids, settled them as
+  `declined`, and collected again. The holder resumed and sent the old ids: 35 to 126 of 400 invoices were charged twice.
+- A slow `paid` was lost with its replica after such a settlement: two charges, one recorded.
+
+## Cause
+
+Each `collect` derived a new webhook id. That is safe only if the earlier id can never be charged, and a 30 s deadline stood in for that proof.
+
+## Fix
+
+Only the provider's `declined` allows a new id. The invoice keeps a `CollectionRecord` of its last id, with the body's timestamp and the
+first attempt's time, and `collect` enqueues that id again with its original age. After 20 hours it needs `confirm_not_charged`. `pay`,
+`void` and erasure send nothing. A `declined` for a resent id may be the provider's cached answer, so one new id follows it; otherwise
+a customer who had fixed their card would not be tried.
+
+An invoice without a record counts as unanswered since its creation. The two commands have new names, with the old ones as aliases, so
+that an old holder refuses a new replica's request.
+
+| Rejected option | Why |
+| --- | --- |
+| Only a clock check before the send | A pause can follow any check. It is [added too](bug-delayed-webhook-send.md) |
+| Refuse `declined` until the provider answers | An invoice whose receiver always fails could never be voided |
+| A new id if no attempt is counted | A restored export does not show the attempts after it |
+| Keep the outbox entry, parked | `jobs --retry` and older releases would resend it for an open or void invoice |
+| A new command version | A retry across the upgrade would get `id_conflict` |
+
+## Cost
+
+About 55 bytes on each collected invoice. Invoices that earlier releases left declined need a confirmation once, after 20 hours, and
+their resent body has another `timestamp` unless the collection began with the invoice. `collect` gets 503 between a new replica and an
+old holder. A request through an old replica to an old holder still gets a new id.
+
+## Tests
+
+`UnansweredCollectionTest`, `CollectionUpgradeTest`, `RestoredCollectionTest`, and the simulator's `SettlementCheck` with the mutant
+`settled-collection-gets-new-id`.

@@ -1,0 +1,122 @@
+package io.orgledger.server;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.orgledger.api.Outbox.Delivery;
+import io.orgledger.ledger.proto.CollectionAnswer;
+import io.orgledger.ledger.proto.Invoice;
+import io.orgledger.ledger.proto.Webhook;
+import io.orgledger.server.webhook.WebhookSender;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The sender against a receiver that writes raw HTTP responses. */
+class WebhookResponseTest {
+  private final ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+  private final WebhookSender sender =
+      new WebhookSender(
+          URI.create("http://127.0.0.1:" + listener.getLocalPort() + "/hook"),
+          List.of(MockProvider.SECRET));
+
+  WebhookResponseTest() throws IOException {
+    listener.setSoTimeout(30_000);
+  }
+
+  @AfterEach
+  void closeSockets() throws IOException {
+    sender.close();
+    listener.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 102, 103, 199})
+  void givesEachRequestItsOwnAnswerAfterInterimResponses(int status) throws Exception {
+    String interim = "HTTP/1.1 " + status + " Interim\r\n\r\n";
+    CompletableFuture<CollectionAnswer> first = sendCollection();
+    try (Socket socket = listener.accept()) {
+      writeResponse(socket, interim + interim + formatResponse("", "\"amount\":1"));
+      assertThat(awaitAmount(first)).isEqualTo(1);
+
+      CompletableFuture<CollectionAnswer> second = sendCollection();
+      writeResponse(socket, formatResponse("", "\"amount\":2"));
+      assertThat(awaitAmount(second)).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void closesAConnectionThatSwitchesProtocols() {
+    assertThatThrownBy(
+            () ->
+                exchangeOnce("HTTP/1.1 101 Switching\r\n\r\n" + formatResponse("", "\"amount\":1")))
+        .hasMessageContaining("did not answer");
+  }
+
+  @Test
+  void acceptsLargeHeaders() throws Exception {
+    assertThat(
+            exchangeOnce(formatResponse("policy: " + "x".repeat(200_000) + "\r\n", "\"amount\":7")))
+        .isEqualTo(7);
+  }
+
+  @Test
+  void ignoresOtherMembersThatAreLargeDeepOrRepeated() throws Exception {
+    String members =
+        "\"receipt\":\"%s\",\"tree\":%s%s,\"tree\":1e999999999999,\"amount\":7"
+            .formatted("x".repeat(1 << 20), "[".repeat(100), "]".repeat(100));
+    assertThat(exchangeOnce(formatResponse("", members))).isEqualTo(7);
+  }
+
+  @Test
+  void namesTheLimitOfABody() {
+    String response = formatResponse("", "\"receipt\":\"" + "x".repeat(10 << 20) + "\"");
+    assertThatThrownBy(() -> exchangeOnce(response)).hasMessageContaining("exceeds 10485760 bytes");
+  }
+
+  private long exchangeOnce(String response) throws Exception {
+    CompletableFuture<CollectionAnswer> answer = sendCollection();
+    try (Socket socket = listener.accept()) {
+      writeResponse(socket, response);
+      return awaitAmount(answer);
+    }
+  }
+
+  private CompletableFuture<CollectionAnswer> sendCollection() {
+    Webhook webhook = Webhook.newBuilder().setInvoice(Invoice.newBuilder().setId("a")).build();
+    return sender
+        .collectInvoice(new Delivery<>("acme", "msg", 1, 1, webhook))
+        .toCompletableFuture();
+  }
+
+  private static long awaitAmount(CompletableFuture<CollectionAnswer> answer) throws Exception {
+    return answer.get(30, TimeUnit.SECONDS).getAmount();
+  }
+
+  private static String formatResponse(String headers, String members) {
+    String body = "{" + members + ",\"status\":\"paid\"}";
+    return "HTTP/1.1 200 OK\r\n" + headers + "content-length: " + body.length() + "\r\n\r\n" + body;
+  }
+
+  /** Waits for the end of a request's JSON body first. */
+  private static void writeResponse(Socket socket, String response) throws IOException {
+    socket.setSoTimeout(30_000);
+    var request = new StringBuilder();
+    while (request.indexOf("}}}}") < 0) {
+      int character = socket.getInputStream().read();
+      assertThat(character).as("the byte after %s", request).isNotNegative();
+      request.append((char) character);
+    }
+    socket.getOutputStream().write(response.getBytes(ISO_8859_1));
+  }
+}
