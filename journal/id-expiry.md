@@ -21,8 +21,7 @@ My first design kept the age, and used the two clocks only to credit the gaps. T
 jumping together would credit a false gap. So the age is deleted, with its three or four bytes in every log record. A run of format 1 is
 converted when it is opened, as if the head had just been written, which errs toward keeping it.
 
-What is given up: if the holder and the store share a clock, as on one machine, its forward jump drops ids. Those with a timestamp
-are then refused by the floor, and never applied twice. A store without a `Date` header expires nothing. The emulator had none.
+Two clocks were not enough: a jump of both dropped ids. The cluster's clock is now a third (`bug-clock-jump-expires-ids.md`).
 
 ## Idle keys
 

@@ -23,6 +23,11 @@ public interface Scheduler {
   /** Returns epoch milliseconds, which may jump in either direction. */
   long getWallMillis();
 
+  /** Returns whether a test moves the wall clocks, so that their steps count as elapsed time. */
+  default boolean hasSimulatedWallClock() {
+    return false;
+  }
+
   RandomGenerator getRandom();
 
   /** Returns the busy fraction of the CPU since the previous call; 0 if it is not measured. */

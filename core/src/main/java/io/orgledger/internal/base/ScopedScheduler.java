@@ -28,6 +28,11 @@ public final class ScopedScheduler implements Scheduler {
   }
 
   @Override
+  public boolean hasSimulatedWallClock() {
+    return delegate.hasSimulatedWallClock();
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return delegate.getRandom();
   }

@@ -110,6 +110,11 @@ public final class InMemoryEnvironment implements Environment {
     }
 
     @Override
+    public boolean hasSimulatedWallClock() {
+      return true;
+    }
+
+    @Override
     public RandomGenerator getRandom() {
       return delegate.getRandom();
     }

@@ -198,6 +198,7 @@ public final class LogEngine implements Engine {
   public void start(Listener newListener) {
     listener = newListener;
     metrics.startProblemPolling(scheduler);
+    stateStore.getClock().startPolling(settings.ownership().checkpointPeriodNanos());
     membership.start(new MembershipHost());
   }
 

@@ -56,6 +56,7 @@ public final class ImportedState extends StateTransaction implements ImportTrans
   private long version = 1;
   private long maxRequestVersion;
   private boolean hasAppliedRequest;
+  private long requestCount;
   private long requestFloorMillis;
   private ErasureMark erasure = ErasureMark.getDefaultInstance();
   private ErasureMark completedErasure = ErasureMark.getDefaultInstance();
@@ -155,6 +156,7 @@ public final class ImportedState extends StateTransaction implements ImportTrans
             Messages.wrapBytes(request.result()),
             request.rejected());
     maxRequestVersion = Math.max(maxRequestVersion, request.version());
+    requestCount++;
     hasAppliedRequest |= !request.rejected();
     if (!request.old()) {
       requests.add(stored);
@@ -270,8 +272,8 @@ public final class ImportedState extends StateTransaction implements ImportTrans
               + version);
     }
     long hash = contentHash != null ? contentHash : hashContent(entries);
-    // A key that has only rejections stays vacant, so that a later import can replace it.
-    boolean vacant = entries.isEmpty() && maxRequestVersion > 0 && !hasAppliedRequest;
+    // A key whose every version is a rejection stays vacant, so that a later import can replace it.
+    boolean vacant = entries.isEmpty() && requestCount >= version && !hasAppliedRequest;
     if (!vacant) {
       entries.add(
           0, new StateEntry(StoredNames.IMPORT_HASH, ByteString.copyFrom(Codec.LONG.encode(hash))));

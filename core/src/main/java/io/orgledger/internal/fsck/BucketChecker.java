@@ -3,6 +3,7 @@ package io.orgledger.internal.fsck;
 import com.google.protobuf.Parser;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.proto.Challenge;
+import io.orgledger.internal.proto.ClockRecord;
 import io.orgledger.internal.proto.MemberRecord;
 import io.orgledger.internal.proto.QuarantineRecord;
 import io.orgledger.internal.store.CorruptObjectException;
@@ -75,10 +76,15 @@ public final class BucketChecker {
   }
 
   private void checkMembers(Runnable onDone) {
+    Runnable checkClock =
+        () -> checkFrame(ObjectNames.CLOCK, ObjectFormat.CLOCK, ClockRecord.parser(), onDone);
     Runnable checkQuarantine =
         () ->
             checkFrames(
-                ObjectNames.QUARANTINE, ObjectFormat.QUARANTINE, QuarantineRecord.parser(), onDone);
+                ObjectNames.QUARANTINE,
+                ObjectFormat.QUARANTINE,
+                QuarantineRecord.parser(),
+                checkClock);
     Runnable checkChallenge =
         () ->
             checkFrames(

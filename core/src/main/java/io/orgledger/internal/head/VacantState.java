@@ -10,11 +10,16 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A key is <em>vacant</em> while it has no entry and no id of an applied write, as after requests
- * that were all rejected. An import may replace it.
+ * A key is <em>vacant</em> while it has no entry, and each of its versions is known to be a saved
+ * rejection. An import may replace it.
  */
 public final class VacantState {
   private VacantState() {}
+
+  /** May miss a page, but only of a head that does not record its vacant version. */
+  public static boolean isVacant(KeyState state, PagePins pins) {
+    return state.findVacantVersion() == state.getVersion() || findRejections(state, pins) != null;
+  }
 
   /** Returns the saved rejections if {@code state} is vacant, or else null. May miss a page. */
   public static @Nullable List<StoredRequest> findRejections(KeyState state, PagePins pins) {
@@ -30,6 +35,13 @@ public final class VacantState {
       rejections.addAll(batch.requests());
       cursor = batch.nextCursor();
     }
-    return rejections;
+    long vacantVersion = state.findVacantVersion();
+    long laterCount =
+        rejections.stream()
+            .mapToLong(StoredRequest::version)
+            .filter(version -> version > vacantVersion)
+            .distinct()
+            .count();
+    return vacantVersion + laterCount == state.getVersion() ? rejections : null;
   }
 }

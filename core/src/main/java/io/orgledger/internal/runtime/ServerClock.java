@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An HTTP server's clock: its latest {@code Date} header, plus the monotonic time since then. */
 final class ServerClock {
+  /** Keeps a jump of the local monotonic clock from appearing as a jump of the server's clock. */
+  private static final long MAX_EXTRAPOLATION_MILLIS = 10_000;
+
   private volatile @Nullable Sample latest;
 
   private record Sample(String header, long millis, long receivedNanos) {}
@@ -28,6 +31,8 @@ final class ServerClock {
     Sample sample = latest;
     return sample == null
         ? 0
-        : sample.millis() + NANOSECONDS.toMillis(nowNanos - sample.receivedNanos());
+        : sample.millis()
+            + Math.min(
+                MAX_EXTRAPOLATION_MILLIS, NANOSECONDS.toMillis(nowNanos - sample.receivedNanos()));
   }
 }

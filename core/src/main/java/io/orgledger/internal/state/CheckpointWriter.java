@@ -283,7 +283,12 @@ final class CheckpointWriter {
     onWritten.accept(
         new Result(
             new Layout(
-                root, List.copyOf(runs), idFloorMillis, collisions, getIdBufferStartSeconds()),
+                root,
+                List.copyOf(runs),
+                idFloorMillis,
+                collisions,
+                getIdBufferStartSeconds(),
+                Math.max(capture.layout().confirmedSeconds(), capture.time().getEarliestSeconds())),
             SortedItems.of(bufferedItems),
             flushedIdCount,
             droppedPages));
@@ -298,10 +303,9 @@ final class CheckpointWriter {
   }
 
   private void dropExpiredRuns() {
-    long nowMillis = capture.time().earliestMillis();
     for (Iterator<IdRun> iterator = runs.iterator(); iterator.hasNext(); ) {
       IdRun run = iterator.next();
-      if (nowMillis > IdWindows.getExpiryMillis(run) && !compactor.isInput(run)) {
+      if (IdWindows.getExpiryDelayMillis(run, capture.time()) < 0 && !compactor.isInput(run)) {
         iterator.remove();
         dropRun(run);
         if (run.hasMaxTimestampMillis()) {

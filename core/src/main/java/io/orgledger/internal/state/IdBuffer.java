@@ -103,6 +103,18 @@ final class IdBuffer {
     return index;
   }
 
+  /** Returns the last version of the consecutive rejections that follow {@code version}. */
+  long skipRejections(long version) {
+    long lastVersion = version;
+    for (int index = findFirstAfter(version); index < records.getCount(); index++) {
+      if (!records.isRejected(index) || records.getVersion(index) != lastVersion + 1) {
+        break;
+      }
+      lastVersion++;
+    }
+    return lastVersion;
+  }
+
   /**
    * Moves the base version, and removes the first {@code flushedCount} records.
    *

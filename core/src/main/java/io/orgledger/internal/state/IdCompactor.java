@@ -63,7 +63,7 @@ final class IdCompactor {
       }
     }
     TimeBounds now = pages.readTime();
-    List<IdRun> oldRuns = runs.subList(0, IdWindows.countOldRuns(runs, now));
+    List<IdRun> oldRuns = runs.subList(0, IdWindows.countOldRuns(runs, now.getEarliestSeconds()));
     List<IdRun> recentRuns = runs.subList(oldRuns.size(), runs.size());
     for (int end = recentRuns.size(); end >= MIN_INPUT_COUNT; end--) {
       tryStartMerge(round, erasedVersion, selectInputs(recentRuns, end), IdMerge::writeSingleRun);

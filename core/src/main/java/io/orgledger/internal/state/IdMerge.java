@@ -52,9 +52,12 @@ final class IdMerge {
 
   /** Omits the ids that have no timestamp, or one before {@code fromMillis}. */
   void writePartitions(long fromMillis, long minRunBytes) {
-    if (inputs.stream().anyMatch(run -> run.getMinTimestampMillis() < fromMillis)) {
-      floorMillis = fromMillis;
-    }
+    floorMillis =
+        inputs.stream()
+            .filter(run -> run.getMinTimestampMillis() < fromMillis)
+            .mapToLong(run -> Math.min(fromMillis, run.getMaxTimestampMillis() + 1))
+            .max()
+            .orElse(0);
     TimestampPartitions partitions = new TimestampPartitions();
     sampleInputs(
         0, partitions, () -> writeRanges(partitions.computeBoundaries(fromMillis, minRunBytes)));

@@ -27,13 +27,13 @@ final class IdReader {
     this.buffer = buffer;
   }
 
-  /** Until the next call, lookups treat the runs that are recent at {@code now} as such. */
-  void setRuns(List<IdRun> newRuns, TimeBounds now) {
+  /** Until the next call, lookups treat the runs that are recent at {@code nowSeconds} as such. */
+  void setRuns(List<IdRun> newRuns, long nowSeconds) {
     runs = newRuns;
     recentRuns =
         newRuns.isEmpty()
             ? RecentIdRuns.EMPTY
-            : new RecentIdRuns(newRuns, IdWindows.countOldRuns(newRuns, now));
+            : new RecentIdRuns(newRuns, IdWindows.countOldRuns(newRuns, nowSeconds));
   }
 
   void setErasedVersion(long version) {

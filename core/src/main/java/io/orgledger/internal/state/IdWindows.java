@@ -21,6 +21,11 @@ final class IdWindows {
   // One percent of slack covers rounding and small differences between clocks.
   private static final long RECENT_SECONDS = RECENT.toSeconds() * 101 / 100;
 
+  /** For how long a step of the clocks must last before it counts toward each window. */
+  static final long RECENT_PERIOD_MILLIS = SECONDS.toMillis(RECENT_SECONDS);
+
+  static final long RETENTION_PERIOD_MILLIS = PAST_MILLIS + FUTURE_MILLIS;
+
   private IdWindows() {}
 
   /** Returns why a new id with {@code timestampMillis} is refused, or null. */
@@ -31,7 +36,7 @@ final class IdWindows {
     if (isTooOld(timestampMillis, nowMillis)) {
       return describe(timestampMillis, "is more than 35 days before", nowMillis);
     }
-    if (timestampMillis > nowMillis + FUTURE_MILLIS) {
+    if (isTooNew(timestampMillis, nowMillis)) {
       return describe(timestampMillis, "is more than 1 hour after", nowMillis);
     }
     if (floorMillis != 0 && timestampMillis < floorMillis) {
@@ -54,6 +59,10 @@ final class IdWindows {
         && timestampMillis < nowMillis - PAST_MILLIS;
   }
 
+  static boolean isTooNew(long timestampMillis, long nowMillis) {
+    return timestampMillis > nowMillis + FUTURE_MILLIS;
+  }
+
   /** Returns whether the timestamp becomes too old within the 24 hours that every id has. */
   static boolean isLate(long timestampMillis, long nowMillis) {
     return isTooOld(timestampMillis, nowMillis + RECENT_MILLIS);
@@ -66,17 +75,18 @@ final class IdWindows {
 
   /** Returns the timestamp below which the ids of old runs may be dropped. */
   static long getOldestTimestampMillis(TimeBounds now) {
-    return now.earliestMillis() - PAST_MILLIS;
+    return now.retentionMillis() - PAST_MILLIS;
   }
 
   static boolean isRecent(IdRun run, long nowSeconds) {
-    return nowSeconds - run.getLastFlushSeconds() <= RECENT_SECONDS;
+    return run.getLastFlushSeconds() != 0
+        && nowSeconds - run.getLastFlushSeconds() <= RECENT_SECONDS;
   }
 
   /** Returns the number of runs before the first recent one. */
-  static int countOldRuns(List<IdRun> runs, TimeBounds now) {
+  static int countOldRuns(List<IdRun> runs, long nowSeconds) {
     int count = 0;
-    while (count < runs.size() && !isRecent(runs.get(count), now.getEarliestSeconds())) {
+    while (count < runs.size() && !isRecent(runs.get(count), nowSeconds)) {
       count++;
     }
     return count;
@@ -93,12 +103,12 @@ final class IdWindows {
         && timestampMillis <= run.getMaxTimestampMillis();
   }
 
-  /** Returns the time after which no id of {@code run} is in either window. */
-  static long getExpiryMillis(IdRun run) {
-    long recentUntilMillis = getRecentUntilMillis(run.getLastFlushSeconds());
+  /** Returns for how long an id of {@code run} stays in either window; negative if none is. */
+  static long getExpiryDelayMillis(IdRun run, TimeBounds now) {
+    long recentMillis = getRecentUntilMillis(run.getLastFlushSeconds()) - now.earliestMillis();
     return run.hasMaxTimestampMillis()
-        ? Math.max(recentUntilMillis, run.getMaxTimestampMillis() + PAST_MILLIS)
-        : recentUntilMillis;
+        ? Math.max(recentMillis, run.getMaxTimestampMillis() - getOldestTimestampMillis(now))
+        : recentMillis;
   }
 
   static long getRecentUntilMillis(long arrivalSeconds) {

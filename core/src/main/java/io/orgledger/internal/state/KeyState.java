@@ -170,6 +170,9 @@ public interface KeyState {
    */
   void pinPages(long maxEntryBytes, long maxIdBytes, PagePins pins);
 
+  /** Returns a version up to which all writes are saved rejections, whose ids may have expired. */
+  long findVacantVersion();
+
   /** Returns the timestamp below which ids may have been dropped, or 0 if none has been. */
   long getRequestFloorMillis();
 

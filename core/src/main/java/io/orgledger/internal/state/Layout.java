@@ -1,5 +1,7 @@
 package io.orgledger.internal.state;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.orgledger.internal.proto.CollisionSearch;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.IdRun;
@@ -11,13 +13,18 @@ import java.util.List;
  * The part of a snapshot that references pages. A checkpoint replaces it as a whole.
  *
  * @param idBufferStartSeconds the time since which the buffer is known to have had ids, or 0
+ * @param confirmedSeconds the latest time of the cluster's clock at a checkpoint, or 0
  */
 record Layout(
     Node root,
     List<IdRun> idRuns,
     long idFloorMillis,
     CollisionSearch collisions,
-    long idBufferStartSeconds) {
+    long idBufferStartSeconds,
+    long confirmedSeconds) {
+  /** Covers the requests that are in flight when a floor is lowered. */
+  private static final long LOWERED_FLOOR_MARGIN_MILLIS = 60_000;
+
   private static final int RUN_HEAP_BYTES = 150;
   private static final int ID_PAGE_HEAP_BYTES = 72;
   private static final int COLLISION_HEAP_BYTES = 88;
@@ -37,15 +44,42 @@ record Layout(
         List.copyOf(snapshot.getIdRunsList()),
         snapshot.getIdFloorMillis(),
         snapshot.getCollisions(),
-        snapshot.getIdBufferStartSeconds());
+        snapshot.getIdBufferStartSeconds(),
+        snapshot.getConfirmedSeconds());
   }
 
   static Layout ofTree(Node root) {
-    return new Layout(root, List.of(), 0, CollisionSearch.getDefaultInstance(), 0);
+    return new Layout(root, List.of(), 0, CollisionSearch.getDefaultInstance(), 0, 0);
   }
 
   Layout withRoot(Node newRoot) {
-    return new Layout(newRoot, idRuns, idFloorMillis, collisions, idBufferStartSeconds);
+    return new Layout(
+        newRoot, idRuns, idFloorMillis, collisions, idBufferStartSeconds, confirmedSeconds);
+  }
+
+  /**
+   * Lowers a floor that is above every timestamp that can have been saved. Only a release without
+   * the cluster's clock set such a floor, during a forward jump of the clocks.
+   */
+  Layout withValidFloor(TimeBounds now, long uptimeMillis) {
+    if (!now.isKnown()
+        || !IdWindows.isTooNew(
+            idFloorMillis - 1, Math.max(now.latestMillis(), SECONDS.toMillis(confirmedSeconds)))) {
+      return this;
+    }
+    long floorMillis = now.latestMillis() - Math.min(uptimeMillis, LOWERED_FLOOR_MARGIN_MILLIS);
+    return new Layout(
+        root, idRuns, floorMillis, collisions, idBufferStartSeconds, confirmedSeconds);
+  }
+
+  /** Returns a time that has passed. Without the cluster's clock, only this layout shows one. */
+  long getEarliestSeconds(TimeBounds now) {
+    if (now.isKnown()) {
+      return now.getEarliestSeconds();
+    }
+    return confirmedSeconds != 0
+        ? Math.min(confirmedSeconds, now.getLatestSeconds())
+        : idRuns.stream().mapToLong(IdRun::getLastFlushSeconds).max().orElse(0);
   }
 
   /**
@@ -58,7 +92,8 @@ record Layout(
         idRuns.stream().map(run -> withFlushTimes(run, buffer, nowSeconds)).toList(),
         idFloorMillis,
         collisions,
-        buffer.hasIds() ? Math.min(startSeconds, nowSeconds) : 0);
+        buffer.hasIds() ? Math.min(startSeconds, nowSeconds) : 0,
+        confirmedSeconds);
   }
 
   private static IdRun withFlushTimes(IdRun run, Delta buffer, long nowSeconds) {
@@ -81,14 +116,17 @@ record Layout(
   }
 
   /**
-   * Returns when a checkpoint first drops a run or flushes stale ids, or else the largest value.
+   * Returns the time until a checkpoint first drops a run or flushes stale ids, or else the largest
+   * value.
    */
-  long findNextExpiryMillis() {
+  long findExpiryDelayMillis(TimeBounds now) {
     long flushMillis =
         idBufferStartSeconds == 0
             ? Long.MAX_VALUE
-            : IdWindows.getRecentUntilMillis(idBufferStartSeconds);
-    return idRuns.stream().mapToLong(IdWindows::getExpiryMillis).reduce(flushMillis, Math::min);
+            : IdWindows.getRecentUntilMillis(idBufferStartSeconds) - now.earliestMillis();
+    return idRuns.stream()
+        .mapToLong(run -> IdWindows.getExpiryDelayMillis(run, now))
+        .reduce(flushMillis, Math::min);
   }
 
   private static boolean isValid(IdRun run) {
@@ -108,7 +146,8 @@ record Layout(
             .setBuffer(buffer)
             .addAllIdRuns(idRuns)
             .setIdFloorMillis(idFloorMillis)
-            .setIdBufferStartSeconds(idBufferStartSeconds);
+            .setIdBufferStartSeconds(idBufferStartSeconds)
+            .setConfirmedSeconds(confirmedSeconds);
     if (root.items().getCount() > 0) {
       snapshot.setRoot(root.encode());
     }

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class PageStore {
 
   private final Scheduler scheduler;
+  private final ClusterClock clock;
   private final PageCache cache;
   private final PageReservations reservations;
   private final MemoryBudget.Account writeAccount;
@@ -58,6 +59,7 @@ final class PageStore {
       MemoryBudget memory,
       MemoryBudget.Account foregroundAccount) {
     this.scheduler = scheduler;
+    this.clock = new ClusterClock(scheduler, foreground);
     this.cache = new PageCache(settings.cacheBytes(), memory, scheduler);
     this.reservations = new PageReservations(scheduler, settings);
     this.writeAccount = memory.getAccount("page_writes", MemoryBudget.Priority.RECLAIM);
@@ -75,7 +77,11 @@ final class PageStore {
   }
 
   TimeBounds readTime() {
-    return TimeBounds.ofClocks(scheduler.getWallMillis(), foreground.client().getClockMillis());
+    return clock.readTime();
+  }
+
+  ClusterClock getClock() {
+    return clock;
   }
 
   PageCache getCache() {

@@ -37,6 +37,7 @@ final class PagedKeyState implements KeyState {
   private long layoutHeapBytes;
   private long baseVersion;
   private long version;
+  private long vacantVersion;
   private long nextDueMillis;
   private long delayStartMillis;
 
@@ -56,7 +57,10 @@ final class PagedKeyState implements KeyState {
     this.pages = pages;
     this.lifecycle = lifecycle;
     TimeBounds now = pages.readTime();
-    this.layout = Layout.decode(headName, snapshot).withTimes(buffer, now.getLatestSeconds());
+    this.layout =
+        Layout.decode(headName, snapshot)
+            .withTimes(buffer, now.getLatestSeconds())
+            .withValidFloor(now, pages.getClock().getUptimeMillis());
     this.layoutHeapBytes = layout.computeHeapBytes();
     this.entries = new EntryBuffer(replayed.items(), buffer.getCleared());
     this.ids = new IdBuffer(replayed.ids());
@@ -64,10 +68,11 @@ final class PagedKeyState implements KeyState {
     this.idReader = new IdReader(key, pages, ids);
     this.limits = new SizeLimits(entries, entryReader, maxStateBytes);
     this.erasure = ErasureProgress.fromSnapshot(snapshot);
+    this.vacantVersion = snapshot.getVacantVersion();
     this.baseVersion = buffer.getLastVersion();
     advanceTo(buffer);
     idReader.setErasedVersion(buffer.getErasure().getVersion());
-    idReader.setRuns(layout.idRuns(), now);
+    idReader.setRuns(layout.idRuns(), layout.getEarliestSeconds(now));
   }
 
   private void advanceTo(Delta delta) {
@@ -167,9 +172,9 @@ final class PagedKeyState implements KeyState {
     return erasure == null ? header : header.setErasure(erasure.getLatest());
   }
 
-  private static Snapshot encodeSnapshot(
+  private Snapshot encodeSnapshot(
       Layout source, Delta.Builder buffer, ErasureMark completedErasure) {
-    Snapshot.Builder snapshot = source.encode(buffer.build());
+    Snapshot.Builder snapshot = source.encode(buffer.build()).setVacantVersion(vacantVersion);
     if (completedErasure.getVersion() > 0) {
       snapshot.setCompletedErasure(completedErasure);
     }
@@ -288,13 +293,14 @@ final class PagedKeyState implements KeyState {
   @Override
   public OptionalLong findIdExpiryDelayMillis() {
     TimeBounds now = pages.readTime();
-    long expiryMillis = layout.findNextExpiryMillis();
+    long delayMillis = layout.findExpiryDelayMillis(now);
     if (ids.getRecords().getCount() > 0) {
-      expiryMillis = Math.min(expiryMillis, IdWindows.getRecentUntilMillis(now.getLatestSeconds()));
+      delayMillis =
+          Math.min(
+              delayMillis,
+              IdWindows.getRecentUntilMillis(now.getLatestSeconds()) - now.earliestMillis());
     }
-    return expiryMillis == Long.MAX_VALUE
-        ? OptionalLong.empty()
-        : OptionalLong.of(expiryMillis - now.earliestMillis());
+    return delayMillis == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(delayMillis);
   }
 
   @Override
@@ -406,6 +412,11 @@ final class PagedKeyState implements KeyState {
   }
 
   @Override
+  public long findVacantVersion() {
+    return ids.skipRejections(vacantVersion);
+  }
+
+  @Override
   public long getRequestFloorMillis() {
     return layout.idFloorMillis();
   }
@@ -430,13 +441,17 @@ final class PagedKeyState implements KeyState {
 
   private void writeCheckpoint(
       long round, ErasureMark completedErasure, Consumer<CheckpointResult> callback) {
+    vacantVersion = findVacantVersion();
     Delta.Builder buffer = encodeHeader();
     IdRecords records = ids.getRecords();
     Node clearedRoot = entries.hidesTree() ? layout.root() : Node.EMPTY_ROOT;
+    TimeBounds now = pages.readTime();
     CheckpointWriter.Capture capture =
         new CheckpointWriter.Capture(
-            layout.withRoot(getVisibleRoot(layout)),
-            pages.readTime(),
+            layout
+                .withRoot(getVisibleRoot(layout))
+                .withValidFloor(now, pages.getClock().getUptimeMillis()),
+            now,
             getErasure().getVersion(),
             entries.captureItems(),
             entries.selectNewestValues(lifecycle.getRetainedLimitBytes()),
@@ -475,7 +490,7 @@ final class PagedKeyState implements KeyState {
     }
     layout = result.layout();
     layoutHeapBytes = layout.computeHeapBytes();
-    idReader.setRuns(layout.idRuns(), pages.readTime());
+    idReader.setRuns(layout.idRuns(), layout.getEarliestSeconds(pages.readTime()));
     entries.rebase(savedVersion, result.items());
     ids.rebase(result.flushedIdCount(), bufferedIdBytes);
   }

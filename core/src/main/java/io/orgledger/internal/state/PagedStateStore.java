@@ -73,6 +73,10 @@ public final class PagedStateStore implements StateStore {
     metrics.setGauge("id_merges_running", mergePermits::getMergeCount);
   }
 
+  public ClusterClock getClock() {
+    return pages.getClock();
+  }
+
   /** Sets the source of a limit on each write, in addition to the fixed ones. */
   public void setMaxWriteBytes(LongSupplier maxWriteBytes) {
     pages.setMaxWriteBytes(maxWriteBytes);

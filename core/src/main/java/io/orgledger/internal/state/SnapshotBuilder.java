@@ -60,6 +60,10 @@ final class SnapshotBuilder {
           .getBufferBuilder()
           .setErasure(image.erasure());
     }
+    if (!image.entries().hasNext()) {
+      // The import of a key that is not vacant adds an entry.
+      initial.setVacantVersion(image.version());
+    }
     if (image.oldRequests().hasNext()) {
       // The runs are not in the order of versions, which the search for collisions needs.
       initial.getCollisionsBuilder().setSearchedVersion(image.version());

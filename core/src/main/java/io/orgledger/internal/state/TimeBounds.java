@@ -3,14 +3,15 @@ package io.orgledger.internal.state;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
- * Epoch times between which the true time lies, provided that the replica's clock or the store's is
- * right. Ids are stamped with the latest and expire by the earliest, so one wrong clock shortens no
- * window. See journal/id-expiry.md.
+ * A reading of the {@link ClusterClock}, in epoch times. Ids are stamped with the latest and expire
+ * by the earliest, so a wrong clock shortens no window.
+ *
+ * @param retentionMillis ends the window of 35 days; at most {@code earliestMillis}
+ * @param earliestMillis ends the window of 24 hours; 0 in a process that has not read the clock
  */
-record TimeBounds(long earliestMillis, long latestMillis) {
-  /** No id expires while {@code storeMillis} is 0, which means unknown. */
-  static TimeBounds ofClocks(long wallMillis, long storeMillis) {
-    return new TimeBounds(Math.min(wallMillis, storeMillis), Math.max(wallMillis, storeMillis));
+record TimeBounds(long retentionMillis, long earliestMillis, long latestMillis) {
+  boolean isKnown() {
+    return earliestMillis != 0;
   }
 
   long getEarliestSeconds() {

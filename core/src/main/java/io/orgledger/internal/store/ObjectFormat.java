@@ -21,6 +21,7 @@ import java.util.zip.CRC32C;
  */
 public enum ObjectFormat {
   CLUSTER('C'),
+  CLOCK('T'),
   HEAD('H'),
   PAGE('P'),
   ROOT('R'),

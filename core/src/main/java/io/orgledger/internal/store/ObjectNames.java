@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ObjectNames {
   public static final String CLUSTER = "cluster";
+  public static final String CLOCK = "clock";
   public static final String CHALLENGE = "challenge";
   public static final String QUARANTINE = "quarantine";
   public static final String HEAD_PREFIX = "heads/";

@@ -88,7 +88,7 @@ public final class KeyMover implements LocalKeys {
     sender = new HandoffSender(scheduler, transfers, placement, keys, custody, outbox, metrics);
     receiver = new HandoffReceiver(scheduler, transfers, placement, keys, stateStore, outbox);
     join = new Join(transfers, placement, receiver, outbox);
-    vacantKeys = new VacantKeys(scheduler, keys, custody, sender, heads);
+    vacantKeys = new VacantKeys(scheduler, lifetime, keys, custody, sender, heads);
     var reader =
         new RoundReader(store, logReaders, membership, settings.maxDirectlyReadLogs(), metrics);
     var starter =

@@ -3,6 +3,7 @@ package io.orgledger.internal.transfer;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.head.EndedRound;
 import io.orgledger.internal.head.HeadStore;
@@ -25,6 +26,7 @@ final class VacantKeys {
   private static final long IDLE_NANOS = SECONDS.toNanos(2);
 
   private final Scheduler scheduler;
+  private final Lifetime lifetime;
   private final KeyTable keys;
   private final Custody custody;
   private final HandoffSender sender;
@@ -34,8 +36,14 @@ final class VacantKeys {
   private List<HeldKey> candidates = new ArrayList<>();
 
   VacantKeys(
-      Scheduler scheduler, KeyTable keys, Custody custody, HandoffSender sender, HeadStore heads) {
+      Scheduler scheduler,
+      Lifetime lifetime,
+      KeyTable keys,
+      Custody custody,
+      HandoffSender sender,
+      HeadStore heads) {
     this.scheduler = scheduler;
+    this.lifetime = lifetime;
     this.keys = keys;
     this.custody = custody;
     this.sender = sender;
@@ -55,29 +63,39 @@ final class VacantKeys {
     for (HeldKey held : previous) {
       if (scheduler.getNanos() - held.getLastUseNanos() < IDLE_NANOS) {
         considerKey(held);
-      } else if (!held.isReleaseRequested() && isVacant(held)) {
-        keys.releaseKey(held, () -> putHeadWithoutHolder(held));
-        sender.considerKey(held);
+      } else {
+        releaseIfVacant(held, new PagePins());
       }
     }
   }
 
-  private static boolean isVacant(HeldKey held) {
+  private void releaseIfVacant(HeldKey held, PagePins pins) {
     KeyState state = held.getListing().getState();
+    if (state == null || held.isReleaseRequested()) {
+      return;
+    }
+    long version = state.getVersion();
     try {
-      return state != null
-          && !state.isErasurePending()
-          && VacantState.findRejections(state, new PagePins()) != null;
+      if (VacantState.isVacant(state, pins)) {
+        keys.releaseKey(held, () -> putHeadWithoutHolder(held, version));
+        sender.considerKey(held);
+      }
     } catch (PageMissException e) {
-      return false;
+      state.loadPages(
+          pins,
+          result -> {
+            if (result instanceof KeyState.Loaded && lifetime.isActive()) {
+              releaseIfVacant(held, pins);
+            }
+          });
     }
   }
 
-  private void putHeadWithoutHolder(HeldKey held) {
+  private void putHeadWithoutHolder(HeldKey held, long vacantVersion) {
     custody.addKey(held.getListing());
     KeyState state = held.getListing().getState();
     // The key served until its release. One that got a write meanwhile needs a holder, by an offer.
-    if (state == null || !isVacant(held)) {
+    if (state == null || state.getVersion() != vacantVersion) {
       return;
     }
     Offer offer =

@@ -37,6 +37,7 @@ import java.util.random.RandomGenerator;
 /** A bucket and a scheduler, with store requests that complete in a seeded random order. */
 final class StateFixture implements Scheduler {
   static final String KEY = "acme";
+  private static final Duration CLOCK_POLL_INTERVAL = Duration.ofMinutes(1);
 
   final NavigableMap<String, Found> objects;
   final Metrics metrics = new Metrics();
@@ -45,11 +46,14 @@ final class StateFixture implements Scheduler {
   long nanos;
   long wallMillis = Instant.parse("2027-01-07T10:00:00Z").toEpochMilli();
   long storeMillis = wallMillis;
+  boolean storeHasClock = true;
 
   private final SplittableRandom random;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final List<Runnable> requests = new ArrayList<>();
   private final ObjectStore bucket;
+  private final List<Runnable> clockPolls = new ArrayList<>();
+  private boolean usesClusterClock;
   private long nextId;
 
   StateFixture(long seed, StateSettings settings) {
@@ -70,6 +74,29 @@ final class StateFixture implements Scheduler {
     return new PagedStateStore(this, client, client, metrics, settings);
   }
 
+  /** Returns the store of a new replica that maintains the cluster's clock. */
+  PagedStateStore startReplica() {
+    usesClusterClock = true;
+    PagedStateStore replica = createStore();
+    replica.getClock().startPolling(CLOCK_POLL_INTERVAL.toNanos());
+    runUntilIdle();
+    return replica;
+  }
+
+  void stopReplicas() {
+    clockPolls.clear();
+  }
+
+  /** Advances all clocks, while the started replicas poll the cluster's clock. */
+  void runReplicas(Duration duration) {
+    for (long count = duration.dividedBy(CLOCK_POLL_INTERVAL); count > 0; count--) {
+      advanceClocks(CLOCK_POLL_INTERVAL);
+      tasks.addAll(clockPolls);
+      clockPolls.clear();
+      runUntilIdle();
+    }
+  }
+
   KeyState open(Snapshot snapshot) {
     return open(store, snapshot);
   }
@@ -78,7 +105,7 @@ final class StateFixture implements Scheduler {
     return open(createStore(), snapshot);
   }
 
-  private static KeyState open(StateStore store, Snapshot snapshot) {
+  KeyState open(StateStore store, Snapshot snapshot) {
     try {
       return store.openState(KEY, snapshot);
     } catch (CorruptObjectException e) {
@@ -226,6 +253,11 @@ final class StateFixture implements Scheduler {
   }
 
   @Override
+  public boolean hasSimulatedWallClock() {
+    return !usesClusterClock;
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return random;
   }
@@ -237,14 +269,18 @@ final class StateFixture implements Scheduler {
 
   @Override
   public Cancellable schedule(long delayNanos, Runnable task) {
-    throw new AssertionError("no store request fails, so none is retried");
+    assertThat(delayNanos)
+        .as("no store request fails, so none is retried")
+        .isEqualTo(CLOCK_POLL_INTERVAL.toNanos());
+    clockPolls.add(task);
+    return () -> clockPolls.remove(task);
   }
 
   /** Applies each request only when the fixture selects it. */
   private final class DelayedStore implements ObjectStore {
     @Override
     public long getClockMillis() {
-      return storeMillis;
+      return storeHasClock ? storeMillis : 0;
     }
 
     @Override

@@ -2,13 +2,13 @@ package io.orgledger.testkit.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.internal.proto.Response.Status;
+import io.orgledger.testkit.simulation.cluster.SimulatedCluster.ClientWrite;
 import io.orgledger.testkit.simulation.model.Action;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-/**
- * A timer of three seconds, set by a holder whose clock is a day ahead, on a key with no traffic.
- */
+/** Steps of wall clocks, on keys with no traffic. */
 class ClockStepScenarioTest {
   private static final String KEY = "key";
 
@@ -33,6 +33,23 @@ class ClockStepScenarioTest {
     scenario.startReplica("b");
 
     scenario.waitUntil(() -> scenario.audit.getSavedDueMillis(KEY) == 0);
+  }
+
+  @Test
+  void recognizesRetryAfterAllWallClocksJumpAndReturn() {
+    var tiny = new Scenario(ClusterSettings.TINY);
+    SimulatedReplica replica = tiny.startReplica("a");
+    ClientWrite write = tiny.cluster.createWrite(Scenario.KEY, Action.Kind.ADD, 0, 1, false);
+    tiny.saveWrite(replica, write);
+    tiny.saveWrites(replica, 10);
+    tiny.waitForCheckpoint();
+
+    for (int days : new int[] {400, -400}) {
+      tiny.world.advanceWallClocks(Duration.ofDays(days));
+      tiny.world.runFor(Duration.ofSeconds(5));
+    }
+
+    assertThat(tiny.sendWrite(replica, write).getStatus()).isEqualTo(Status.STATUS_DUPLICATE);
   }
 
   private void setTimerWithClockAhead() {

@@ -75,6 +75,20 @@ final class Scenario {
     world.waitUntil(condition, TIMEOUT);
   }
 
+  /** Advances the wall clocks, and makes {@code replica} restart the cluster's clock with them. */
+  void skipTime(SimulatedReplica replica, Duration duration) {
+    boolean[] skipped = {false};
+    runAtRequest(
+        request -> request.clientAddress().equals(replica.getAddress()) && request.name().equals(ObjectNames.CLOCK),
+        0,
+        () -> {
+          store.getObjects().remove(ObjectNames.CLOCK);
+          world.advanceWallClocks(duration);
+          skipped[0] = true;
+        });
+    world.waitUntil(() -> skipped[0], Duration.ofMinutes(2));
+  }
+
   Call waitForResponse(Call call) {
     world.waitUntil(call::isDone, TIMEOUT.plusSeconds(1));
     return call;

@@ -94,7 +94,7 @@ class UnloadedKeyScenarioTest {
   }
 
   private void advanceDays(int dayCount) {
-    scenario.world.advanceWallClocks(Duration.ofDays(dayCount));
+    scenario.skipTime(a, Duration.ofDays(dayCount));
     scenario.world.runFor(CHECKPOINT_PERIOD.multipliedBy(2));
   }
 

@@ -13,6 +13,18 @@ import org.junit.jupiter.api.Test;
 /** A holder gives up a key that has been idle for 2 s and has only rejected requests. */
 class VacantKeyScenarioTest {
   @Test
+  void releasesKeyWhoseRejectionsAreInPages() {
+    Scenario scenario = new Scenario(ClusterSettings.TINY);
+    SimulatedReplica holder = scenario.startReplica("a");
+    for (int count = 0; count < 100; count++) {
+      scenario.sendWrite(holder, scenario.cluster.createWrite(KEY, Kind.ADD, 0, -1, true));
+    }
+    assertThat(scenario.getHead().getSnapshot().getIdRunsList()).isNotEmpty();
+
+    scenario.waitUntil(() -> scenario.getHead().getLogId() == 0);
+  }
+
+  @Test
   void firesTimerThatIsSetBetweenRequestOfReleaseAndItsCommit() {
     Scenario scenario = new Scenario(ClusterSettings.DEFAULT);
     SimulatedCluster cluster = scenario.cluster;

@@ -1,0 +1,157 @@
+package io.orgledger.internal.state;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.proto.ClockRecord;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.store.StoreClient.Superseded;
+import io.orgledger.internal.store.StoreClient.Swapped;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The time by which request ids expire. Besides the replica's wall clock and the store's, it uses
+ * the object {@code clock}, which the replicas advance by their monotonic time. So no step of a
+ * clock shortens a window, also for a process that starts after it. See
+ * journal/bug-clock-jump-expires-ids.md.
+ */
+public final class ClusterClock {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClusterClock.class);
+  private static final long MIN_POLL_INTERVAL_NANOS = SECONDS.toNanos(1);
+  private static final long MAX_POLL_INTERVAL_NANOS = MINUTES.toNanos(1);
+
+  /** Bounds the effect of a jump of the monotonic clock, below the slack of the windows. */
+  private static final long MAX_ELAPSED_MILLIS = MINUTES.toMillis(3);
+
+  private final Scheduler scheduler;
+  private final StoreClient store;
+  private long startNanos;
+  private long pollIntervalNanos;
+  private @Nullable Reading latest;
+
+  /** A version of the object, which was computed at or before {@code nanos}. */
+  private record Reading(ClockRecord record, String etag, long nanos) {}
+
+  ClusterClock(Scheduler scheduler, StoreClient store) {
+    this.scheduler = scheduler;
+    this.store = store;
+  }
+
+  /** Reads and advances the object while the store client is active. Until then no id expires. */
+  public void startPolling(long checkpointPeriodNanos) {
+    startNanos = scheduler.getNanos();
+    pollIntervalNanos =
+        Math.max(MIN_POLL_INTERVAL_NANOS, Math.min(MAX_POLL_INTERVAL_NANOS, checkpointPeriodNanos));
+    pollObject();
+  }
+
+  TimeBounds readTime() {
+    long wallMillis = scheduler.getWallMillis();
+    long storeMillis = getStoreMillis();
+    long minMillis = Math.min(wallMillis, storeMillis);
+    long maxMillis = Math.max(wallMillis, storeMillis);
+    if (scheduler.hasSimulatedWallClock()) {
+      return new TimeBounds(minMillis, minMillis, maxMillis);
+    }
+    if (latest == null) {
+      return new TimeBounds(0, 0, maxMillis);
+    }
+    long elapsedMillis = getElapsedMillis(latest);
+    ClockRecord record = latest.record();
+    long recentMillis = SteadyTime.getMillis(record.getRecent(), elapsedMillis, storeMillis);
+    long retentionMillis = SteadyTime.getMillis(record.getRetention(), elapsedMillis, storeMillis);
+    long earliestMillis = Math.min(minMillis, recentMillis);
+    return new TimeBounds(
+        Math.min(earliestMillis, retentionMillis),
+        earliestMillis,
+        Math.max(maxMillis, recentMillis + SteadyTime.getPendingStepMillis(record.getRecent())));
+  }
+
+  long getUptimeMillis() {
+    return NANOSECONDS.toMillis(scheduler.getNanos() - startNanos);
+  }
+
+  /** The wall clock replaces the clock of a store that sends no {@code Date} header. */
+  private long getStoreMillis() {
+    long storeMillis = store.getClockMillis();
+    return storeMillis == 0 ? scheduler.getWallMillis() : storeMillis;
+  }
+
+  private long getElapsedMillis(Reading reading) {
+    return Math.min(
+        MAX_ELAPSED_MILLIS, NANOSECONDS.toMillis(scheduler.getNanos() - reading.nanos()));
+  }
+
+  /** Only a replica that finds the object unchanged advances it: normally its last writer. */
+  private void pollObject() {
+    store.get(
+        GetRequest.of(ObjectNames.CLOCK),
+        result -> {
+          if (!(result instanceof Found found)) {
+            long storeMillis = getStoreMillis();
+            ClockRecord.Time time = SteadyTime.startPeriod(storeMillis, storeMillis);
+            putRecord(ClockRecord.newBuilder().setRecent(time).setRetention(time), null);
+          } else if (latest != null && latest.etag().equals(found.etag())) {
+            putRecord(advanceRecord(latest), found.etag());
+          } else {
+            adoptObject(found);
+          }
+        });
+  }
+
+  private ClockRecord.Builder advanceRecord(Reading reading) {
+    ClockRecord record = reading.record();
+    long elapsedMillis = getElapsedMillis(reading);
+    long storeMillis = getStoreMillis();
+    return ClockRecord.newBuilder()
+        .setRecent(
+            SteadyTime.advanceTime(
+                record.getRecent(), elapsedMillis, storeMillis, IdWindows.RECENT_PERIOD_MILLIS))
+        .setRetention(
+            SteadyTime.advanceTime(
+                record.getRetention(),
+                elapsedMillis,
+                storeMillis,
+                IdWindows.RETENTION_PERIOD_MILLIS));
+  }
+
+  private void putRecord(ClockRecord.Builder builder, @Nullable String expectedEtag) {
+    long nanos = scheduler.getNanos();
+    ClockRecord record = builder.setNonce(scheduler.getRandom().nextLong()).build();
+    store.compareAndSwap(
+        ObjectNames.CLOCK,
+        ObjectFormat.CLOCK.encode(record),
+        expectedEtag,
+        /* hedgeDelayNanos= */ 0,
+        result -> {
+          if (result instanceof Swapped swapped) {
+            latest = new Reading(record, swapped.etag(), nanos);
+            scheduler.schedule(pollIntervalNanos, this::pollObject);
+          } else {
+            adoptObject(((Superseded) result).current());
+          }
+        });
+  }
+
+  private void adoptObject(@Nullable Found found) {
+    try {
+      if (found != null) {
+        ClockRecord record =
+            ObjectFormat.CLOCK.decode(ObjectNames.CLOCK, found.body(), ClockRecord.parser());
+        latest = new Reading(record, found.etag(), scheduler.getNanos());
+      }
+    } catch (CorruptObjectException e) {
+      LOGGER.error("no request id expires until this object is deleted: {}", e.getMessage());
+    }
+    scheduler.schedule(pollIntervalNanos, this::pollObject);
+  }
+}

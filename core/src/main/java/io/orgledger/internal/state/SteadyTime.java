@@ -1,0 +1,45 @@
+package io.orgledger.internal.state;
+
+import io.orgledger.internal.proto.ClockRecord.Time;
+
+/**
+ * Computes a time that advances with monotonic time, and follows a step of a reference clock only
+ * once that step has lasted for a whole period.
+ */
+final class SteadyTime {
+  private SteadyTime() {}
+
+  static Time startPeriod(long millis, long referenceMillis) {
+    return Time.newBuilder()
+        .setMillis(millis)
+        .setMinOffsetMillis(referenceMillis - millis)
+        .setMaxOffsetMillis(referenceMillis - millis)
+        .build();
+  }
+
+  /** Returns {@code time} after {@code elapsedMillis}. It stops while the reference is behind. */
+  static long getMillis(Time time, long elapsedMillis, long referenceMillis) {
+    return Math.max(time.getMillis(), Math.min(time.getMillis() + elapsedMillis, referenceMillis));
+  }
+
+  /** Returns the largest forward step that the end of the current period can apply. */
+  static long getPendingStepMillis(Time time) {
+    return Math.max(0, time.getMinOffsetMillis());
+  }
+
+  static Time advanceTime(Time time, long elapsedMillis, long referenceMillis, long periodMillis) {
+    long millis = getMillis(time, elapsedMillis, referenceMillis);
+    Time next =
+        Time.newBuilder()
+            .setMillis(millis)
+            .setPeriodElapsedMillis(time.getPeriodElapsedMillis() + elapsedMillis)
+            .setMinOffsetMillis(Math.min(time.getMinOffsetMillis(), referenceMillis - millis))
+            .setMaxOffsetMillis(Math.max(time.getMaxOffsetMillis(), referenceMillis - millis))
+            .build();
+    if (next.getPeriodElapsedMillis() < periodMillis) {
+      return next;
+    }
+    long stepMillis = getPendingStepMillis(next) + Math.min(0, next.getMaxOffsetMillis());
+    return startPeriod(millis + stepMillis, referenceMillis);
+  }
+}
