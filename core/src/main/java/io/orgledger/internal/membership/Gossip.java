@@ -83,7 +83,10 @@ final class Gossip {
     MemberUpdates updates = buildUpdates(MemberUpdates.Kind.GOSSIP, pendingChanges.values());
     pendingChanges.clear();
     for (Member peer : overlay.getPeers()) {
-      sendUpdates(peer, updates);
+      // While its log opens, a replica may know that log as another member.
+      if (!peer.address().equals(localMember.getMember().address())) {
+        sendUpdates(peer, updates);
+      }
     }
   }
 
