@@ -11,6 +11,7 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.head.HeadStore;
 import io.orgledger.internal.key.HeldKeyState.Event;
 import io.orgledger.internal.log.LogWriter;
+import io.orgledger.internal.state.ClusterClock;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.ObjectNames;
 import java.time.Duration;
@@ -42,6 +43,7 @@ final class Checkpointer {
   private static final long ID_EXPIRY_SLACK_MILLIS = Duration.ofHours(25).toMillis();
 
   private final Scheduler scheduler;
+  private final ClusterClock clock;
   private final LogWriter log;
   private final HeadStore heads;
   private final Collection<HeldKey> keys;
@@ -59,6 +61,7 @@ final class Checkpointer {
 
   Checkpointer(
       Scheduler scheduler,
+      ClusterClock clock,
       LogWriter log,
       HeadStore heads,
       Collection<HeldKey> keys,
@@ -69,6 +72,7 @@ final class Checkpointer {
       OwnershipSettings settings,
       Metrics metrics) {
     this.scheduler = scheduler;
+    this.clock = clock;
     this.log = log;
     this.heads = heads;
     this.keys = keys;
@@ -139,7 +143,7 @@ final class Checkpointer {
     held.idExpiryDueMillis =
         delayMillis.isEmpty()
             ? Long.MAX_VALUE
-            : scheduler.getWallMillis()
+            : clock.getExpiryMillis()
                 + Math.max(0, delayMillis.getAsLong() + ID_EXPIRY_SLACK_MILLIS)
                 + NANOSECONDS.toMillis(spreadNanos);
   }
@@ -187,7 +191,7 @@ final class Checkpointer {
   /** Returns the keys that need a checkpoint: for their age, their ids, or the log's size. */
   private Set<HeldKey> scanKeys(long nowNanos) {
     Set<HeldKey> dueKeys = new LinkedHashSet<>();
-    long nowMillis = scheduler.getWallMillis();
+    long nowMillis = clock.getExpiryMillis();
     for (HeldKey held : keys) {
       if (nowMillis >= held.idExpiryDueMillis
           || (held.checkpointDueNanos != null && nowNanos - held.checkpointDueNanos >= 0)) {

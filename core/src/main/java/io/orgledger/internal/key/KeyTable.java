@@ -122,6 +122,7 @@ public final class KeyTable {
     checkpointer =
         new Checkpointer(
             scheduler,
+            stateStore.getClock(),
             log,
             heads,
             keys.getKeys(),

@@ -76,6 +76,11 @@ public final class ClusterClock {
         Math.max(maxMillis, recentMillis + SteadyTime.getPendingStepMillis(record.getRecent())));
   }
 
+  /** Returns the epoch time from which {@link KeyState#findIdExpiryDelayMillis} counts. */
+  public long getExpiryMillis() {
+    return readTime().earliestMillis();
+  }
+
   long getUptimeMillis() {
     return NANOSECONDS.toMillis(scheduler.getNanos() - startNanos);
   }

@@ -73,6 +73,7 @@ public final class PagedStateStore implements StateStore {
     metrics.setGauge("id_merges_running", mergePermits::getMergeCount);
   }
 
+  @Override
   public ClusterClock getClock() {
     return pages.getClock();
   }

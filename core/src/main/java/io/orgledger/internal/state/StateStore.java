@@ -31,6 +31,8 @@ public interface StateStore {
     }
   }
 
+  ClusterClock getClock();
+
   /** Caches the pages of {@code hint} as far as they exist, then runs {@code onDone}. */
   void warmCache(String key, WarmHint hint, Runnable onDone);
 

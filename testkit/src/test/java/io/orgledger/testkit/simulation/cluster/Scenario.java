@@ -79,7 +79,9 @@ final class Scenario {
   void skipTime(SimulatedReplica replica, Duration duration) {
     boolean[] skipped = {false};
     runAtRequest(
-        request -> request.clientAddress().equals(replica.getAddress()) && request.name().equals(ObjectNames.CLOCK),
+        request ->
+            request.clientAddress().equals(replica.getAddress())
+                && request.name().equals(ObjectNames.CLOCK),
         0,
         () -> {
           store.getObjects().remove(ObjectNames.CLOCK);
