@@ -288,10 +288,16 @@ final class CheckpointWriter {
                 idFloorMillis,
                 collisions,
                 getIdBufferStartSeconds(),
-                Math.max(capture.layout().confirmedSeconds(), capture.time().getEarliestSeconds())),
+                getConfirmedSeconds()),
             SortedItems.of(bufferedItems),
             flushedIdCount,
             droppedPages));
+  }
+
+  /** Never 0, which stands for a head that has only the times of its runs. */
+  private long getConfirmedSeconds() {
+    return Math.max(
+        capture.layout().confirmedSeconds(), Math.max(1, capture.time().getEarliestSeconds()));
   }
 
   private long getIdBufferStartSeconds() {
