@@ -52,6 +52,10 @@ public final class ConcurrencyLimiter<T> {
     }
   }
 
+  public int getRunningCount() {
+    return runningCount;
+  }
+
   public boolean hasWaitingTasks() {
     return !waitingTasks.isEmpty();
   }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.ConcurrencyLimiter;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.head.HeadStore;
@@ -54,6 +55,7 @@ final class Checkpointer {
 
   private final Metrics.Counter checkpointCount;
   private final ConcurrencyLimiter<HeldKey> limiter;
+  private final CheckpointSlots slots;
   private final LogBacklog backlog;
 
   private long lastScanNanos;
@@ -70,6 +72,7 @@ final class Checkpointer {
       LogBacklog backlog,
       CorruptionReporter corruption,
       OwnershipSettings settings,
+      MemoryBudget memory,
       Metrics metrics) {
     this.scheduler = scheduler;
     this.clock = clock;
@@ -82,6 +85,8 @@ final class Checkpointer {
     this.corruption = corruption;
     this.settings = settings;
     limiter = new ConcurrencyLimiter<>(scheduler, MAX_CONCURRENCY, this::loadAndStartCheckpoint);
+    slots = new CheckpointSlots(limiter, loader.getFailingObjects(), memory);
+    metrics.setGauge("checkpoint_slots_used", limiter::getRunningCount);
     checkpointCount = metrics.getCounter("checkpoints_total");
     lastScanNanos = scheduler.getNanos();
     lastLogScanNanos = lastScanNanos;
@@ -162,6 +167,7 @@ final class Checkpointer {
   void runTick() {
     long nowNanos = scheduler.getNanos();
     long keyCount = keys.size();
+    slots.releaseSlotsOfFailingKeys();
     evictor.publishStateBytes();
 
     long pauseNanos =
@@ -223,6 +229,13 @@ final class Checkpointer {
       limiter.finishTask();
       return;
     }
+    if (loader.getFailingObjects().isKeyShardFailing(held.getKey())) {
+      // A running checkpoint would keep the state loaded, and delay the key's release.
+      held.checkpointDueNanos = scheduler.getNanos();
+      limiter.finishTask();
+      return;
+    }
+    slots.addCheckpoint(held, state);
     held.checkpointForced = false;
     held.applyEvent(Event.START_CHECKPOINT);
     held.checkpointDueNanos = null;
@@ -247,7 +260,7 @@ final class Checkpointer {
         held.getHead(),
         checkpoint.snapshot(),
         stored -> {
-          limiter.finishTask();
+          slots.removeCheckpoint(held);
           if (stored != null) {
             held.replaceHead(stored);
             held.getListing().advanceBaseVersion(version);
@@ -271,7 +284,7 @@ final class Checkpointer {
 
   private void failCheckpoint(HeldKey held, String reason) {
     held.checkpointFailed = true;
-    limiter.finishTask();
+    slots.removeCheckpoint(held);
     log.confirmOpen(
         () -> {
           corruption.reportCorruption(reason);

@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  * share, or whose last run was long, wait in that key's own queue. Those keys take turns, in slices
  * between the thread's other events, so a flood or an expensive operation delays another key by
  * about one run.
+ *
+ * <p>The cost of a run is unknown until it ends, and a batch may address thousands of keys that are
+ * each within their share. So the runs outside the slices have a budget too, for each pass through
+ * the event queue. Once it is used, all calls wait for a slice.
  */
 final class FairScheduler {
   /** A key's share of the thread is the reciprocal, above that of a Zipf load's busiest key. */
@@ -36,6 +40,9 @@ final class FairScheduler {
   /** After a long run, the other keys get this time for the several events that each needs. */
   private static final long MAX_PAUSE_NANOS = MILLISECONDS.toNanos(100);
 
+  /** Above what admission control lets cheap requests use, and far below a suspicion timeout. */
+  private static final long MAX_DIRECT_RUN_NANOS = MILLISECONDS.toNanos(100);
+
   private final Scheduler scheduler;
   private final Lifetime lifetime;
   private final Router router;
@@ -43,6 +50,11 @@ final class FairScheduler {
 
   private @Nullable Call runningCall;
   private boolean sliceScheduled;
+
+  /**
+   * The time of the runs outside the slices, which the next pass through the event queue resets.
+   */
+  private long directRunNanos;
 
   FairScheduler(Scheduler scheduler, Lifetime lifetime, Router router) {
     this.lifetime = lifetime;
@@ -53,7 +65,10 @@ final class FairScheduler {
   /** Returns whether {@code call} may run now. Otherwise it is routed again later, or refused. */
   boolean tryStartRun(HeldKey held, Call call, long nowNanos) {
     Deque<Call> calls = held.waitingCalls;
-    if (call == runningCall || (calls == null && isWithinShare(held, call, nowNanos))) {
+    if (call == runningCall
+        || (calls == null
+            && directRunNanos < MAX_DIRECT_RUN_NANOS
+            && isWithinShare(held, call, nowNanos))) {
       return true;
     }
     if (calls == null) {
@@ -87,6 +102,9 @@ final class FairScheduler {
 
   /** Charges {@code held} for a run. The charge is capped, since a run may include a pause. */
   void recordRun(HeldKey held, long startNanos, long endNanos) {
+    if (runningCall == null) {
+      recordDirectRun(endNanos - startNanos);
+    }
     held.lastRunLong = endNanos - startNanos > QUANTUM_NANOS;
     long debtNanos =
         Math.max(0, held.busyUntilNanos - startNanos) + SHARE_DIVISOR * (endNanos - startNanos);
@@ -95,6 +113,21 @@ final class FairScheduler {
             + Math.min(
                 debtNanos,
                 endNanos - startNanos + AdmissionController.MAX_LOW_PRIORITY_DELAY_NANOS);
+  }
+
+  private void recordDirectRun(long durationNanos) {
+    if (directRunNanos < QUANTUM_NANOS && directRunNanos + durationNanos >= QUANTUM_NANOS) {
+      scheduler.execute(() -> directRunNanos = 0);
+    }
+    directRunNanos += durationNanos;
+  }
+
+  /**
+   * A refusal then reaches the caller before its timeout, which would leave the outcome unknown.
+   */
+  private static boolean isOverdue(HeldKey held, Call call, long nowNanos) {
+    long queuedNanos = Math.min(nowNanos - held.waitStartNanos, nowNanos - call.arrivalNanos);
+    return queuedNanos > call.deadlineNanos - nowNanos;
   }
 
   private void scheduleSlice(long nowNanos) {
@@ -121,7 +154,9 @@ final class FairScheduler {
       }
       runningCall = call;
       PagePins pins = call.pins;
-      if (lifetime.isActive()) {
+      if (lifetime.isActive() && isOverdue(held, call, nowNanos)) {
+        router.refuseCall(call, Refusals.OVERLOADED);
+      } else if (lifetime.isActive()) {
         router.route(call);
       }
       if (pins != null) {

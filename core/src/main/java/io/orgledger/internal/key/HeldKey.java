@@ -14,6 +14,7 @@ import io.orgledger.internal.state.KeyState;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -173,6 +174,12 @@ public final class HeldKey {
     List<Call> calls = blockedCalls;
     blockedCalls = new ArrayList<>(0);
     return calls;
+  }
+
+  /** Drops the blocked calls that match {@code filter}, and returns whether any remain. */
+  boolean dropBlockedCalls(Predicate<Call> filter) {
+    blockedCalls.removeIf(filter);
+    return !blockedCalls.isEmpty();
   }
 
   void addLoadCallback(Runnable callback) {

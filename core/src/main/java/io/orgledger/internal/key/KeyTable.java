@@ -131,6 +131,7 @@ public final class KeyTable {
             backlog,
             corruption,
             settings,
+            memory,
             metrics);
     purger = new FleetPurger(scheduler, log, backgroundStore, router.getOutbox());
     eraser = new Eraser(lifetime, checkpointer, purger, metrics);
@@ -169,6 +170,7 @@ public final class KeyTable {
             router,
             keys,
             committer,
+            fairScheduler,
             settings,
             memory);
     metrics.setGauge("held_keys", () -> lifetime.isActive() ? getKeys().size() : 0);
@@ -270,6 +272,7 @@ public final class KeyTable {
   public void runTick() {
     checkpointer.runTick();
     eraser.runTick();
+    noTakeoverReads.runTick();
   }
 
   /** Handles the parts of {@code message} that belong to erasures. */

@@ -22,6 +22,9 @@ import io.orgledger.internal.state.StateSettings;
 import io.orgledger.internal.state.StateStore;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.StoreClient;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -53,10 +56,25 @@ final class NoTakeoverReads {
   private final OwnershipSettings settings;
 
   private final StateStore uncachedStates;
-  private final StoredKeyLoader loader;
+  private final StoreClient store;
+  private final FairScheduler fairScheduler;
+
+  /** The calls that have a slot, each with the session of its store reads. */
+  private final Map<Call, Session> runningCalls = new LinkedHashMap<>();
+
+  private Session session;
 
   /** Bounded by the router, in which each call keeps its capacity until it leaves this queue. */
   private final ConcurrencyLimiter<Call> limiter;
+
+  /** Reads that share their requests, which are cancelled once no call can use the session. */
+  private final class Session {
+    final StoredKeyLoader loader =
+        new StoredKeyLoader(
+            store.createScopedClient(() -> this == session || runningCalls.containsValue(this)),
+            uncachedStates,
+            settings.maxLogBytes() / LOG_CACHE_DIVISOR);
+  }
 
   NoTakeoverReads(
       Scheduler scheduler,
@@ -66,6 +84,7 @@ final class NoTakeoverReads {
       Router router,
       HeldKeyIndex keys,
       OutcomeCommitter committer,
+      FairScheduler fairScheduler,
       OwnershipSettings settings,
       MemoryBudget memory) {
     limiter =
@@ -78,6 +97,8 @@ final class NoTakeoverReads {
     this.keys = keys;
     this.committer = committer;
     this.settings = settings;
+    this.store = store;
+    this.fairScheduler = fairScheduler;
     memory.getAccount(ACCOUNT_NAME, MemoryBudget.Priority.LOAD).releaseAll();
     uncachedStates =
         new PagedStateStore(
@@ -88,18 +109,44 @@ final class NoTakeoverReads {
             StateSettings.DEFAULT.withCacheBytes(0),
             memory,
             ACCOUNT_NAME);
-    loader = new StoredKeyLoader(store, uncachedStates, settings.maxLogBytes() / LOG_CACHE_DIVISOR);
+    session = new Session();
   }
 
   void addCall(Call call) {
     HeldKey held = keys.findKey(call.getKey());
     KeyState state = getServingState(held);
-    if (held != null
-        && state != null
-        && runQuery(call, held.getRound(), state, new PagePins()) instanceof Completed completed) {
-      committer.commitOutcome(held, completed, call, scheduler.getNanos());
-    } else {
-      limiter.submitTask(call);
+    if (held != null && state != null) {
+      long startNanos = scheduler.getNanos();
+      if (!fairScheduler.tryStartRun(held, call, startNanos)) {
+        return;
+      }
+      Outcome outcome = runQuery(call, held.getRound(), state, new PagePins());
+      long endNanos = scheduler.getNanos();
+      fairScheduler.recordRun(held, startNanos, endNanos);
+      if (outcome instanceof Completed completed) {
+        committer.commitOutcome(held, completed, call, endNanos);
+        return;
+      }
+    }
+    limiter.submitTask(call);
+  }
+
+  /** Ends the reads whose call has expired, or whose key has a failing object. */
+  void runTick() {
+    for (Call call : List.copyOf(runningCalls.keySet())) {
+      if (call.isAnswered() || store.getFailingObjects().isKeyFailing(call.getKey())) {
+        if (runningCalls.get(call) == session) {
+          session = new Session();
+        }
+        router.completeCall(call, Refusals.STORE_READ_FAILED);
+        releaseSlot(call);
+      }
+    }
+  }
+
+  private void releaseSlot(Call call) {
+    if (runningCalls.remove(call) != null) {
+      limiter.finishTask();
     }
   }
 
@@ -109,6 +156,7 @@ final class NoTakeoverReads {
       router.route(call);
       limiter.finishTask();
     } else {
+      runningCalls.put(call, session);
       readCopy(call);
     }
   }
@@ -134,7 +182,7 @@ final class NoTakeoverReads {
         outcome -> {
           if (outcome instanceof Completed completed && held.getListing().isServing()) {
             committer.commitOutcome(held, completed, call, scheduler.getNanos());
-            limiter.finishTask();
+            releaseSlot(call);
           } else {
             readStore(call);
           }
@@ -142,7 +190,11 @@ final class NoTakeoverReads {
   }
 
   private void readStore(Call call) {
-    loader.load(
+    Session callSession = runningCalls.get(call);
+    if (callSession == null) {
+      return;
+    }
+    callSession.loader.load(
         call.getKey(),
         result -> {
           if (result instanceof StoredKeyLoader.Loaded loaded) {
@@ -167,7 +219,7 @@ final class NoTakeoverReads {
     Response response =
         outcome instanceof Completed completed ? completed.response() : Refusals.STORE_READ_FAILED;
     router.completeCall(call, response);
-    limiter.finishTask();
+    releaseSlot(call);
   }
 
   /** Passes on the page miss if a page cannot be loaded. */
@@ -178,6 +230,7 @@ final class NoTakeoverReads {
       callback.accept(outcome);
       return;
     }
+    pins.abandonLoadsWhen(call::isAnswered);
     state.loadPages(
         pins,
         result -> {

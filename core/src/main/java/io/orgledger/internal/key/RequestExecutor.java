@@ -103,6 +103,7 @@ final class RequestExecutor {
       router.refuseCall(call, Refusals.createReadTooLarge(maxPinnedBytes));
     } else {
       call.pins = pins;
+      pins.abandonLoadsWhen(call::isAnswered);
       if (!call.isWrite()) {
         committer.startConfirmation(held, call);
       }
@@ -121,6 +122,7 @@ final class RequestExecutor {
 
   private void resumeCall(HeldKey held, Call call, KeyState.@Nullable PageFailure failure) {
     if (failure == null
+        || call.isAnswered()
         || !held.getListing().isServing()
         || (failure.absent() && call.absentPageCount++ < MAX_ABSENT_PAGE_RETRIES)) {
       router.route(call);

@@ -13,7 +13,9 @@ import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.PagePins;
 import io.orgledger.internal.state.StateStore;
 import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.FailingObjects;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Failed;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.GetResult;
@@ -80,7 +82,8 @@ final class StateLoader {
 
   /**
    * Starts a load, and runs {@code onDone} in the event that ends it. Any later, the state could be
-   * unloaded again. The round must be serving.
+   * unloaded again. The round must be serving. The state is still unloaded if the load has failed
+   * or keeps failing.
    */
   void loadState(HeldKey held, Runnable onDone) {
     held.addLoadCallback(onDone);
@@ -95,11 +98,14 @@ final class StateLoader {
     }
     held.applyEvent(Event.START_LOAD);
     loadCount.increment();
-    headReads.get(
+    headReads.getWhile(
+        () -> releaseWaiters(held),
         GetRequest.of(ObjectNames.getHeadName(held.getKey())),
         result -> {
           KeyState state =
-              listing.isServing() && !refuseIfMemoryFull(held) ? openState(held, result) : null;
+              !(result instanceof Failed) && listing.isServing() && !refuseIfMemoryFull(held)
+                  ? openState(held, result)
+                  : null;
           if (state == null) {
             held.applyEvent(Event.ABORT_LOAD);
           } else {
@@ -109,6 +115,21 @@ final class StateLoader {
           }
           held.removeLoadCallbacks().forEach(Runnable::run);
         });
+  }
+
+  FailingObjects getFailingObjects() {
+    return headReads.getFailingObjects();
+  }
+
+  /**
+   * After a failed head read, drops the expired calls, and returns whether anything still waits.
+   * Timers and checkpoints hold shared slots, so they stop waiting once the failures last.
+   */
+  private boolean releaseWaiters(HeldKey held) {
+    if (getFailingObjects().isKeyFailing(held.getKey())) {
+      held.removeLoadCallbacks().forEach(Runnable::run);
+    }
+    return held.dropBlockedCalls(router::releaseIfAnswered) || held.hasLoadCallbacks();
   }
 
   /** Returns whether the blocked calls were refused. Timers and checkpoints never are. */

@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,8 @@ final class TimerQueue {
 
   /** Reserved before a firing loads anything: for its state, a few pages, and its write. */
   private static final long LOAD_RESERVATION_BYTES = 1 << 20;
+
+  private static final long MAX_RETRY_BYTES = 16 * LOAD_RESERVATION_BYTES;
 
   /** Due keys beyond this many go to the backlog. */
   private static final int MAX_DUE_KEYS = 512;
@@ -76,6 +79,9 @@ final class TimerQueue {
 
   /** Separate, so that a backlog never takes the memory of the keys that become due later. */
   private final MemoryBudget.Account backlogMemory;
+
+  /** Separate, since a load of a key with a failing object may last until the store's timeout. */
+  private final MemoryBudget.Account retryMemory;
 
   private final TreeSet<HeldKey> queue =
       new TreeSet<>(
@@ -125,7 +131,9 @@ final class TimerQueue {
     this.corruption = corruption;
     queueMemory = memory.getAccount("due_work", MemoryBudget.Priority.BACKGROUND);
     backlogMemory = memory.getAccount("due_work_backlog", MemoryBudget.Priority.BACKGROUND);
+    retryMemory = memory.getAccount("due_work_retries", MemoryBudget.Priority.BACKGROUND);
     // The loads of the previous log never complete.
+    retryMemory.releaseAll();
     queueMemory.releaseAll();
     backlogMemory.releaseAll();
     metrics.setGauge("keys_with_timers", this::countKeys);
@@ -271,14 +279,32 @@ final class TimerQueue {
         memory.release();
         break;
       }
-      PagePins pins =
-          new PagePins(
-              (writeBytes, overheadBytes) ->
-                  checkpointer.admitsFiring(held, writeBytes, overheadBytes));
-      fireTimer(held, pins, memory);
+      startFiring(held, memory);
       count++;
     }
     return count;
+  }
+
+  private void startFiring(HeldKey held, Reservation memory) {
+    BooleanSupplier isFailing = () -> loader.getFailingObjects().isKeyFailing(held.getKey());
+    Reservation firingMemory = memory;
+    if (isFailing.getAsBoolean()) {
+      memory.release();
+      firingMemory =
+          retryMemory.getHeldBytes() < MAX_RETRY_BYTES
+              ? retryMemory.tryReserve(LOAD_RESERVATION_BYTES)
+              : null;
+    }
+    if (firingMemory == null) {
+      suspendKey(held, RETRY_MILLIS);
+      return;
+    }
+    PagePins pins =
+        new PagePins(
+            (writeBytes, overheadBytes) ->
+                checkpointer.admitsFiring(held, writeBytes, overheadBytes));
+    pins.abandonLoadsWhen(isFailing);
+    fireTimer(held, pins, firingMemory);
   }
 
   /** Reads the clock again, since a key that has just fired is queued at the current time. */

@@ -60,8 +60,14 @@ public final class LogReader {
     return READER_BYTES + (image == null ? 0 : image.getMemoryBytes());
   }
 
+  /** Returns whether the indexes are being loaded, and not just waiting for a failing object. */
   boolean isRefreshing() {
-    return refreshing;
+    return refreshing && !isFailing();
+  }
+
+  /** Returns whether the requests for an object of the log keep failing. */
+  public boolean isFailing() {
+    return store.getFailingObjects().isLogFailing(logId);
   }
 
   boolean hasImage() {

@@ -29,7 +29,7 @@ public final class Call {
   public final Request request;
   public final long keyHash;
   public final long arrivalNanos;
-  final long deadlineNanos;
+  public final long deadlineNanos;
 
   /** The local caller, or null if the answer goes to {@link #senderLogId}. */
   final @Nullable Consumer<Response> callback;

@@ -32,7 +32,8 @@ public final class Refusals {
   static final Response STOPPED = createUnavailable(ErrorCodes.STOPPED, "the replica is stopping");
 
   public static final Response STORE_READ_FAILED =
-      createUnavailable(ErrorCodes.STORE_READ_FAILED, "an object of the key is absent or damaged");
+      createUnavailable(
+          ErrorCodes.STORE_READ_FAILED, "an object of the key is absent, damaged or unreadable");
 
   private Refusals() {}
 

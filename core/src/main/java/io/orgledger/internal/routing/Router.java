@@ -411,6 +411,11 @@ public final class Router {
     return isAdmitted;
   }
 
+  /** Returns whether {@code call} is answered, in which case its owner must drop it. */
+  public boolean releaseIfAnswered(Call call) {
+    return responder.releaseIfAnswered(call);
+  }
+
   /** Counts and sends a refusal for lack of capacity. */
   public void refuseCall(Call call, Response refusal) {
     (refusal.equals(Refusals.TOO_MANY_KEYS) ? tooManyKeysCount : overloadCount).increment();

@@ -6,13 +6,17 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.RequestOptions;
@@ -27,10 +31,16 @@ import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.http.SdkHttpRequest;
 
-/** One signed HTTP request and its response, with a deadline and no retry. Store thread only. */
+/**
+ * One signed HTTP request and its response, with no retry. Its deadline starts again whenever a
+ * body advances, since a retry would repeat the transfer on the same link. Store thread only.
+ */
 final class S3Exchange {
   /** A body extends the deadline by its transfer time at 2 MB/s, a fortieth of S3's usual rate. */
   private static final long MIN_BYTES_PER_MILLISECOND = 2_000;
+
+  /** A transfer advances by this much within each timeout, or else it has stalled. */
+  private static final int PROGRESS_BYTES = 32 << 10;
 
   private static final int MAX_INITIAL_BUFFER_BYTES = 256 << 20;
 
@@ -41,6 +51,7 @@ final class S3Exchange {
   private HostAddresses.@Nullable Attempt attempt;
   private @Nullable HttpClientRequest request;
   private @Nullable ScheduledFuture<?> timer;
+  private long receivedProgressBytes;
 
   /** A complete HTTP response. */
   record Reply(int status, @Nullable String etag, @Nullable String date, ByteString body) {}
@@ -49,6 +60,14 @@ final class S3Exchange {
     this.context = context;
     this.client = client;
     this.addresses = addresses;
+  }
+
+  /** Prepares a new connection for exchanges. */
+  static void configureConnection(HttpConnection connection) {
+    ChannelHandlerContext handler = ((HttpClientConnection) connection).channelHandlerContext();
+    InterimResponseFilter.addToConnection(connection);
+    // Otherwise the kernel accepts megabytes at once, and an upload shows no progress after that.
+    handler.channel().config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, 2L * PROGRESS_BYTES);
   }
 
   /**
@@ -112,15 +131,35 @@ final class S3Exchange {
     if (opened.getMethod().equals(HttpMethod.GET)) {
       opened.end();
     } else if (opened.headers().contains(HttpHeaders.EXPECT)) {
+      // This exchange ends with the first response, and closes its connection.
+      ((HttpClientConnection) opened.connection())
+          .channelHandlerContext()
+          .pipeline()
+          .remove(InterimResponseFilter.class);
       opened.continueHandler(
           unused -> promise.tryComplete(new Reply(100, null, null, ByteString.EMPTY)));
       promise.future().onComplete(unused -> abortConnection());
       opened.writeHead();
     } else {
-      // A run has several buffers, which asReadOnlyByteBuffer would copy into one.
-      ByteBuffer[] buffers = body.asReadOnlyByteBufferList().toArray(ByteBuffer[]::new);
-      opened.end(BufferInternal.buffer(Unpooled.wrappedBuffer(buffers)));
+      writeBody(opened, body, baseTimeoutMillis);
     }
+  }
+
+  private void writeBody(HttpClientRequest opened, ByteString body, long baseTimeoutMillis) {
+    opened.putHeader(HttpHeaders.CONTENT_LENGTH, Integer.toString(body.size()));
+    int offset = 0;
+    for (; body.size() - offset > 2 * PROGRESS_BYTES; offset += PROGRESS_BYTES) {
+      opened
+          .write(wrapBytes(body.substring(offset, offset + PROGRESS_BYTES)))
+          .onSuccess(unused -> setDeadline(baseTimeoutMillis, body.size()));
+    }
+    opened.end(wrapBytes(body.substring(offset)));
+  }
+
+  private static Buffer wrapBytes(ByteString bytes) {
+    // A run has several buffers, which asReadOnlyByteBuffer would copy into one.
+    ByteBuffer[] buffers = bytes.asReadOnlyByteBufferList().toArray(ByteBuffer[]::new);
+    return BufferInternal.buffer(Unpooled.wrappedBuffer(buffers));
   }
 
   private void readResponse(HttpClientResponse response, long baseTimeoutMillis) {
@@ -138,7 +177,14 @@ final class S3Exchange {
     ByteBuf body = Unpooled.buffer((int) Math.min(length, MAX_INITIAL_BUFFER_BYTES));
     response
         .exceptionHandler(promise::tryFail)
-        .handler(chunk -> body.writeBytes(((BufferInternal) chunk).getByteBuf()))
+        .handler(
+            chunk -> {
+              body.writeBytes(((BufferInternal) chunk).getByteBuf());
+              if (body.writerIndex() - receivedProgressBytes >= PROGRESS_BYTES) {
+                receivedProgressBytes = body.writerIndex();
+                setDeadline(baseTimeoutMillis, length);
+              }
+            })
         .endHandler(
             unused ->
                 promise.tryComplete(
@@ -156,6 +202,10 @@ final class S3Exchange {
   }
 
   private void setDeadline(long baseTimeoutMillis, long bodyBytes) {
+    if (promise.future().isComplete()) {
+      // The connection may belong to another request by now.
+      return;
+    }
     cancelDeadline();
     long timeoutMillis = baseTimeoutMillis + bodyBytes / MIN_BYTES_PER_MILLISECOND;
     timer =

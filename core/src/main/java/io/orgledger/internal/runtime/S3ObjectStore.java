@@ -90,7 +90,11 @@ final class S3ObjectStore implements ObjectStore {
     client =
         loop.getStoreContext()
             .owner()
-            .createHttpClient(options, new PoolOptions().setHttp1MaxSize(MAX_CONNECTION_COUNT));
+            .httpClientBuilder()
+            .with(options)
+            .with(new PoolOptions().setHttp1MaxSize(MAX_CONNECTION_COUNT))
+            .withConnectHandler(S3Exchange::configureConnection)
+            .build();
     addresses = new HostAddresses(this::resolveHost, loop::getNanos);
     getCounter = metrics.getCounter("store_requests_total{method=\"GET\"}");
     putCounter = metrics.getCounter("store_requests_total{method=\"PUT\"}");

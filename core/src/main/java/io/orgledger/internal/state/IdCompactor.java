@@ -79,7 +79,7 @@ final class IdCompactor {
 
   private void tryStartMerge(
       long round, long erasedVersion, List<IdRun> inputs, Consumer<IdMerge> starter) {
-    if (!stopped && !inputs.isEmpty() && permits.tryAcquire()) {
+    if (!stopped && !inputs.isEmpty() && permits.tryAcquire(key)) {
       IdMerge.WriterFactory writerFactory =
           (onWritten, onFailure) ->
               new IdRunWriter(
@@ -188,7 +188,7 @@ final class IdCompactor {
       stopped = true;
       merges.removeIf(merge -> merge.getStatus() == IdMerge.Status.ABORTED);
     }
-    permits.release();
+    permits.release(key);
     if (onIdle != null) {
       runWhenIdle(onIdle);
     }
@@ -199,7 +199,7 @@ final class IdCompactor {
     stopped = true;
     for (IdMerge merge : merges) {
       if (merge.getStatus() == IdMerge.Status.RUNNING) {
-        permits.release();
+        permits.release(key);
       }
       merge.cancel();
     }

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,8 @@ public final class PagePins {
 
   boolean reservationExtended;
 
+  BooleanSupplier isAbandoned = () -> false;
+
   private final WriteAdmission writeAdmission;
 
   /** Decides whether a write may be applied. */
@@ -65,6 +68,14 @@ public final class PagePins {
     if (!writeAdmission.admitsWrite(writeBytes, overheadBytes)) {
       throw new WriteRefusedException();
     }
+  }
+
+  /**
+   * Makes a load report a failure, in place of the retry of a failed store request, once {@code
+   * condition} holds. By default a load retries without limit.
+   */
+  public void abandonLoadsWhen(BooleanSupplier condition) {
+    isAbandoned = condition;
   }
 
   public boolean isReserved() {

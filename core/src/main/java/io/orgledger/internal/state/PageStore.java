@@ -42,7 +42,8 @@ final class PageStore {
   private record Loader(
       StoreClient client, MemoryBudget.Account account, Map<PageAddress, List<Waiter>> loads) {}
 
-  private record Waiter(Consumer<Page> onLoaded, Consumer<PageFailure> onFailure) {}
+  private record Waiter(
+      BooleanSupplier isAbandoned, Consumer<Page> onLoaded, Consumer<PageFailure> onFailure) {}
 
   /** The store client that a load uses. */
   enum Priority {
@@ -166,7 +167,9 @@ final class PageStore {
           address,
           priority,
           new Waiter(
-              onLoaded, index < missCount ? countdown::fail : unused -> countdown.succeed()));
+              pins.isAbandoned,
+              onLoaded,
+              index < missCount ? countdown::fail : unused -> countdown.succeed()));
     }
   }
 
@@ -188,6 +191,10 @@ final class PageStore {
     }
     read(
         loader.client(),
+        () -> {
+          failAbandonedWaiters(address, waiters);
+          return !waiters.isEmpty();
+        },
         address,
         page -> {
           loader.loads().remove(address);
@@ -200,18 +207,33 @@ final class PageStore {
         });
   }
 
+  private void failAbandonedWaiters(PageAddress address, List<Waiter> waiters) {
+    var failure =
+        new PageFailure("the read of object " + address.getObjectName() + " was abandoned", false);
+    waiters.removeIf(
+        waiter -> {
+          boolean isAbandoned = waiter.isAbandoned().getAsBoolean();
+          if (isAbandoned) {
+            scheduler.execute(() -> waiter.onFailure().accept(failure));
+          }
+          return isAbandoned;
+        });
+  }
+
   /** Reads a page in the background, bypassing the cache. */
   void read(PageAddress address, Consumer<Page> onLoaded, Consumer<PageFailure> onFailure) {
-    read(background.client(), address, onLoaded, onFailure);
+    read(background.client(), () -> true, address, onLoaded, onFailure);
   }
 
   private void read(
       StoreClient client,
+      BooleanSupplier shouldRetry,
       PageAddress address,
       Consumer<Page> onLoaded,
       Consumer<PageFailure> onFailure) {
     readCount.increment();
-    client.get(
+    client.getWhile(
+        shouldRetry,
         address.toGetRequest(),
         result -> {
           if (!(result instanceof Found found)) {

@@ -22,7 +22,7 @@ public final class PagedStateStore implements StateStore {
   private final Scheduler scheduler;
   private final StateSettings settings;
   private final PageStore pages;
-  private final MergePermits mergePermits = new MergePermits();
+  private final MergePermits mergePermits;
   private final Metrics.Counter collisionCount;
 
   /** Creates a store with a memory budget of its own, for use without a replica. */
@@ -69,6 +69,7 @@ public final class PagedStateStore implements StateStore {
             settings,
             memory,
             memory.getAccount(accountName, MemoryBudget.Priority.LOAD));
+    mergePermits = new MergePermits(background.getFailingObjects()::isKeyFailing);
     collisionCount = metrics.getCounter("id_collisions_total");
     metrics.setGauge("id_merges_running", mergePermits::getMergeCount);
   }

@@ -41,6 +41,7 @@ public final class StoreClient {
   private final BooleanSupplier isActive;
   private IntConsumer tooLargeHandler = sizeBytes -> {};
   private final AttemptBudget.Source budgets;
+  private final FailingObjects failingObjects;
 
   /** The outcome of {@link #compareAndSwap}. */
   public sealed interface SwapResult {}
@@ -66,6 +67,21 @@ public final class StoreClient {
     this.isActive = isActive;
     AttemptBudget ownBudget = new AttemptBudget();
     budgets = store instanceof AttemptBudget.Source shared ? shared : name -> ownBudget;
+    failingObjects =
+        store instanceof FailingObjects.Source shared
+            ? shared.getFailingObjects()
+            : new FailingObjects(store, scheduler);
+  }
+
+  /** Returns a client whose operations also end once {@code isNeeded} is false. */
+  public StoreClient createScopedClient(BooleanSupplier isNeeded) {
+    return new StoreClient(
+        store, scheduler, () -> isActive.getAsBoolean() && isNeeded.getAsBoolean());
+  }
+
+  /** Returns the failures that the {@link StoreScheduler} has seen; without one there are none. */
+  public FailingObjects getFailingObjects() {
+    return failingObjects;
   }
 
   /** Returns the time to leave between the starts of two puts of {@code name}, for throttling. */
@@ -90,21 +106,34 @@ public final class StoreClient {
 
   /** Reads an object; the result is never {@link Failed}. */
   public void get(GetRequest request, Consumer<GetResult> callback) {
-    get(request, 0, callback);
+    getWhile(() -> true, request, callback);
   }
 
-  private void get(GetRequest request, int failureCount, Consumer<GetResult> callback) {
+  /**
+   * Like {@link #get}, but reports the failure of an attempt after which {@code shouldRetry} is
+   * false.
+   */
+  public void getWhile(
+      BooleanSupplier shouldRetry, GetRequest request, Consumer<GetResult> callback) {
+    getWhile(shouldRetry, request, 0, callback);
+  }
+
+  private void getWhile(
+      BooleanSupplier shouldRetry,
+      GetRequest request,
+      int failureCount,
+      Consumer<GetResult> callback) {
     store.get(
         request,
         bindToLifetime(
             result -> {
               budgets.getBudget(request.name()).recordResult(result);
-              if (result instanceof Failed) {
+              if (result instanceof Failed && shouldRetry.getAsBoolean()) {
                 retryLater(
                     request.name(),
                     result,
                     failureCount,
-                    () -> get(request, failureCount + 1, callback));
+                    () -> getWhile(shouldRetry, request, failureCount + 1, callback));
               } else {
                 callback.accept(result);
               }

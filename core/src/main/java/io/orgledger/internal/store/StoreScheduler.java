@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.store.FailingObjects.Operation;
+import io.orgledger.internal.store.FailingRequests.Method;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -17,9 +19,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * Orders one replica's store requests by priority and bounds their concurrency: in total, and for
  * each shard by an {@link AdaptiveLimit}. The queues are bounded by their callers, which each limit
- * their own outstanding work.
+ * their own outstanding work. Requests for {@link FailingObjects} use none of these bounds: each
+ * may last until its timeout, so they have {@link RetryQueue}s.
  */
 public final class StoreScheduler {
+  private static final int MAX_RETRY_CONCURRENCY = 64;
+
+  /** Failing puts above this size are sent one at a time, since together they may fill the link. */
+  private static final int LARGE_BODY_BYTES = 256 << 10;
+
+  private static final ObjectStore.Failed NOT_SENT =
+      new ObjectStore.Failed(ObjectStore.FailureKind.TRANSIENT, "timed out behind other retries");
+
+  private final FailingObjects failingObjects;
   private final ObjectStore store;
   private final Scheduler scheduler;
   private final Map<Priority, RequestQueue> queues = new EnumMap<>(Priority.class);
@@ -44,8 +56,9 @@ public final class StoreScheduler {
   public StoreScheduler(ObjectStore store, Scheduler scheduler, Metrics metrics) {
     this.store = store;
     this.scheduler = scheduler;
+    failingObjects = new FailingObjects(store, scheduler);
     for (int index = 0; index < store.getShardCount(); index++) {
-      shards.add(new Shard());
+      shards.add(new Shard(index));
     }
     for (Priority priority : Priority.values()) {
       queues.put(priority, new RequestQueue(priority));
@@ -56,7 +69,7 @@ public final class StoreScheduler {
             shards.stream().mapToLong(shard -> (long) shard.limit.getLimit()).min().orElseThrow());
     metrics.setGauge(
         "store_queued_requests",
-        () -> queues.values().stream().mapToLong(queue -> queue.waitingCount).sum());
+        () -> queues.values().stream().mapToLong(RequestQueue::countWaitingRequests).sum());
   }
 
   /** Returns the store whose requests have {@code priority}. */
@@ -78,21 +91,32 @@ public final class StoreScheduler {
   private final class Shard {
     final AttemptBudget budget = new AttemptBudget();
     final AdaptiveLimit limit = new AdaptiveLimit(scheduler::getWallMillis);
+    final int index;
     int activeCount;
+
+    Shard(int index) {
+      this.index = index;
+    }
   }
 
   /** The requests of one priority to one shard. */
-  private static final class ShardQueue {
+  private final class ShardQueue {
     final Shard shard;
+    final RetryQueue retries;
+    final RetryQueue largePutRetries = new RetryQueue(scheduler, () -> 1);
     final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
     int activeCount;
 
     ShardQueue(Shard shard) {
       this.shard = shard;
+      retries =
+          new RetryQueue(
+              scheduler, () -> (int) Math.min(MAX_RETRY_CONCURRENCY, shard.limit.getLimit()));
     }
   }
 
-  private final class RequestQueue implements ObjectStore, AttemptBudget.Source {
+  private final class RequestQueue
+      implements ObjectStore, AttemptBudget.Source, FailingObjects.Source {
     private final Priority priority;
     private final List<ShardQueue> shardQueues = shards.stream().map(ShardQueue::new).toList();
     private int nextShardIndex;
@@ -101,6 +125,16 @@ public final class StoreScheduler {
 
     RequestQueue(Priority priority) {
       this.priority = priority;
+    }
+
+    int countWaitingRequests() {
+      return waitingCount
+          + shardQueues.stream()
+              .mapToInt(
+                  queue ->
+                      queue.retries.countWaitingRequests()
+                          + queue.largePutRetries.countWaitingRequests())
+              .sum();
     }
 
     /** Takes the shards in turn, so that a throttled one does not delay the others' requests. */
@@ -136,48 +170,117 @@ public final class StoreScheduler {
     }
 
     @Override
+    public FailingObjects getFailingObjects() {
+      return failingObjects;
+    }
+
+    @Override
     public long getClockMillis() {
       return store.getClockMillis();
     }
 
     @Override
     public void get(GetRequest request, Consumer<GetResult> callback) {
-      enqueueRequest(request.name(), done -> store.get(request, done), callback);
+      enqueueRequest(
+          new Operation(request.name(), Method.GET),
+          0,
+          done -> store.get(request, done),
+          NOT_SENT,
+          callback);
     }
 
     @Override
     public void put(
         String name, ByteString body, PutCondition condition, Consumer<PutResult> callback) {
-      enqueueRequest(name, done -> store.put(name, body, condition, done), callback);
+      enqueueRequest(
+          new Operation(name, Method.PUT),
+          body.size(),
+          done -> store.put(name, body, condition, done),
+          NOT_SENT,
+          callback);
     }
 
     @Override
     public void list(
         String prefix, @Nullable String continuationToken, Consumer<ListResult> callback) {
-      enqueueRequest(prefix, done -> store.list(prefix, continuationToken, done), callback);
+      enqueueRequest(
+          new Operation(prefix, Method.LIST),
+          0,
+          done -> store.list(prefix, continuationToken, done),
+          NOT_SENT,
+          callback);
     }
 
     @Override
     public void delete(List<String> names, Consumer<DeleteResult> callback) {
       enqueueRequest(
-          names.isEmpty() ? "" : names.get(0), done -> store.delete(names, done), callback);
+          new Operation(names.isEmpty() ? "" : names.get(0), Method.DELETE),
+          0,
+          done -> store.delete(names, done),
+          NOT_SENT,
+          callback);
     }
 
     private <T> void enqueueRequest(
-        String name, Consumer<Consumer<T>> request, Consumer<T> callback) {
-      ShardQueue queue = shardQueues.get(store.getShardIndex(name));
-      queue.waiting.add(() -> sendRequest(queue, request, callback));
+        Operation operation,
+        int bodyBytes,
+        Consumer<Consumer<T>> request,
+        T notSent,
+        Consumer<T> callback) {
+      ShardQueue queue = shardQueues.get(store.getShardIndex(operation.name()));
+      queue.waiting.add(
+          () -> {
+            if (failingObjects.isOperationFailing(operation)
+                && mayDelayRetry(operation, bodyBytes)) {
+              RetryQueue retries =
+                  bodyBytes > LARGE_BODY_BYTES ? queue.largePutRetries : queue.retries;
+              retries.addRequest(
+                  operation.name(),
+                  () -> sendRetry(queue.shard, retries, operation, request, callback),
+                  () -> callback.accept(notSent));
+            } else {
+              sendRequest(queue, operation, request, callback);
+            }
+          });
       waitingCount++;
       dispatchAllRequests();
     }
 
+    /** Of the commits, only the puts of large runs wait for each other. */
+    private boolean mayDelayRetry(Operation operation, int bodyBytes) {
+      return priority != Priority.COMMIT
+          || (bodyBytes > LARGE_BODY_BYTES && ObjectNames.parseRunId(operation.name()).isPresent());
+    }
+
+    private <T> void sendRetry(
+        Shard shard,
+        RetryQueue retries,
+        Operation operation,
+        Consumer<Consumer<T>> request,
+        Consumer<T> callback) {
+      long startNanos = scheduler.getNanos();
+      request.accept(
+          result -> {
+            failingObjects.recordResult(
+                operation, shard.index, startNanos, result instanceof Failed);
+            retries.finishRequest(result instanceof Failed);
+            callback.accept(result);
+          });
+    }
+
     private <T> void sendRequest(
-        ShardQueue queue, Consumer<Consumer<T>> request, Consumer<T> callback) {
+        ShardQueue queue,
+        Operation operation,
+        Consumer<Consumer<T>> request,
+        Consumer<T> callback) {
+      long startNanos = scheduler.getNanos();
       int otherActiveCount = queue.shard.activeCount;
       addActiveCount(queue, 1);
       request.accept(
           result -> {
             addActiveCount(queue, -1);
+            failingObjects.recordResult(
+                operation, queue.shard.index, startNanos, result instanceof Failed);
             if (ObjectStore.isResponse(result)) {
               queue.shard.limit.recordResponse(otherActiveCount, result instanceof Failed);
             }

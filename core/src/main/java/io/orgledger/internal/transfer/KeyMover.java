@@ -163,7 +163,7 @@ public final class KeyMover implements LocalKeys {
   }
 
   private void runTick() {
-    takeovers.expireIdleTakeovers();
+    takeovers.runTick();
     keys.runTick();
     if (takeovers.isEmpty() && placement.getView().getSealedLogIds().isEmpty()) {
       logReaders.clear();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Backoff;
+import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.key.CorruptionReporter;
@@ -149,9 +150,17 @@ final class LogRecovery {
   private void readLog(List<Entry> batch, Consumer<LogReader.Records> callback) {
     Phase previousPhase = phase;
     phase = Phase.BUSY;
+    Lifetime read = new Lifetime();
+    if (!batch.isEmpty()) {
+      abandonReadIfFailing(batch, read);
+    }
     reader.readRecords(
         batch.stream().map(entry -> createQuery(entry.listing)).toList(),
         result -> {
+          if (!read.isActive()) {
+            return;
+          }
+          read.close();
           if (result instanceof LogReader.Records records && !records.image().isOpen()) {
             callback.accept(records);
             return;
@@ -163,6 +172,21 @@ final class LogRecovery {
           }
           scheduler.schedule(FAILURE_PAUSE_NANOS, () -> phase = previousPhase);
         });
+  }
+
+  /** Each successor then reads its own records, so a failing run delays only the keys in it. */
+  private void abandonReadIfFailing(List<Entry> batch, Lifetime read) {
+    scheduler.schedule(
+        FAILURE_PAUSE_NANOS,
+        read.bindTask(
+            () -> {
+              if (reader.isFailing()) {
+                read.close();
+                finishStepInSlices(batch, slice -> slice.forEach(entry -> sendOffer(entry, null)));
+              } else {
+                abandonReadIfFailing(batch, read);
+              }
+            }));
   }
 
   private static RecordQuery createQuery(KeyListing listing) {

@@ -6,12 +6,14 @@ import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.log.LogReaderCache;
 import io.orgledger.internal.membership.Membership;
+import io.orgledger.internal.store.FailingObjects;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.StoreClient;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -42,12 +44,20 @@ final class RoundReader {
     lateOfferCount = metrics.getCounter("late_offers_total");
   }
 
-  void readHeadPrefix(String key, Consumer<GetResult> callback) {
-    store.get(HeadPrefix.createRequest(key), callback);
+  void readHeadPrefix(String key, BooleanSupplier shouldRetry, Consumer<GetResult> callback) {
+    store.getWhile(shouldRetry, HeadPrefix.createRequest(key), callback);
   }
 
+  /** Reports a failure once failures last, since the caller holds memory for the head. */
   void readHead(String key, Consumer<GetResult> callback) {
-    store.get(GetRequest.of(ObjectNames.getHeadName(key)), callback);
+    store.getWhile(
+        () -> !getFailingObjects().isKeyFailing(key),
+        GetRequest.of(ObjectNames.getHeadName(key)),
+        callback);
+  }
+
+  FailingObjects getFailingObjects() {
+    return store.getFailingObjects();
   }
 
   private boolean expectsOffers(long logId) {

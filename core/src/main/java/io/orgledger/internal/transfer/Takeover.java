@@ -21,7 +21,9 @@ import io.orgledger.internal.routing.Refusals;
 import io.orgledger.internal.routing.Router;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.FailingObjects;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Failed;
 import io.orgledger.internal.store.ObjectStore.Found;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +63,11 @@ final class Takeover {
   private static final long OFFER_WAIT_NANOS = SECONDS.toNanos(3);
 
   private static final long OFFER_POLL_NANOS = MILLISECONDS.toNanos(250);
+
+  private static final long SHARD_RETRY_NANOS = SECONDS.toNanos(1);
+
+  /** Bounds one event. The remaining reads of an absent key wait for another head read. */
+  private static final long MAX_ABSENT_READ_NANOS = MILLISECONDS.toNanos(20);
 
   private enum State {
     /** Nothing waits. */
@@ -118,6 +125,18 @@ final class Takeover {
 
   /** Changes with the state, which discards the results of the reads of the previous one. */
   private int stepNumber;
+
+  /** False in a state that needs a slot while the step waits for a failing object. */
+  private boolean hasSlot;
+
+  /** The log that the current step reads, or 0. */
+  private long readLogId;
+
+  /** The first of {@link #calls} that arrived before the current head read. */
+  private int earlierCallCount;
+
+  /** The heap of the head that the current step reserves if it releases its slot. */
+  private long unreservedHeadBytes;
 
   private long holderLogId;
   private int holderRefusalCount;
@@ -185,9 +204,11 @@ final class Takeover {
 
   private void waitForSlot() {
     transitionTo(State.QUEUED);
-    transfers.submitForRequest(
-        activityNanos,
-        createStartTask(() -> !offers.isEmpty() || !calls.stream().allMatch(Call::isAnswered)));
+    transfers.submitForRequest(activityNanos, createStartTask(this::isAwaited));
+  }
+
+  private boolean isAwaited() {
+    return !offers.isEmpty() || !calls.stream().allMatch(Call::isAnswered);
   }
 
   /** Starts as the CPU allows, within {@code delayNanos}, if {@code shouldStart} holds then. */
@@ -203,6 +224,11 @@ final class Takeover {
         return 0;
       } else if (!shouldStart.getAsBoolean()) {
         finish(null, router::route);
+        return 0;
+      }
+      if (state == State.DEFERRED && reader.getFailingObjects().isKeyShardFailing(key)) {
+        // Otherwise all idle keys would start during an outage, and precede the requests after it.
+        scheduleInStep(SHARD_RETRY_NANOS, () -> deferStart(0, shouldStart));
         return 0;
       }
       if (state == State.DEFERRED) {
@@ -287,22 +313,62 @@ final class Takeover {
     return isRunning();
   }
 
-  void expireIfIdle() {
+  /** Releases the expired calls, the slot of a step that keeps failing, and an idle takeover. */
+  void runTick() {
+    if (!calls.isEmpty()) {
+      releaseExpiredCalls();
+    }
+    // The slots also bound the memory of small heads.
+    if (hasSlot
+        && isStepFailing()
+        && memory.tryResize(memory.getByteCount() + unreservedHeadBytes)) {
+      setSlot(false);
+      if (readLogId != 0) {
+        // The records are not in the heap yet, and takeOver reserves again.
+        releaseHeadMemory();
+      }
+    }
     if ((state == State.IDLE || state == State.FORWARDING)
         && scheduler.getNanos() - activityNanos > IDLE_TIMEOUT_NANOS) {
       finish(null, router::route);
     }
   }
 
-  private void transitionTo(State newState) {
-    if (newState.hasSlot() && !state.hasSlot()) {
-      transfers.acquireSlot();
-    } else if (state.hasSlot() && !newState.hasSlot()) {
-      transfers.releaseSlot();
-    }
-    if (headMemory != null && !newState.hasSlot()) {
+  private void releaseExpiredCalls() {
+    List<Call> earlierCalls = calls.subList(0, earlierCallCount);
+    earlierCalls.removeIf(router::releaseIfAnswered);
+    earlierCallCount = earlierCalls.size();
+    calls.removeIf(router::releaseIfAnswered);
+  }
+
+  private boolean isStepFailing() {
+    FailingObjects failing = reader.getFailingObjects();
+    return readLogId == 0 ? failing.isKeyFailing(key) : failing.isLogFailing(readLogId);
+  }
+
+  private void releaseHeadMemory() {
+    if (headMemory != null) {
       headMemory.release();
       headMemory = null;
+    }
+  }
+
+  private void setSlot(boolean needsSlot) {
+    if (needsSlot && !hasSlot) {
+      transfers.acquireSlot();
+    } else if (hasSlot && !needsSlot) {
+      transfers.releaseSlot();
+    }
+    hasSlot = needsSlot;
+  }
+
+  private void transitionTo(State newState) {
+    setSlot(newState.hasSlot());
+    readLogId = 0;
+    earlierCallCount = 0;
+    unreservedHeadBytes = 0;
+    if (!newState.hasSlot()) {
+      releaseHeadMemory();
     }
     state = newState;
     stepNumber++;
@@ -338,10 +404,12 @@ final class Takeover {
   private void readHead() {
     transitionTo(State.READING);
     retainHead(null);
-    int earlierCallCount = calls.size();
+    earlierCallCount = calls.size();
+    int expectedStepNumber = stepNumber;
     boolean wasOffered = !offers.isEmpty();
     reader.readHeadPrefix(
         key,
+        () -> stepNumber == expectedStepNumber && isAwaited(),
         bindToStep(
             result -> {
               long largeHeadBytes = HeadPrefix.estimateLargeHeadBytes(result);
@@ -349,6 +417,8 @@ final class Takeover {
                 reserveMemory(largeHeadBytes, this::readLargeHead);
               } else if (result instanceof Found found) {
                 decodeHead(found);
+              } else if (result instanceof Failed) {
+                finish(null, router::route);
               } else if (wasOffered) {
                 fail(
                     "object " + ObjectNames.getHeadName(key) + ": absent, but a log lists its key");
@@ -356,7 +426,7 @@ final class Takeover {
                 // The key may have been created and offered while the response was on its way.
                 readHead();
               } else {
-                handleAbsentHead(earlierCallCount);
+                handleAbsentHead();
               }
             }));
   }
@@ -369,6 +439,8 @@ final class Takeover {
             result -> {
               if (result instanceof Found found) {
                 decodeHead(found);
+              } else if (result instanceof Failed) {
+                waitForSlot();
               } else {
                 readHead();
               }
@@ -383,13 +455,17 @@ final class Takeover {
     }
   }
 
-  private void handleAbsentHead(int earlierCallCount) {
+  private void handleAbsentHead() {
     if (calls.stream().anyMatch(call -> call.isWrite() && !call.isAnswered())) {
       takeOver(EndedRound.ofAbsentHead(key));
       return;
     }
     // A read creates no key. Only the reads that arrived before the get may use its result.
+    long startNanos = scheduler.getNanos();
     for (Call call : List.copyOf(calls.subList(0, earlierCallCount))) {
+      if (scheduler.getNanos() - startNanos > MAX_ABSENT_READ_NANOS) {
+        break;
+      }
       if (!call.isAnswered()) {
         router.completeCall(call, host.readAbsentKey(call.request));
       }
@@ -447,6 +523,8 @@ final class Takeover {
 
   private void readLog(StoredHead stored, boolean wasLive, long maxBytes) {
     transitionTo(State.READING);
+    readLogId = stored.head().getLogId();
+    unreservedHeadBytes = stored.head().getSerializedSize();
     Consumer<LogReader.Result> onRead =
         result -> {
           if (!(result instanceof LogReader.TooLarge large)) {
@@ -575,6 +653,7 @@ final class Takeover {
       return;
     }
     transitionTo(State.WRITING_HEAD);
+    unreservedHeadBytes = headMemory == null ? HEAD_COPY_COUNT * ended.getSizeBytes() : 0;
     boolean isUrgent = !calls.isEmpty() || offers.stream().anyMatch(Offer::getUrgent);
     attempt = starter.startRound(ended, finalState, isUrgent, activityNanos, this::onHeadPut);
     if (!calls.isEmpty()) {

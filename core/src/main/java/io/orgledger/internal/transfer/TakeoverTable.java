@@ -107,8 +107,8 @@ final class TakeoverTable implements Takeover.Host {
     return takeover != null && takeover.onHolderRefusal(logId);
   }
 
-  void expireIdleTakeovers() {
-    List.copyOf(takeovers.values()).forEach(Takeover::expireIfIdle);
+  void runTick() {
+    List.copyOf(takeovers.values()).forEach(Takeover::runTick);
   }
 
   /** Prefetches use only the CPU that is free, since an overloaded fleet has many suspicions. */

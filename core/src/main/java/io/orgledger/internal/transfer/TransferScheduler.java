@@ -19,7 +19,7 @@ import java.util.Queue;
  *
  * <p>A key has a slot while it needs the store or is promised a head put. Thousands of takeovers at
  * once would interleave their requests so that all finish late, and a released key would wait in a
- * queue while no replica serves it.
+ * queue while no replica serves it. A key whose store requests keep failing retries without a slot.
  */
 final class TransferScheduler {
   /** The share of the store scheduler's bound that takeovers may use. */
@@ -59,6 +59,7 @@ final class TransferScheduler {
     this.scheduler = scheduler;
     pacer = new CpuPacer(scheduler);
     metrics.setGauge("move_rate_limit", pacer::getKeysPerSecond);
+    metrics.setGauge("takeover_slots_used", () -> usedSlotCount);
     metrics.setGauge("takeover_wait_millis", this::getRequestWaitMillis);
   }
 

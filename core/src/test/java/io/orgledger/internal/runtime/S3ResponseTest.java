@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.google.protobuf.ByteString;
+import io.netty.channel.epoll.Epoll;
 import io.netty.util.NetUtil;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.internal.base.Metrics;
@@ -21,10 +22,12 @@ import io.orgledger.internal.store.ObjectStore.PutCondition;
 import io.orgledger.internal.store.ObjectStore.PutResult;
 import io.orgledger.internal.store.StoreClient;
 import io.vertx.core.Handler;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.NetSocket;
 import io.vertx.core.net.PemKeyCertOptions;
+import io.vertx.core.parsetools.RecordParser;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
@@ -40,6 +43,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -234,6 +238,87 @@ class S3ResponseTest {
         assertThat(socket.getInputStream().readAllBytes().length).isLessThan(body.size());
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 102, 103, 199})
+  void givesEachRequestItsFinalResponseAfterAnInterimOne(int status) throws Exception {
+    ObjectStore store =
+        startRawServer(
+            (socket, requestLine) -> {
+              String name = requestLine.split(" ", -1)[1];
+              socket.write("HTTP/1.1 " + status + " Interim\r\n\r\n");
+              loop.getStoreContext()
+                  .setTimer(20, unused -> socket.write(formatResponseHead(name.length()) + name));
+            });
+
+    for (String name : List.of("a", "b", "c")) {
+      assertThat(
+              S3ResponseTest.<GetResult>awaitCallback(done -> store.get(GetRequest.of(name), done)))
+          .isEqualTo(new ObjectStore.Found(ByteString.copyFromUtf8("/ledger/" + name), "1"));
+    }
+  }
+
+  /** Each transfer takes 5 s, and the timeout for its size is 3.5 s. */
+  @Test
+  void completesTransfersThatAdvanceForLongerThanTheTimeout() throws Exception {
+    int chunkCount = 50;
+    byte[] chunk = new byte[20_000];
+    ObjectStore source =
+        startRawServer(
+            (socket, requestLine) -> {
+              socket.write(formatResponseHead(chunkCount * chunk.length));
+              for (int index = 1; index <= chunkCount; index++) {
+                loop.getStoreContext()
+                    .setTimer(100L * index, unused -> socket.write(Buffer.buffer(chunk)));
+              }
+            });
+    CompletableFuture<GetResult> download = new CompletableFuture<>();
+    source.get(GetRequest.of("a"), download::complete);
+    CompletableFuture<PutResult> upload = new CompletableFuture<>();
+
+    try (ServerSocket server = new ServerSocket()) {
+      server.setReceiveBufferSize(32 << 10);
+      server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      createStore(newLocation("http://127.0.0.1:" + server.getLocalPort()))
+          .put(
+              "a",
+              ByteString.copyFrom(new byte[chunkCount * chunk.length]),
+              PutCondition.NONE,
+              upload::complete);
+      try (Socket socket = server.accept()) {
+        for (int index = 0; index < chunkCount; index++) {
+          Thread.sleep(100);
+          socket.getInputStream().readNBytes(chunk.length);
+        }
+        socket.getOutputStream().write(formatResponseHead(0).getBytes(UTF_8));
+
+        assertThat(download.get()).isInstanceOf(ObjectStore.Found.class);
+        assumeThat(Epoll.isAvailable()).as("the transport supports TCP_NOTSENT_LOWAT").isTrue();
+        assertThat(upload.get()).isInstanceOf(ObjectStore.Accepted.class);
+      }
+    }
+  }
+
+  private static String formatResponseHead(int contentLength) {
+    return "HTTP/1.1 200 OK\r\nETag: 1\r\nContent-Length: " + contentLength + "\r\n\r\n";
+  }
+
+  /** Returns a store whose requests, which must have no body, go to {@code responder}. */
+  private ObjectStore startRawServer(BiConsumer<NetSocket, String> responder) {
+    int port =
+        loop.getStoreContext()
+            .owner()
+            .createNetServer()
+            .connectHandler(
+                socket ->
+                    socket.handler(
+                        RecordParser.newDelimited(
+                            "\r\n\r\n", head -> responder.accept(socket, head.toString()))))
+            .listen(0, "127.0.0.1")
+            .await()
+            .actualPort();
+    return createStore(newLocation("http://127.0.0.1:" + port));
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.RequestId;
+import io.orgledger.api.Transaction;
 import io.orgledger.api.Write;
 import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.emulator.admin.LatencyModel.Lognormal;
@@ -27,21 +28,13 @@ import org.junit.jupiter.api.Test;
 
 /** Replica a forwards the writes of several tenants to replica b, which has one reference core. */
 class AdmissionScenarioTest {
-  private static final Command<Empty, Empty> INCREMENT =
-      Command.of(
-          "increment",
-          1,
-          Codec.EMPTY,
-          Codec.EMPTY,
-          (transaction, input) -> {
-            transaction.add("count", 1);
-            return input;
-          });
-
   private static final List<String> KEYS = Scenario.findKeys("b", "a").limit(10_000).toList();
   private static final int LOADED_KEY_COUNT = 200;
   private static final int LOAD_SECONDS = 4;
 
+  private long commandNanos;
+  private final Command<Empty, Empty> increment =
+      Command.of("increment", 1, Codec.EMPTY, Codec.EMPTY, this::incrementCount);
   private final SimulatedWorld world = new SimulatedWorld(1);
   private final SimulatedReplica a = startReplica("a");
   private final SimulatedReplica b = startReplica("b");
@@ -124,8 +117,31 @@ class AdmissionScenarioTest {
     assertThat(results.saved().size()).isEqualTo(5000 * LOAD_SECONDS);
   }
 
+  @Test
+  void servesOrRefusesOneBatchOfExpensiveWritesToManyKeys() {
+    startWrites(250, KEYS::get);
+    finishLoad();
+    long logId = b.getLogId();
+    commandNanos = Duration.ofMillis(20).toNanos();
+    var results = new Results(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+
+    b.getProcess().execute(() -> KEYS.subList(0, 1000).forEach(key -> submitWrite(key, results)));
+    world.runFor(Scenario.TIMEOUT);
+
+    assertThat(results.saved().size() + results.refused().size()).isEqualTo(1000);
+    assertThat(results.saved()).hasSizeGreaterThan(100);
+    assertThat(results.saved().get(0)).isLessThan(500);
+    assertThat(b.getLogId()).isEqualTo(logId);
+  }
+
+  private Empty incrementCount(Transaction transaction, Empty input) {
+    b.getProcess().chargeCpu(commandNanos);
+    transaction.add("count", 1);
+    return input;
+  }
+
   private SimulatedReplica startReplica(String name) {
-    Application application = Application.newBuilder().addCommand(INCREMENT).build();
+    Application application = Application.newBuilder().addCommand(increment).build();
     var replica =
         new SimulatedReplica(
             world, name, world.startProcess(name), ClusterSettings.DEFAULT, application);
@@ -163,7 +179,7 @@ class AdmissionScenarioTest {
     }
     Request request =
         Messages.encodeWrite(
-            Write.of(key, RequestId.of("id-" + writeCount++), INCREMENT, Empty.INSTANCE));
+            Write.of(key, RequestId.of("id-" + writeCount++), increment, Empty.INSTANCE));
     long startNanos = world.getNanos();
     a.getEngine()
         .submit(
