@@ -36,7 +36,7 @@ public final class MemoryBudget {
     REQUEST(0.125),
     /**
      * Loads of pages and keys, and takeovers. One account can hold half. The waiter of an empty
-     * account is always granted, since the work that waits for it may hold all other memory.
+     * account is granted beyond the limit, since the work that waits for it may hold all other memory.
      */
     LOAD(1),
     /** Jobs, scans and prefetches. One account can hold a quarter. */
@@ -278,7 +278,7 @@ public final class MemoryBudget {
     private void grantWaiters(List<Runnable> notifications) {
       while (!waiters.isEmpty()) {
         Waiter waiter = waiters.element();
-        if (priority == Priority.LOAD && heldBytes.get() == 0) {
+        if (isFirstLoadGranted(waiter.byteCount())) {
           addBytes(waiter.byteCount());
         } else if (!tryAddBytes(waiter.byteCount(), waiter.byteCount())) {
           return;
@@ -288,6 +288,13 @@ public final class MemoryBudget {
         notifications.add(
             () -> waiter.executor().execute(() -> waiter.callback().accept(reservation)));
       }
+    }
+
+    /** Two oversized loads, such as a takeover and a store read of one key, never run at once. */
+    private boolean isFirstLoadGranted(long itemBytes) {
+      return priority == Priority.LOAD
+          && heldBytes.get() == 0
+          && (itemBytes <= workLimitBytes || reservedBytes.get() <= workLimitBytes);
     }
 
     /** Adds {@code addedBytes} for an item whose whole size is {@code itemBytes}. */

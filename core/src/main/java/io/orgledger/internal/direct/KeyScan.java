@@ -44,11 +44,17 @@ final class KeyScan {
 
   void start() {
     KeyState state = stored.state;
-    operation.reserveBytes(
+    long byteCount =
         state.getMemoryBytes()
             + BATCH_COPY_COUNT * Math.min(state.getStateBytes(), StoredKey.MAX_BATCH_BYTES)
-            + LARGE_PAGE_COPY_COUNT * state.estimateLargestPageBytes(),
-        () -> stored.preloadPages(this::scanHeader));
+            + LARGE_PAGE_COPY_COUNT * state.estimateLargestPageBytes();
+    Runnable next = () -> stored.preloadPages(this::scanHeader);
+    if (operation.readMemory.isHeld()) {
+      // Work that holds a reservation must not wait for another.
+      operation.readMemory.reserveBytes(byteCount, next);
+    } else {
+      operation.reserveBytes(byteCount, next);
+    }
   }
 
   private void scanHeader() {

@@ -1,5 +1,6 @@
 package io.orgledger.internal.direct;
 
+import io.orgledger.internal.head.ReadReservation;
 import static java.util.Objects.requireNonNull;
 
 import io.orgledger.api.OrgledgerException;
@@ -19,6 +20,7 @@ final class StoreOperation<T> {
 
   final Scheduler scheduler;
   final StoreSession session;
+  final ReadReservation readMemory;
 
   private final Duration timeout;
   private final Executor callbackExecutor;
@@ -50,6 +52,7 @@ final class StoreOperation<T> {
     this.future = future;
     this.onFinished = onFinished;
     reservation = account.createReservation();
+    readMemory = new ReadReservation(account, scheduler);
     session.operationCount++;
     timeoutTimer = scheduleTimeout();
   }
@@ -140,6 +143,10 @@ final class StoreOperation<T> {
   }
 
   private void expire() {
+    if (readMemory.pollWaiting()) {
+      reportProgress();
+      return;
+    }
     session.retired = true;
     long timeoutMillis = timeout.toMillis();
     failAsTimeout("the store gave no usable answer for " + timeoutMillis + " ms");
@@ -152,6 +159,7 @@ final class StoreOperation<T> {
       session.freePreloadBytes += preloadBytes;
       timeoutTimer.cancel();
       reservation.release();
+      readMemory.release();
       onFinished.accept(completion);
     }
   }

@@ -1,5 +1,8 @@
 package io.orgledger.internal.fsck;
 
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.head.HeadPrefix;
+import io.orgledger.internal.head.ReadReservation;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.head.StoredHead;
@@ -34,6 +37,7 @@ final class KeyChecker {
   // Separate budgets, since a listing is held while its keys wait for their reservations.
   private final MemoryBudget.Account listingAccount;
   private final MemoryBudget.Account pageAccount;
+  private final MemoryBudget.Account headAccount;
 
   /** The heap of the latest partition's names. Hashes make all partitions similar. */
   private long listingBytes;
@@ -43,6 +47,7 @@ final class KeyChecker {
         new MemoryBudget(memoryBytes / 2).getAccount("listings", MemoryBudget.Priority.REQUEST);
     pageAccount =
         new MemoryBudget(memoryBytes / 2).getAccount("pages", MemoryBudget.Priority.REQUEST);
+    headAccount = new MemoryBudget(memoryBytes / 2).getAccount("heads", MemoryBudget.Priority.REQUEST);
     this.run = run;
     this.logs = logs;
     stateStore =
@@ -149,13 +154,14 @@ final class KeyChecker {
     private final String key;
     private final String headName;
     private final List<String> listedPages;
+    private final ReadReservation memory = new ReadReservation(headAccount, run.scheduler);
     private final Runnable onDone;
 
     KeyCheck(String key, List<String> listedPages, Runnable onDone) {
       this.key = key;
       this.headName = ObjectNames.getHeadName(key);
       this.listedPages = listedPages;
-      this.onDone = onDone;
+      this.onDone = () -> { memory.release(); onDone.run(); };
     }
 
     void start() {
@@ -172,10 +178,9 @@ final class KeyChecker {
     }
 
     private void auditPages(BiConsumer<Head, PageAuditor.Audit> callback) {
-      run.getObject(
-          headName,
-          found -> {
-            if (found == null) {
+      HeadPrefix.readHead(run.store, key, /* knownEtag= */ null, memory,
+          result -> {
+            if (!(result instanceof Found found)) {
               run.report(Finding.Kind.MISSING, headName, "deleted during the check");
               onDone.run();
               return;
@@ -236,18 +241,18 @@ final class KeyChecker {
         }
       }
       run.collectObjects(
-          collectable, "its key is at round " + head.getRound(), () -> checkReplay(head));
+          collectable, "its key is at round " + head.getRound(), () -> checkReplay(head.getLogId()));
     }
 
-    private void checkReplay(Head head) {
+    private void checkReplay(long logId) {
       loader.load(
-          key,
+          key, memory,
           result -> {
             if (result instanceof StoredKeyLoader.Corrupt corrupt) {
               run.report(Finding.Kind.UNREADABLE, headName, "key " + key + ": " + corrupt.reason());
-              if (head.getLogId() != 0) {
+              if (logId != 0) {
                 // The listing of logs has no trace of one whose objects are all missing.
-                logs.checkLog(head.getLogId(), List.of(), onDone);
+                logs.checkLog(logId, List.of(), onDone);
                 return;
               }
             }

@@ -1,5 +1,8 @@
 package io.orgledger.internal.head;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+import io.orgledger.internal.store.StoreClient;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import io.orgledger.internal.proto.Head;
@@ -13,12 +16,34 @@ import java.io.IOException;
 /** Reads the start of a head, so that a reader can reserve memory before it gets a large one. */
 public final class HeadPrefix {
   /** Only a head with carried writes is larger. */
-  private static final int PREFIX_BYTES = 512 << 10;
+  private static final int PREFIX_BYTES = ReadReservation.MAX_UNRESERVED_BYTES;
 
   private HeadPrefix() {}
 
   public static GetRequest createRequest(String key) {
     return GetRequest.ofRange(ObjectNames.getHeadName(key), 0, PREFIX_BYTES);
+  }
+
+  /** Reads the whole head unless it has {@code knownEtag}; a large one within {@code memory}. */
+  public static void readHead(
+      StoreClient store,
+      String key,
+      @Nullable String knownEtag,
+      ReadReservation memory,
+      Consumer<GetResult> callback) {
+    String name = ObjectNames.getHeadName(key);
+    store.get(
+        new GetRequest(name, 0, PREFIX_BYTES, knownEtag),
+        prefix -> {
+          long sizeBytes = estimateLargeHeadBytes(prefix);
+          if (sizeBytes == 0) {
+            callback.accept(prefix);
+          } else {
+            memory.reserveBytes(
+                ReadReservation.estimateHeapBytes(sizeBytes),
+                () -> store.get(GetRequest.of(name), callback));
+          }
+        });
   }
 
   /** Returns the approximate size of the head, or 0 unless {@code result} is only its prefix. */

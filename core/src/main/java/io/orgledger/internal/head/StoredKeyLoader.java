@@ -62,19 +62,19 @@ public final class StoredKeyLoader {
     logs = new LogReaderCache(store, cacheBytes);
   }
 
-  public void load(String key, Consumer<Result> callback) {
-    store.get(
-        GetRequest.of(ObjectNames.getHeadName(key)),
+  /** Loads {@code key}. The caller releases {@code memory} once it has dropped the state. */
+  public void load(String key, ReadReservation memory, Consumer<Result> callback) {
+    HeadPrefix.readHead(store, key, /* knownEtag= */ null, memory,
         result -> {
           if (result instanceof Found found) {
-            loadLog(key, found, callback);
+            loadLog(key, found, memory, callback);
           } else {
             callback.accept(new Absent());
           }
         });
   }
 
-  private void loadLog(String key, Found headObject, Consumer<Result> callback) {
+  private void loadLog(String key, Found headObject, ReadReservation memory, Consumer<Result> callback) {
     StoredHead stored;
     try {
       stored = StoredHead.decode(key, headObject);
@@ -86,20 +86,33 @@ public final class StoredKeyLoader {
       replayDeltas(stored, null, callback);
       return;
     }
+    readRecords(stored, ReadReservation.MAX_UNRESERVED_BYTES, memory, callback);
+  }
+
+  private void readRecords(
+      StoredHead stored, long maxBytes, ReadReservation memory, Consumer<Result> callback) {
+    Consumer<LogReader.Result> onRead =
+        result -> {
+          if (result instanceof LogReader.TooLarge large) {
+            memory.reserveBytes(
+                ReadReservation.estimateHeapBytes(stored.head().getSerializedSize() + large.sizeBytes()),
+                () -> readRecords(stored, Long.MAX_VALUE, memory, callback));
+          } else {
+            recheckHead(stored, result, memory, callback);
+          }
+        };
     logs.getReader(stored.head().getLogId())
-        .readRecords(
-            List.of(stored.getRecordQuery()), records -> recheckHead(stored, records, callback));
+        .readRecords(List.of(stored.getRecordQuery()), maxBytes, onRead);
   }
 
   /** A checkpoint or takeover since the first read may have let the log drop records. */
-  private void recheckHead(StoredHead stored, LogReader.Result log, Consumer<Result> callback) {
+  private void recheckHead(StoredHead stored, LogReader.Result log, ReadReservation memory, Consumer<Result> callback) {
     String key = stored.head().getKey();
     String name = ObjectNames.getHeadName(key);
-    store.get(
-        GetRequest.ifChanged(name, stored.etag()),
+    HeadPrefix.readHead(store, key, stored.etag(), memory,
         result -> {
           if (result instanceof Found changed) {
-            loadLog(key, changed, callback);
+            loadLog(key, changed, memory, callback);
           } else if (!(result instanceof NotModified)) {
             callback.accept(new Corrupt("object " + name + ": deleted during the read"));
           } else if (log instanceof LogReader.Records records) {
