@@ -1,5 +1,7 @@
 package io.orgledger.cli;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -46,6 +48,23 @@ class BackupMemoryTest {
       assertThat(imported.get("request_ids")).isEqualTo(exported.get("request_ids"));
       assertThat(imported.get("library_entries")).isEqualTo(exported.get("library_entries"));
       assertThat(checked.get("key_count").asLong()).isEqualTo(LARGE_ORG_COUNT + 1);
+    }
+  }
+
+  @Test
+  void importsOrganizationsOfManySmallEntries() throws Exception {
+    String entries =
+        IntStream.range(0, 30_000).mapToObj(index -> "\"k" + index + "\":1").collect(Collectors.joining(","));
+    Path file = directory.resolve("orgs.jsonl");
+    Files.write(
+        file,
+        IntStream.range(0, 16)
+            .mapToObj(index -> "{\"org\":\"org-" + index + "\",\"entries\":{" + entries + "}}")
+            .toList());
+    try (var deployment = new TestDeployment(directory)) {
+      JsonNode imported = runProcess(deployment, "imported", "import", file.toString());
+
+      assertThat(imported.get("created_orgs").asLong()).isEqualTo(16);
     }
   }
 

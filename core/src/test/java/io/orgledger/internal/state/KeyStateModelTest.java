@@ -247,11 +247,15 @@ class KeyStateModelTest {
     }
     pendingCheckpoint = null;
     KeyState replayed = fixture.open(head);
+    List<Delta> applied = new ArrayList<>();
     for (Delta delta : log) {
       if (delta.getLastVersion() > replayed.getVersion()) {
         replayed.applyDelta(delta);
+        applied.add(delta);
       }
     }
+    assertThat(fixture.replayState(head, applied).encodeSnapshot().getBuffer())
+        .isEqualTo(replayed.encodeSnapshot().getBuffer());
     assertThat(replayed.getVersion()).isEqualTo(state.getVersion());
     assertThat(replayed.getNextDueMillis()).isEqualTo(state.getNextDueMillis());
     head = replayed.encodeSnapshot();

@@ -1,5 +1,6 @@
 package io.orgledger.internal.state;
 
+import io.orgledger.internal.proto.Delta;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -111,6 +112,13 @@ final class StateFixture implements Scheduler {
     } catch (CorruptObjectException e) {
       throw new AssertionError(e);
     }
+  }
+
+  KeyState replayState(Snapshot snapshot, List<Delta> deltas) {
+    return await(
+        onReplayed ->
+            store.replayState(KEY, snapshot, deltas,
+                new StateStore.ReplayCallback(() -> true, onReplayed, reason -> { throw new AssertionError(reason); })));
   }
 
   /** Runs one task or store request, and returns whether there was one. */

@@ -140,9 +140,24 @@ public final class GoldenBucket {
   }
 
   SimulatedReplica startReplica(String name, ClusterSettings settings) {
+    return startReplica(name, settings, APPLICATION);
+  }
+
+  /** Starts a replica with the default settings, and a memory budget of {@code memoryBytes}. */
+  SimulatedReplica startReplica(String name, long memoryBytes, Application application) {
+    EngineSettings defaults = ClusterSettings.DEFAULT.engine();
+    return startReplica(
+        name,
+        new ClusterSettings(
+            new EngineSettings(defaults.log(), defaults.ownership(), defaults.state(), memoryBytes),
+            ClusterSettings.DEFAULT.listInterval(),
+            Duration.ZERO), application);
+  }
+
+  private SimulatedReplica startReplica(String name, ClusterSettings settings, Application application) {
     SimulatedReplica replica =
         new SimulatedReplica(
-            world, name, world.startProcess(name + ":7000"), settings, APPLICATION);
+            world, name, world.startProcess(name + ":7000"), settings, application);
     world.waitUntil(replica::isReady, TIMEOUT);
     return replica;
   }

@@ -232,13 +232,7 @@ class MemoryBoundTest {
   }
 
   private SimulatedReplica startReplica(String name, long memoryBytes) {
-    EngineSettings defaults = ClusterSettings.DEFAULT.engine();
-    return bucket.startReplica(
-        name,
-        new ClusterSettings(
-            new EngineSettings(defaults.log(), defaults.ownership(), defaults.state(), memoryBytes),
-            ClusterSettings.DEFAULT.listInterval(),
-            Duration.ZERO));
+    return bucket.startReplica(name, memoryBytes, GoldenBucket.APPLICATION);
   }
 
   private void putEntry(String org, int byteCount) {

@@ -1,0 +1,313 @@
+package io.orgledger.testkit.format;
+
+import java.util.HashMap;
+import java.time.Instant;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.engine.EngineSettings;
+import io.orgledger.internal.execution.Messages;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.proto.Response.Status;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.ledger.entry.Entries;
+import io.orgledger.ledger.entry.Transactions;
+import io.orgledger.ledger.invoice.Invoices;
+import io.orgledger.ledger.proto.EntryOperation;
+import io.orgledger.ledger.proto.InvoiceRequest;
+import io.orgledger.ledger.proto.TransactionRequest;
+import io.orgledger.testkit.simulation.StoreFault;
+import io.orgledger.testkit.simulation.cluster.ClusterSettings;
+import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
+import io.orgledger.api.Application;
+import io.orgledger.api.Codec;
+import io.orgledger.api.Command;
+import io.orgledger.api.RequestId;
+import io.orgledger.api.Transaction;
+import io.orgledger.api.Write;
+import java.lang.management.ManagementFactory;
+import java.util.Map;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
+
+/** Keys and their writes are counted by the heap that they take, on every path to a holder. */
+class HeapAccountingTest {
+  private static final int MEGABYTE = 1 << 20;
+  private static final int DEFAULT_MEMORY_BYTES = 320 * MEGABYTE;
+  private static final int BATCH_ENTRY_COUNT = 1000;
+  private static final int READ_VALUE_COUNT = 4;
+
+  private static final Command<Long, Long> PUT_BATCH =
+      createCommand(
+          "put_batch",
+          (transaction, batchIndex) -> {
+            for (int index = 0; index < BATCH_ENTRY_COUNT; index++) {
+              transaction.put(index + "/" + batchIndex, new byte[1]);
+            }
+          });
+  private static final Command<Long, Long> PUT_VALUE =
+      createCommand(
+          "put_value",
+          (transaction, byteCount) ->
+              transaction.put("value-" + transaction.add("count", 1), new byte[(int) byteCount]));
+  private static final Command<Long, Long> READ_VALUES =
+      createCommand(
+          "read_values",
+          (transaction, valueCount) -> {
+            for (int number = 1; number <= valueCount; number++) {
+              assertThat(transaction.get("value-" + number)).isNotNull();
+            }
+          });
+  private static final Command<Long, Long> SET_TIMER =
+      createCommand(
+          "set_timer",
+          (transaction, dueMillis) ->
+              transaction.setTimer(
+                  "timer", Instant.ofEpochMilli(dueMillis), READ_VALUES, (long) READ_VALUE_COUNT));
+  private static final Application APPLICATION =
+      Application.newBuilder()
+          .addCommand(PUT_BATCH)
+          .addCommand(PUT_VALUE)
+          .addCommand(READ_VALUES)
+          .addCommand(SET_TIMER)
+          .build();
+
+  private final GoldenBucket bucket = new GoldenBucket(1);
+  private int requestCount;
+
+  @Test
+  void refusesSmallEntriesBeforeTheirHeapExceedsTheBudget() {
+    SimulatedReplica replica = startReplica("a", 64 * MEGABYTE);
+    failPagePuts(ObjectNames.PAGE_PREFIX);
+
+    int savedCount = 0;
+    while (savedCount < 400 && trySave(replica, "org-" + savedCount % 2, PUT_BATCH, savedCount)) {
+      savedCount++;
+    }
+
+    long workLimitBytes = replica.getMemoryBudget().getWorkLimitBytes();
+    assertThat(replica.getMetric("state_memory_bytes")).isBetween(workLimitBytes / 4, workLimitBytes);
+    bucket.world.getStore().heal();
+    bucket.world.runFor(Duration.ofSeconds(10));
+    assertThat(trySave(replica, "org-0", PUT_BATCH, savedCount)).isTrue();
+    assertThat(replica.getMemoryBudget().getReservedBytes()).isZero();
+  }
+
+  @Test
+  void replaysManySmallEntriesInBoundedEvents() {
+    SimulatedReplica holder = startReplica("a", DEFAULT_MEMORY_BYTES);
+    failPagePuts(ObjectNames.PAGE_PREFIX);
+    for (int index = 0; index < 280; index++) {
+      assertThat(trySave(holder, "org", PUT_BATCH, index)).isTrue();
+    }
+    holder.getProcess().crash();
+    bucket.world.getStore().heal();
+
+    SimulatedReplica successor = startReplica("b", DEFAULT_MEMORY_BYTES);
+    List<Response> responses = new ArrayList<>();
+    GoldenBucket.startRequest(
+        successor, createWrite("org", PUT_VALUE, 1), GoldenBucket.TIMEOUT, responses::add);
+    // Allocation measures the work of an event, whatever the load of the machine.
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long[] previousBytes = {threads.getCurrentThreadAllocatedBytes()};
+    bucket.world.waitUntil(
+        () -> {
+          assertThat(threads.getCurrentThreadAllocatedBytes() - previousBytes[0])
+              .isLessThan(48 * MEGABYTE);
+          previousBytes[0] = threads.getCurrentThreadAllocatedBytes();
+          return !responses.isEmpty() && successor.getMetric("checkpoints_total") > 0;
+        },
+        Duration.ofMinutes(1));
+
+    assertThat(responses.get(0).getVersion()).isEqualTo(281);
+  }
+
+  @Test
+  void boundsTheHeadOverSeveralTakeoversWithoutACheckpoint() {
+    failPagePuts(ObjectNames.PAGE_PREFIX);
+    int savedCount = 0;
+    for (String name : List.of("a", "b", "c")) {
+      SimulatedReplica holder = startReplica(name, DEFAULT_MEMORY_BYTES);
+      for (int index = 0; index < 4; index++) {
+        savedCount += trySave(holder, "org", PUT_VALUE, 6_500_000) ? 1 : 0;
+      }
+      assertThat(bucket.objects.get(ObjectNames.getHeadName("org")).body().size())
+          .isLessThan(32 * MEGABYTE);
+      holder.getProcess().crash();
+    }
+
+    SimulatedReplica last = startReplica("d", DEFAULT_MEMORY_BYTES);
+    assertThat(savedCount).isEqualTo(4);
+    assertThat(trySave(last, "org", READ_VALUES, savedCount)).isTrue();
+  }
+
+  @Test
+  void readsLargeHeadsAndRecordsOneAtATime() {
+    failPagePuts(ObjectNames.PAGE_PREFIX);
+    for (String name : List.of("a", "b")) {
+      SimulatedReplica holder = startReplica(name, DEFAULT_MEMORY_BYTES);
+      for (int index = 0; index < 3; index++) {
+        assertThat(trySave(holder, "org-" + index, PUT_VALUE, 3 * MEGABYTE)).isTrue();
+      }
+      holder.getProcess().crash();
+    }
+    // Each key's check reads the index of the log, which the first one therefore never passes.
+    Map<String, Integer> getCountsByHead = new HashMap<>();
+    bucket.world.getStore().setFaultSelector(
+        request -> {
+          if (request.isGet(ObjectNames.HEAD_PREFIX)) {
+            getCountsByHead.merge(request.name(), 1, Integer::sum);
+          }
+          return request.isGet(ObjectNames.RUN_PREFIX) ? StoreFault.FAIL : StoreFault.NONE;
+        });
+    List<Object> findings = new ArrayList<>();
+    boolean[] finished = {false};
+
+    bucket.startFsck(false, findings::add, () -> finished[0] = true);
+    bucket.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(getCountsByHead.values()).hasSize(3).filteredOn(count -> count > 1).hasSize(1);
+    bucket.world.getStore().heal();
+    bucket.world.waitUntil(() -> finished[0], Duration.ofMinutes(1));
+  }
+
+  @Test
+  void servesOtherKeysWhileTheCheckpointsOfSomeNeverComplete() {
+    SimulatedReplica replica = startReplica("a", DEFAULT_MEMORY_BYTES);
+    List<String> keys = List.of("stalled-0", "stalled-1", "stalled-2");
+    failPagePuts(keys.stream().map(ObjectNames::getPagePrefix).toArray(String[]::new));
+    for (int byteCount : new int[] {2_000_000, 50_000}) {
+      for (String key : keys) {
+        while (trySave(replica, key, PUT_VALUE, byteCount)) {}
+      }
+    }
+
+    for (int index = 0; index < READ_VALUE_COUNT; index++) {
+      assertThat(trySave(replica, "healthy", PUT_VALUE, 100_000)).isTrue();
+    }
+    assertThat(trySave(replica, "healthy", SET_TIMER, bucket.world.getWallMillis())).isTrue();
+    bucket.world.waitUntil(() -> replica.getMetric("keys_with_timers") == 0, Duration.ofSeconds(5));
+  }
+
+  @Test
+  void refusesLargeWritesOnceACheckpointHasMetADamagedPage() {
+    SimulatedReplica first = startReplica("a", DEFAULT_MEMORY_BYTES);
+    assertThat(trySave(first, "org", PUT_VALUE, MEGABYTE)).isTrue();
+    bucket.world.waitUntil(() -> first.getMetric("checkpoints_total") == 1, GoldenBucket.TIMEOUT);
+    first.getProcess().crash();
+    for (String name : List.copyOf(bucket.objects.keySet())) {
+      if (name.startsWith(ObjectNames.PAGE_PREFIX)) {
+        bucket.putObject(name, ByteString.copyFromUtf8("damaged"));
+      }
+    }
+    SimulatedReplica second = startReplica("b", DEFAULT_MEMORY_BYTES);
+    assertThat(trySave(second, "org", PUT_VALUE, MEGABYTE)).isTrue();
+    bucket.world.runFor(Duration.ofSeconds(2));
+
+    assertThat(trySave(second, "org", PUT_VALUE, MEGABYTE)).isFalse();
+    assertThat(trySave(second, "org", PUT_VALUE, 10)).isTrue();
+  }
+
+  @Test
+  void releasesTheMemoryOfALogThatHasEnded() {
+    SimulatedReplica replica = startReplica("a", DEFAULT_MEMORY_BYTES);
+    failPagePuts(ObjectNames.PAGE_PREFIX);
+    assertThat(trySave(replica, "org", PUT_VALUE, MEGABYTE)).isTrue();
+    assertThat(replica.getMemoryBudget().getReservedBytes()).isGreaterThan(MEGABYTE);
+
+    bucket.world.getStore().disconnectClient(replica.getAddress());
+    replica.abandonLog();
+    bucket.world.runFor(Duration.ofSeconds(20));
+
+    assertThat(replica.getMemoryBudget().getCacheLimitBytes()).isEqualTo(DEFAULT_MEMORY_BYTES);
+    assertThat(replica.getMetric("state_memory_bytes")).isZero();
+  }
+
+  @Test
+  void takesOverOnlyTheKeysThatFitUntilAnotherReplicaJoins() {
+    SimulatedReplica holder = startReplica("a", DEFAULT_MEMORY_BYTES);
+    List<String> keys =
+        IntStream.range(0, 3000).mapToObj(index -> "€".repeat(10) + "k".repeat(200) + index).toList();
+    List<Response> responses = new ArrayList<>();
+    for (int index = 0; index < keys.size(); index++) {
+      GoldenBucket.startRequest(
+          holder, createWrite(keys.get(index), PUT_VALUE, 1), GoldenBucket.TIMEOUT, responses::add);
+      bucket.world.runFor(Duration.ofMillis(2));
+    }
+    bucket.world.runFor(Duration.ofSeconds(2));
+    assertThat(responses).filteredOn(response -> response.getStatus() == Status.STATUS_SAVED).hasSameSizeAs(keys);
+    holder.getProcess().crash();
+
+    SimulatedReplica survivor = startReplica("b", 4 * MEGABYTE);
+    bucket.world.runFor(Duration.ofSeconds(400));
+
+    assertThat(survivor.getHeldKeyCount()).isBetween(1500, 2500);
+    String requestedKey = keys.stream().filter(key -> !survivor.holdsKey(key)).findFirst().orElseThrow();
+    assertThat(trySave(survivor, requestedKey, READ_VALUES, 1)).isTrue();
+    SimulatedReplica joiner = startReplica("c", DEFAULT_MEMORY_BYTES);
+    bucket.world.waitUntil(
+        () -> survivor.getHeldKeyCount() + joiner.getHeldKeyCount() == keys.size(),
+        Duration.ofMinutes(5));
+  }
+
+  @Test
+  void keepsThePagesOfTimersWithinTheBudget() {
+    SimulatedReplica replica = startReplica("a", 64 * MEGABYTE);
+    long dueMillis = bucket.world.getWallMillis() + Duration.ofSeconds(100).toMillis();
+    for (int index = 0; index < 10; index++) {
+      for (int count = 0; count < READ_VALUE_COUNT; count++) {
+        assertThat(trySave(replica, "org-" + index, PUT_VALUE, 1_000_000)).isTrue();
+        bucket.world.runFor(Duration.ofSeconds(1));
+      }
+      assertThat(trySave(replica, "org-" + index, SET_TIMER, dueMillis)).isTrue();
+    }
+    MemoryBudget memory = replica.getMemoryBudget();
+    MemoryBudget.Account account = memory.getAccount("due_work", MemoryBudget.Priority.BACKGROUND);
+
+    bucket.world.waitUntil(
+        () -> {
+          assertThat(account.getHeldBytes()).isLessThan(memory.getWorkLimitBytes() / 3);
+          return bucket.world.getWallMillis() > dueMillis && replica.getMetric("keys_with_timers") == 0;
+        },
+        Duration.ofMinutes(3));
+  }
+
+  private static Command<Long, Long> createCommand(String name, ObjLongConsumer<Transaction> body) {
+    return Command.of(
+        name, 1, Codec.LONG, Codec.LONG,
+        (transaction, input) -> {
+          body.accept(transaction, input);
+          return 0L;
+        });
+  }
+
+  private SimulatedReplica startReplica(String name, long memoryBytes) {
+    return bucket.startReplica(name, memoryBytes, APPLICATION);
+  }
+
+  private void failPagePuts(String... prefixes) {
+    bucket.world.getStore().setFaultSelector(
+        request -> List.of(prefixes).stream().anyMatch(request::isPut) ? StoreFault.FAIL : StoreFault.NONE);
+  }
+
+  private Request createWrite(String key, Command<Long, Long> command, long input) {
+    return Messages.encodeWrite(Write.of(key, RequestId.of("id-" + requestCount++), command, input));
+  }
+
+  /** Returns false if the write is refused as overloaded. */
+  private boolean trySave(SimulatedReplica replica, String key, Command<Long, Long> command, long input) {
+    Response response = bucket.submitRequest(replica, createWrite(key, command, input));
+    assertThat(response.getErrorCode()).as(response.getErrorMessage()).isIn("", "overloaded");
+    return response.getStatus() == Status.STATUS_SAVED;
+  }
+}
