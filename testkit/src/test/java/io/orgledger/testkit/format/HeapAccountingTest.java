@@ -161,14 +161,14 @@ class HeapAccountingTest {
       }
       holder.getProcess().crash();
     }
-    // Each key's check reads the index of the log, which the first one therefore never passes.
+    // The first check keeps its head while it cannot read the log.
     Map<String, Integer> getCountsByHead = new HashMap<>();
     bucket.world.getStore().setFaultSelector(
         request -> {
           if (request.isGet(ObjectNames.HEAD_PREFIX)) {
             getCountsByHead.merge(request.name(), 1, Integer::sum);
           }
-          return request.isGet(ObjectNames.RUN_PREFIX) ? StoreFault.FAIL : StoreFault.NONE;
+          return request.isGet(ObjectNames.LOG_PREFIX) && !getCountsByHead.isEmpty() ? StoreFault.FAIL : StoreFault.NONE;
         });
     List<Object> findings = new ArrayList<>();
     boolean[] finished = {false};
