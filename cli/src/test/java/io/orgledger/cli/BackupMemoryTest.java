@@ -1,7 +1,5 @@
 package io.orgledger.cli;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,7 +54,9 @@ class BackupMemoryTest {
   @Test
   void importsOrganizationsOfManySmallEntries() throws Exception {
     String entries =
-        IntStream.range(0, 30_000).mapToObj(index -> "\"k" + index + "\":1").collect(Collectors.joining(","));
+        IntStream.range(0, 30_000)
+            .mapToObj(index -> "\"k" + index + "\":1")
+            .collect(Collectors.joining(","));
     Path file = directory.resolve("orgs.jsonl");
     Files.write(
         file,

@@ -36,7 +36,8 @@ public final class MemoryBudget {
     REQUEST(0.125),
     /**
      * Loads of pages and keys, and takeovers. One account can hold half. The waiter of an empty
-     * account is granted beyond the limit, since the work that waits for it may hold all other memory.
+     * account is granted beyond the limit, since the work that waits for it may hold all other
+     * memory.
      */
     LOAD(1),
     /** Jobs, scans and prefetches. One account can hold a quarter. */
@@ -102,6 +103,17 @@ public final class MemoryBudget {
     extended.add(account);
     extended.sort(Comparator.comparing(element -> element.priority));
     accounts = List.copyOf(extended);
+    return account;
+  }
+
+  /**
+   * Returns the empty account {@code name}, for work whose callbacks end with {@code lifetime}. Its
+   * close releases all reservations. Only one thread may use the account.
+   */
+  public Account getAccount(String name, Priority priority, Lifetime lifetime) {
+    Account account = getAccount(name, priority);
+    account.releaseAll();
+    lifetime.runOnClose(account::releaseAll);
     return account;
   }
 
@@ -251,7 +263,7 @@ public final class MemoryBudget {
      * Drops the waiters and releases all reservations, whose later use has no effect. It is for
      * work whose callbacks end with its log, and only if one thread uses this account.
      */
-    public void releaseAll() {
+    void releaseAll() {
       synchronized (MemoryBudget.this) {
         waiters.clear();
         generation++;

@@ -6,17 +6,19 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's counters, gauges and problems, confined to the protocol thread. A series has a
  * Prometheus name without the product prefix, such as {@code seals_total{reason="suspected"}}.
  */
 public final class Metrics {
-  private final Map<String, Counter> counters = new TreeMap<>();
-  private final Map<String, LongSupplier> gauges = new TreeMap<>();
+  private final Map<String, Counter> counters;
+  private final Map<String, LongSupplier> gauges;
   private Supplier<List<MemoryBudget.Account>> accounts = List::of;
 
-  private final ProblemRegistry problems = new ProblemRegistry();
+  private final ProblemRegistry problems;
+  private final @Nullable Lifetime lifetime;
 
   /** A value that only grows. */
   public static final class Counter {
@@ -31,6 +33,25 @@ public final class Metrics {
     }
   }
 
+  public Metrics() {
+    counters = new TreeMap<>();
+    gauges = new TreeMap<>();
+    problems = new ProblemRegistry();
+    lifetime = null;
+  }
+
+  private Metrics(Metrics parent, Lifetime lifetime) {
+    counters = parent.counters;
+    gauges = parent.gauges;
+    problems = parent.problems;
+    this.lifetime = lifetime;
+  }
+
+  /** Returns a view whose gauges become 0, and drop their sources, when {@code scope} closes. */
+  public Metrics createScopedView(Lifetime scope) {
+    return new Metrics(this, scope);
+  }
+
   /** Returns the counter of {@code series}, whose name ends in {@code _total}. */
   public Counter getCounter(String series) {
     return counters.computeIfAbsent(series, unused -> new Counter());
@@ -39,6 +60,9 @@ public final class Metrics {
   /** Adds or replaces a gauge. */
   public void setGauge(String series, LongSupplier source) {
     gauges.put(series, source);
+    if (lifetime != null) {
+      lifetime.runOnClose(() -> gauges.replace(series, source, () -> 0));
+    }
   }
 
   /** Adds the series of {@code memory}, including those of accounts that are created later. */

@@ -205,6 +205,7 @@ final class KeyImport {
         key,
         ended.getRound() + 1,
         content.imageFactory().createImage(previousVersion + 1, rejections),
+        operation::reportProgress,
         snapshot -> putPauseMarker(() -> putHead(ended, snapshot)),
         failure -> operation.failAsCorrupt(failure.reason()));
   }

@@ -1,12 +1,12 @@
 package io.orgledger.internal.direct;
 
-import io.orgledger.internal.head.ReadReservation;
 import static java.util.Objects.requireNonNull;
 
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.OrgledgerException.Reason;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.head.ReadReservation;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;

@@ -70,7 +70,8 @@ final class StoredKey {
   }
 
   private static void load(Reading reading) {
-    reading.operation.session.loader.load(reading.key, reading.operation.readMemory, result -> handleLoad(reading, result));
+    reading.operation.session.loader.load(
+        reading.key, reading.operation.readMemory, result -> handleLoad(reading, result));
   }
 
   private static void handleLoad(Reading reading, StoredKeyLoader.Result result) {

@@ -1,10 +1,9 @@
 package io.orgledger.internal.fsck;
 
-import io.orgledger.internal.store.ObjectStore.Found;
-import io.orgledger.internal.head.HeadPrefix;
-import io.orgledger.internal.head.ReadReservation;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.head.HeadPrefix;
+import io.orgledger.internal.head.ReadReservation;
 import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.head.StoredKeyLoader;
 import io.orgledger.internal.proto.Head;
@@ -13,6 +12,7 @@ import io.orgledger.internal.state.PagedStateStore;
 import io.orgledger.internal.state.StateSettings;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +47,8 @@ final class KeyChecker {
         new MemoryBudget(memoryBytes / 2).getAccount("listings", MemoryBudget.Priority.REQUEST);
     pageAccount =
         new MemoryBudget(memoryBytes / 2).getAccount("pages", MemoryBudget.Priority.REQUEST);
-    headAccount = new MemoryBudget(memoryBytes / 2).getAccount("heads", MemoryBudget.Priority.REQUEST);
+    headAccount =
+        new MemoryBudget(memoryBytes / 2).getAccount("heads", MemoryBudget.Priority.REQUEST);
     this.run = run;
     this.logs = logs;
     stateStore =
@@ -161,7 +162,11 @@ final class KeyChecker {
       this.key = key;
       this.headName = ObjectNames.getHeadName(key);
       this.listedPages = listedPages;
-      this.onDone = () -> { memory.release(); onDone.run(); };
+      this.onDone =
+          () -> {
+            memory.release();
+            onDone.run();
+          };
     }
 
     void start() {
@@ -178,7 +183,11 @@ final class KeyChecker {
     }
 
     private void auditPages(BiConsumer<Head, PageAuditor.Audit> callback) {
-      HeadPrefix.readHead(run.store, key, /* knownEtag= */ null, memory,
+      HeadPrefix.readHead(
+          run.store,
+          key,
+          /* knownEtag= */ null,
+          memory,
           result -> {
             if (!(result instanceof Found found)) {
               run.report(Finding.Kind.MISSING, headName, "deleted during the check");
@@ -241,12 +250,15 @@ final class KeyChecker {
         }
       }
       run.collectObjects(
-          collectable, "its key is at round " + head.getRound(), () -> checkReplay(head.getLogId()));
+          collectable,
+          "its key is at round " + head.getRound(),
+          () -> checkReplay(head.getLogId()));
     }
 
     private void checkReplay(long logId) {
       loader.load(
-          key, memory,
+          key,
+          memory,
           result -> {
             if (result instanceof StoredKeyLoader.Corrupt corrupt) {
               run.report(Finding.Kind.UNREADABLE, headName, "key " + key + ": " + corrupt.reason());

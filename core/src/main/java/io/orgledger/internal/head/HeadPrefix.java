@@ -1,8 +1,5 @@
 package io.orgledger.internal.head;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
-import io.orgledger.internal.store.StoreClient;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import io.orgledger.internal.proto.Head;
@@ -11,7 +8,10 @@ import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.GetResult;
+import io.orgledger.internal.store.StoreClient;
 import java.io.IOException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the start of a head, so that a reader can reserve memory before it gets a large one. */
 public final class HeadPrefix {

@@ -5,8 +5,8 @@ import io.orgledger.internal.base.Scheduler;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The heap for one key's large head or records, which is reserved before they are read. It waits for
- * its first reservation, and then enlarges that one.
+ * The heap for one key's large head or records, which is reserved before they are read. It waits
+ * for its first reservation, and then enlarges that one.
  */
 public final class ReadReservation {
   /** The largest head, and the largest records, that are read without a reservation. */

@@ -10,7 +10,6 @@ import io.orgledger.internal.state.StateStore.ReplayCallback;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
-import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.NotModified;
 import io.orgledger.internal.store.StoreClient;
 import java.util.List;
@@ -64,7 +63,11 @@ public final class StoredKeyLoader {
 
   /** Loads {@code key}. The caller releases {@code memory} once it has dropped the state. */
   public void load(String key, ReadReservation memory, Consumer<Result> callback) {
-    HeadPrefix.readHead(store, key, /* knownEtag= */ null, memory,
+    HeadPrefix.readHead(
+        store,
+        key,
+        /* knownEtag= */ null,
+        memory,
         result -> {
           if (result instanceof Found found) {
             loadLog(key, found, memory, callback);
@@ -74,7 +77,8 @@ public final class StoredKeyLoader {
         });
   }
 
-  private void loadLog(String key, Found headObject, ReadReservation memory, Consumer<Result> callback) {
+  private void loadLog(
+      String key, Found headObject, ReadReservation memory, Consumer<Result> callback) {
     StoredHead stored;
     try {
       stored = StoredHead.decode(key, headObject);
@@ -95,7 +99,8 @@ public final class StoredKeyLoader {
         result -> {
           if (result instanceof LogReader.TooLarge large) {
             memory.reserveBytes(
-                ReadReservation.estimateHeapBytes(stored.head().getSerializedSize() + large.sizeBytes()),
+                ReadReservation.estimateHeapBytes(
+                    stored.head().getSerializedSize() + large.sizeBytes()),
                 () -> readRecords(stored, Long.MAX_VALUE, memory, callback));
           } else {
             recheckHead(stored, result, memory, callback);
@@ -106,10 +111,15 @@ public final class StoredKeyLoader {
   }
 
   /** A checkpoint or takeover since the first read may have let the log drop records. */
-  private void recheckHead(StoredHead stored, LogReader.Result log, ReadReservation memory, Consumer<Result> callback) {
+  private void recheckHead(
+      StoredHead stored, LogReader.Result log, ReadReservation memory, Consumer<Result> callback) {
     String key = stored.head().getKey();
     String name = ObjectNames.getHeadName(key);
-    HeadPrefix.readHead(store, key, stored.etag(), memory,
+    HeadPrefix.readHead(
+        store,
+        key,
+        stored.etag(),
+        memory,
         result -> {
           if (result instanceof Found changed) {
             loadLog(key, changed, memory, callback);

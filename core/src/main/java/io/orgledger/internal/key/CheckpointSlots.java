@@ -1,6 +1,7 @@
 package io.orgledger.internal.key;
 
 import io.orgledger.internal.base.ConcurrencyLimiter;
+import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.MemoryBudget.Reservation;
 import io.orgledger.internal.state.KeyState;
@@ -29,12 +30,13 @@ final class CheckpointSlots {
   private final Map<HeldKey, Reservation> reservations = new HashMap<>();
 
   CheckpointSlots(
-      ConcurrencyLimiter<HeldKey> limiter, FailingObjects failingObjects, MemoryBudget memory) {
+      ConcurrencyLimiter<HeldKey> limiter,
+      FailingObjects failingObjects,
+      MemoryBudget memory,
+      Lifetime lifetime) {
     this.limiter = limiter;
     this.failingObjects = failingObjects;
-    account = memory.getAccount("checkpoint_retries", MemoryBudget.Priority.BACKGROUND);
-    // The checkpoints of the previous log never finish.
-    account.releaseAll();
+    account = memory.getAccount("checkpoint_retries", MemoryBudget.Priority.BACKGROUND, lifetime);
   }
 
   /** Takes over the slot that the limiter has given to {@code held}. */

@@ -85,7 +85,7 @@ final class Checkpointer {
     this.corruption = corruption;
     this.settings = settings;
     limiter = new ConcurrencyLimiter<>(scheduler, MAX_CONCURRENCY, this::loadAndStartCheckpoint);
-    slots = new CheckpointSlots(limiter, loader.getFailingObjects(), memory);
+    slots = new CheckpointSlots(limiter, loader.getFailingObjects(), memory, log.getLifetime());
     metrics.setGauge("checkpoint_slots_used", limiter::getRunningCount);
     checkpointCount = metrics.getCounter("checkpoints_total");
     lastScanNanos = scheduler.getNanos();

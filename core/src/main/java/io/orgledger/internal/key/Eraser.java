@@ -46,7 +46,7 @@ final class Eraser {
     this.checkpointer = checkpointer;
     this.purger = purger;
     completionCount = metrics.getCounter("erasures_completed_total");
-    metrics.setGauge("erasures_pending", () -> lifetime.isActive() ? entries.size() : 0);
+    metrics.setGauge("erasures_pending", entries::size);
   }
 
   /** Starts work on the key's erasure, after a takeover or a write. */

@@ -106,15 +106,15 @@ public final class KeyTable {
     stateStore = factory.stateStore;
     OperationRunner runner = factory.runner;
     OwnershipSettings settings = factory.settings;
-    Metrics metrics = factory.metrics;
     Lifetime lifetime = log.getLifetime();
+    Metrics metrics = factory.metrics.createScopedView(lifetime);
     var headReads = factory.stores.createClient(Priority.TAKEOVER, lifetime);
     var backgroundStore = factory.stores.createClient(Priority.BACKGROUND, lifetime);
     var heads = new HeadStore(backgroundStore, scheduler.getRandom());
     var corruption = new CorruptionReporter(metrics);
     keys = new HeldKeyIndex(log.getLogId());
     MemoryBudget memory = factory.memory;
-    backlog = new LogBacklog(settings, memory);
+    backlog = new LogBacklog(settings, memory, lifetime);
     evictor = new StateEvictor(keys.getKeys(), settings, memory, backlog, metrics);
     var loader =
         new StateLoader(
@@ -173,8 +173,8 @@ public final class KeyTable {
             fairScheduler,
             settings,
             memory);
-    metrics.setGauge("held_keys", () -> lifetime.isActive() ? getKeys().size() : 0);
-    metrics.setGauge("max_held_keys", settings::maxHeldKeys);
+    metrics.setGauge("held_keys", () -> getKeys().size());
+    factory.metrics.setGauge("max_held_keys", settings::maxHeldKeys);
   }
 
   public @Nullable HeldKey findKey(String key) {
@@ -198,7 +198,7 @@ public final class KeyTable {
     HeldKey held = new HeldKey(listing, new HeadMetadata(stored), event, scheduler.getNanos());
     keys.addKey(held);
     checkpointer.scheduleIdExpiry(held, state);
-    evictor.onStateLoaded(held);
+    evictor.addKey(held);
     timers.updateKey(held);
     pausedKeys.addKey(held, /* imported= */ event.getCause().equals("imported"));
     checkpointer.addKey(held);
@@ -220,6 +220,7 @@ public final class KeyTable {
     keys.removeKey(held);
     timers.updateKey(held);
     checkpointer.removeKey(held);
+    evictor.removeKey(held);
     pausedKeys.removeKey(held);
     eraser.removeKey(held);
     endRound(held);
@@ -230,6 +231,9 @@ public final class KeyTable {
   /** Ends all rounds, after the log has been closed. */
   public void close() {
     getKeys().forEach(this::endRound);
+    // Pending timers and store requests still reach the keys. The current event may use a state.
+    scheduler.execute(() -> getKeys().forEach(held -> held.getListing().discardState()));
+    evictor.close();
   }
 
   private void endRound(HeldKey held) {
@@ -283,6 +287,11 @@ public final class KeyTable {
   /** Returns whether there is memory to hold a key whose head carries {@code carriedBytes}. */
   public boolean admitsRound(long carriedBytes) {
     return backlog.admitsCarriedWrites(carriedBytes);
+  }
+
+  /** Returns whether the heap fits a further key. An idle one must leave room for urgent ones. */
+  public boolean admitsKey(boolean isUrgent) {
+    return evictor.admitsKey(isUrgent);
   }
 
   /** Returns why a request may not start a round here, or null if it may. */

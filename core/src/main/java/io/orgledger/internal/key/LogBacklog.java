@@ -1,5 +1,6 @@
 package io.orgledger.internal.key;
 
+import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.PooledReservation;
 import io.orgledger.internal.state.KeyState;
@@ -38,11 +39,10 @@ final class LogBacklog {
   private long dueOverheadBytes;
   private long dueCarriedBytes;
 
-  LogBacklog(OwnershipSettings settings, MemoryBudget memory) {
+  LogBacklog(OwnershipSettings settings, MemoryBudget memory, Lifetime lifetime) {
     this.settings = settings;
     MemoryBudget.Account account =
-        memory.getAccount("logged_writes", MemoryBudget.Priority.REQUEST);
-    account.releaseAll();
+        memory.getAccount("logged_writes", MemoryBudget.Priority.REQUEST, lifetime);
     reservation = new PooledReservation(account);
     maxDueHeapBytes =
         Math.min(

@@ -10,6 +10,7 @@ import io.orgledger.internal.execution.OperationRunner;
 import io.orgledger.internal.execution.OperationRunner.Completed;
 import io.orgledger.internal.execution.OperationRunner.Outcome;
 import io.orgledger.internal.execution.OperationRunner.PageMiss;
+import io.orgledger.internal.head.ReadReservation;
 import io.orgledger.internal.head.StoredKeyLoader;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.routing.Call;
@@ -22,6 +23,7 @@ import io.orgledger.internal.state.StateSettings;
 import io.orgledger.internal.state.StateStore;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.StoreClient;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +64,8 @@ final class NoTakeoverReads {
   /** The calls that have a slot, each with the session of its store reads. */
   private final Map<Call, Session> runningCalls = new LinkedHashMap<>();
 
+  private final MemoryBudget.Account account;
+  private final Map<Call, ReadReservation> reservationsByCall = new HashMap<>();
   private Session session;
 
   /** Bounded by the router, in which each call keeps its capacity until it leaves this queue. */
@@ -99,7 +103,8 @@ final class NoTakeoverReads {
     this.settings = settings;
     this.store = store;
     this.fairScheduler = fairScheduler;
-    memory.getAccount(ACCOUNT_NAME, MemoryBudget.Priority.LOAD).releaseAll();
+    memory.getAccount(ACCOUNT_NAME, MemoryBudget.Priority.LOAD, lifetime);
+    account = memory.getAccount("scanned_keys", MemoryBudget.Priority.LOAD, lifetime);
     uncachedStates =
         new PagedStateStore(
             scheduler,
@@ -145,6 +150,10 @@ final class NoTakeoverReads {
   }
 
   private void releaseSlot(Call call) {
+    ReadReservation reservation = reservationsByCall.remove(call);
+    if (reservation != null) {
+      reservation.release();
+    }
     if (runningCalls.remove(call) != null) {
       limiter.finishTask();
     }
@@ -196,6 +205,7 @@ final class NoTakeoverReads {
     }
     callSession.loader.load(
         call.getKey(),
+        reservationsByCall.computeIfAbsent(call, unused -> new ReadReservation(account, scheduler)),
         result -> {
           if (result instanceof StoredKeyLoader.Loaded loaded) {
             runWithLoads(

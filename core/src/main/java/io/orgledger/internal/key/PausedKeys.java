@@ -23,7 +23,7 @@ final class PausedKeys {
     this.lifetime = lifetime;
     this.store = store;
     metrics.getProblems().setSource("paused keys", this::listProblems);
-    metrics.setGauge("paused_keys", () -> lifetime.isActive() ? keys.size() : 0);
+    metrics.setGauge("paused_keys", keys::size);
   }
 
   /**

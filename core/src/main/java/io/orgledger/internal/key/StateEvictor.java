@@ -2,6 +2,7 @@ package io.orgledger.internal.key;
 
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Text;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.routing.Refusals;
 import io.orgledger.internal.state.KeyState;
@@ -13,8 +14,13 @@ final class StateEvictor {
   /** The least excess of the states' memory at which further states are refused. */
   private static final long MIN_MEMORY_EXCESS_BYTES = 16 << 20;
 
-  /** The heap of a held key besides its state. */
+  /** The heap of a held key besides its state and its name. */
   private static final int HELD_KEY_BYTES = 600;
+
+  /** The part of the memory budget at which no further key is taken over, and no idle one. */
+  private static final double MAX_KEY_FRACTION = 0.65;
+
+  private static final double MAX_IDLE_KEY_FRACTION = 0.6;
 
   /** The states' part of the memory that is not reserved. The page cache gets the rest. */
   private static final double STATE_FRACTION = 0.55;
@@ -24,6 +30,7 @@ final class StateEvictor {
   private final MemoryBudget memory;
   private final LogBacklog backlog;
   private long memoryBytes;
+  private long heldKeyBytes;
   private long excessBytesAfterScan;
 
   /** Creates an evictor for {@code keys}, which is a live view of the held keys. */
@@ -68,15 +75,34 @@ final class StateEvictor {
 
   /** Tells the memory budget how much the page cache must leave to the states. */
   void publishStateBytes() {
-    memory.setStateBytes(Math.max(0, memoryBytes - backlog.getDueBytes()) + getHeldKeyBytes());
+    memory.setStateBytes(Math.max(0, memoryBytes - backlog.getDueBytes()) + heldKeyBytes);
   }
 
   /** Returns why a request may not start a round here, or null if it may. */
   @Nullable Response findRoundRefusal(boolean hadHolder) {
-    if (!hadHolder && keys.size() >= settings.maxHeldKeys()) {
+    if (!admitsKey(/* isUrgent= */ true) || (!hadHolder && keys.size() >= settings.maxHeldKeys())) {
       return Refusals.TOO_MANY_KEYS;
     }
     return isMemoryFull() ? Refusals.MEMORY_FULL : null;
+  }
+
+  boolean admitsKey(boolean isUrgent) {
+    return heldKeyBytes
+        < memory.getLimitBytes() * (isUrgent ? MAX_KEY_FRACTION : MAX_IDLE_KEY_FRACTION);
+  }
+
+  void addKey(HeldKey held) {
+    heldKeyBytes += computeKeyBytes(held.getKey());
+    onStateLoaded(held);
+  }
+
+  void removeKey(HeldKey held) {
+    heldKeyBytes -= computeKeyBytes(held.getKey());
+  }
+
+  /** Returns the memory of the keys and states to the budget, after the log has been closed. */
+  void close() {
+    memory.setStateBytes(0);
   }
 
   void onStateLoaded(HeldKey held) {
@@ -112,12 +138,14 @@ final class StateEvictor {
   }
 
   private long getMemoryLimit() {
-    long availableBytes = Math.max(0, memory.getUnreservedBytes() - getHeldKeyBytes());
+    long availableBytes = Math.max(0, memory.getUnreservedBytes() - heldKeyBytes);
     return Math.min(settings.maxMemoryBytes(), (long) (availableBytes * STATE_FRACTION));
   }
 
-  private long getHeldKeyBytes() {
-    return (long) keys.size() * HELD_KEY_BYTES;
+  /** The name is kept as a string, and in UTF-8. */
+  private static long computeKeyBytes(String key) {
+    int utf8Length = Text.getUtf8Length(key);
+    return HELD_KEY_BYTES + utf8Length + (utf8Length == key.length() ? 1L : 2L) * key.length();
   }
 
   /** Returns what an unload frees, which excludes the logged writes. */

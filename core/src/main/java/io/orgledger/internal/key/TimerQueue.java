@@ -129,13 +129,10 @@ final class TimerQueue {
     this.loader = loader;
     this.checkpointer = checkpointer;
     this.corruption = corruption;
-    queueMemory = memory.getAccount("due_work", MemoryBudget.Priority.BACKGROUND);
-    backlogMemory = memory.getAccount("due_work_backlog", MemoryBudget.Priority.BACKGROUND);
-    retryMemory = memory.getAccount("due_work_retries", MemoryBudget.Priority.BACKGROUND);
-    // The loads of the previous log never complete.
-    retryMemory.releaseAll();
-    queueMemory.releaseAll();
-    backlogMemory.releaseAll();
+    queueMemory = memory.getAccount("due_work", MemoryBudget.Priority.BACKGROUND, lifetime);
+    backlogMemory =
+        memory.getAccount("due_work_backlog", MemoryBudget.Priority.BACKGROUND, lifetime);
+    retryMemory = memory.getAccount("due_work_retries", MemoryBudget.Priority.BACKGROUND, lifetime);
     metrics.setGauge("keys_with_timers", this::countKeys);
     metrics.setGauge("outbox_waiting_keys", keysAwaitingSlot::size);
     metrics.setGauge("timer_backlog_keys", backlog::size);
@@ -418,7 +415,11 @@ final class TimerQueue {
 
   /** Loads that end together would otherwise run their commands back to back, outside any turn. */
   private void queueContinuation(HeldKey held, PagePins pins, Reservation memory, boolean loaded) {
-    memory.resize(Math.max(LOAD_RESERVATION_BYTES, pins.getRequiredBytes()));
+    if (!memory.tryResize(Math.max(LOAD_RESERVATION_BYTES, pins.getRequiredBytes()))) {
+      // The load's own reservation covers the pages until its callback returns.
+      finishLoad(held, pins, memory, loaded);
+      return;
+    }
     continuations.add(() -> finishLoad(held, pins, memory, loaded));
     scheduleWake();
   }

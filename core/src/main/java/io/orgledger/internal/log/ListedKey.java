@@ -293,6 +293,11 @@ public final class ListedKey {
         round,
         savedListing);
     listing = Listing.LISTING_DROPPED;
+    discardState();
+  }
+
+  /** Frees the state and the logged writes, of which no further record may be written. */
+  public void discardState() {
     state = null;
     unloadedWrites = ByteString.EMPTY;
   }

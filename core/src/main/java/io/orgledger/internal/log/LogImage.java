@@ -9,7 +9,6 @@ import io.orgledger.internal.proto.LogRecord;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.RecordBatch;
 import io.orgledger.internal.proto.Root;
-import io.orgledger.internal.proto.RunReference;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
 import java.util.ArrayList;
@@ -83,10 +82,9 @@ public final class LogImage {
   }
 
   /** Estimates the heap that this image retains. */
-  long getMemoryBytes() {
-    return PARSED_BYTES_PER_BYTE
-        * (root.getSerializedSize()
-            + root.getRunsList().stream().mapToLong(RunReference::getIndexLength).sum());
+  public long getMemoryBytes() {
+    return (long) PARSED_BYTES_PER_BYTE * root.getSerializedSize()
+        + runs.stream().mapToLong(RunDirectory::getMemoryBytes).sum();
   }
 
   public Root getRoot() {
@@ -119,9 +117,14 @@ public final class LogImage {
 
   /** Returns the keys that the log has a record of, including those that it has dropped. */
   public List<String> getKeys() {
-    Set<String> keys = new LinkedHashSet<>();
-    runs.forEach(run -> keys.addAll(run.getKeys()));
-    keys.addAll(new TreeSet<>(rootFragments.keySet()));
+    return getEncodedKeys().stream().map(ByteString::toStringUtf8).toList();
+  }
+
+  /** Like {@link #getKeys}, in UTF-8. The keys share the bytes of the indexes. */
+  public List<ByteString> getEncodedKeys() {
+    Set<ByteString> keys = new LinkedHashSet<>();
+    runs.stream().flatMap(RunDirectory::streamEncodedKeys).forEach(keys::add);
+    new TreeSet<>(rootFragments.keySet()).forEach(key -> keys.add(ByteString.copyFromUtf8(key)));
     return List.copyOf(keys);
   }
 

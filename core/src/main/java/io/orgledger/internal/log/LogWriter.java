@@ -154,9 +154,9 @@ public final class LogWriter {
             settings,
             store,
             stores.createClient(Priority.BACKGROUND, lifetime),
-            memory,
+            memory.getAccount("log_runs", MemoryBudget.Priority.RECLAIM, lifetime),
             hedging::isCongested,
-            metrics,
+            metrics.createScopedView(lifetime),
             writes -> {
               storedDeferredWrites.addAll(writes);
               // The timer may have been set to wait for this spill.

@@ -109,22 +109,26 @@ final class RecordPurger {
    * erased.
    */
   void collectAfterClose() {
+    // Capturing this object would retain all keys of the closed log.
+    StoreClient client = storeAfterClose;
+    long closedLogId = logId;
     for (long delayMillis : CLOSED_LOG_DELAYS_MILLIS) {
-      scheduler.schedule(MILLISECONDS.toNanos(delayMillis), this::deleteRunsIfRetired);
+      scheduler.schedule(
+          MILLISECONDS.toNanos(delayMillis), () -> deleteRunsIfRetired(client, closedLogId));
     }
   }
 
-  private void deleteRunsIfRetired() {
+  private static void deleteRunsIfRetired(StoreClient storeAfterClose, long logId) {
     storeAfterClose.get(
         GetRequest.of(ObjectNames.getRootName(logId)),
         result -> {
-          if (isRetired(result)) {
+          if (isRetired(logId, result)) {
             new SegmentCollector(storeAfterClose).deleteRetiredObjects(logId, () -> {}, () -> {});
           }
         });
   }
 
-  private boolean isRetired(GetResult result) {
+  private static boolean isRetired(long logId, GetResult result) {
     try {
       return result instanceof Found found
           && ObjectFormat.decodeRoot(logId, found.body()).getState() == LogState.LOG_STATE_RETIRED;

@@ -10,9 +10,13 @@ import io.orgledger.internal.store.ObjectFormat;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The validated index of one run, which locates a key's records by binary search. */
 final class RunDirectory {
+  /** The columns of one entry, with their spare capacity. */
+  private static final int ENTRY_HEAP_BYTES = 72;
+
   private final long runId;
   private final RunIndex index;
   private final int[] keyOffsets;
@@ -49,12 +53,16 @@ final class RunDirectory {
     }
   }
 
-  List<String> getKeys() {
-    return IntStream.range(0, index.getKeyHashesCount()).mapToObj(this::getKey).toList();
+  long getMemoryBytes() {
+    return index.getKeys().size() + (long) ENTRY_HEAP_BYTES * index.getKeyHashesCount();
   }
 
-  private String getKey(int entry) {
-    return index.getKeys().substring(keyOffsets[entry], keyOffsets[entry + 1]).toStringUtf8();
+  Stream<ByteString> streamEncodedKeys() {
+    return IntStream.range(0, index.getKeyHashesCount()).mapToObj(this::getEncodedKey);
+  }
+
+  private ByteString getEncodedKey(int entry) {
+    return index.getKeys().substring(keyOffsets[entry], keyOffsets[entry + 1]);
   }
 
   void collectFragments(String key, long keyHash, List<RecordFragment> fragments) {
@@ -65,7 +73,7 @@ final class RunDirectory {
     for (;
         entry >= 0 && entry < index.getKeyHashesCount() && index.getKeyHashes(entry) == keyHash;
         entry++) {
-      if (getKey(entry).equals(key)) {
+      if (getEncodedKey(entry).toStringUtf8().equals(key)) {
         fragments.add(
             new RecordFragment(
                 key,

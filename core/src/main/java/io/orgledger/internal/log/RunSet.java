@@ -99,7 +99,7 @@ final class RunSet {
       LogSettings settings,
       StoreClient spillStore,
       StoreClient backgroundStore,
-      MemoryBudget memory,
+      MemoryBudget.Account account,
       BooleanSupplier isCongested,
       Metrics metrics,
       Consumer<List<DeferredWrites>> onSpilled) {
@@ -110,8 +110,7 @@ final class RunSet {
     this.backgroundStore = backgroundStore;
     this.onSpilled = onSpilled;
     this.isCongested = isCongested;
-    account = memory.getAccount("log_runs", MemoryBudget.Priority.RECLAIM);
-    account.releaseAll();
+    this.account = account;
     nextMergeNanos = scheduler.getNanos();
     spillCount = metrics.getCounter("log_spills_total");
     mergeCount = metrics.getCounter("log_merges_total");
@@ -318,6 +317,10 @@ final class RunSet {
       boolean isMerge,
       MemoryBudget.Reservation reservation,
       Consumer<RunBuilder.Output> onEncoded) {
+    if (!backgroundStore.isActive()) {
+      // The keys of a closed log have no states to encode.
+      return;
+    }
     if (builder.hasRemainingKeys()) {
       long startNanos = scheduler.getNanos();
       builder.encodeSlice();

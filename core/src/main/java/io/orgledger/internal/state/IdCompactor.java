@@ -2,6 +2,7 @@ package io.orgledger.internal.state;
 
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 
+import io.orgledger.internal.base.MemoryBudget.Reservation;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.proto.IdRun;
@@ -79,12 +80,15 @@ final class IdCompactor {
 
   private void tryStartMerge(
       long round, long erasedVersion, List<IdRun> inputs, Consumer<IdMerge> starter) {
-    if (!stopped && !inputs.isEmpty() && permits.tryAcquire(key)) {
+    long pageBytes = (long) settings.idPageCount() * IdRecords.RECORD_BYTES;
+    Reservation memory =
+        stopped || inputs.isEmpty() ? null : permits.tryAcquire(key, inputs, pageBytes);
+    if (memory != null) {
       IdMerge.WriterFactory writerFactory =
           (onWritten, onFailure) ->
               new IdRunWriter(
                   key, round, erasedVersion, scheduler, pages, settings, onWritten, onFailure);
-      IdMerge merge = new IdMerge(key, inputs, pages, writerFactory, this::finishMerge);
+      IdMerge merge = new IdMerge(key, inputs, pages, memory, writerFactory, this::finishMerge);
       merges.add(merge);
       starter.accept(merge);
     }

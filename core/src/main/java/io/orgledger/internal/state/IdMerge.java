@@ -1,5 +1,6 @@
 package io.orgledger.internal.state;
 
+import io.orgledger.internal.base.MemoryBudget.Reservation;
 import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.state.KeyState.PageFailure;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ final class IdMerge {
 
   private final String key;
   private final PageStore pages;
+  private final Reservation memory;
   private final WriterFactory writerFactory;
   private final Consumer<@Nullable PageFailure> onEnded;
   private final List<IdRun> outputs = new ArrayList<>();
@@ -37,11 +39,13 @@ final class IdMerge {
       String key,
       List<IdRun> inputs,
       PageStore pages,
+      Reservation memory,
       WriterFactory writerFactory,
       Consumer<@Nullable PageFailure> onEnded) {
     this.key = key;
     this.inputs = inputs;
     this.pages = pages;
+    this.memory = memory;
     this.writerFactory = writerFactory;
     this.onEnded = onEnded;
   }
@@ -86,6 +90,7 @@ final class IdMerge {
     if (boundaries.size() == 1) {
       writer = null;
       status = Status.FINISHED;
+      memory.release();
       onEnded.accept(null);
       return;
     }
@@ -114,6 +119,7 @@ final class IdMerge {
   /** Deletes the outputs, which no checkpoint may have published. */
   void cancel() {
     status = Status.ABORTED;
+    memory.release();
     outputs.forEach(run -> pages.delete(PageAddress.listFilters(key, run)));
     if (writer != null) {
       writer.cancel();

@@ -36,6 +36,7 @@ final class PageStore {
   private final Metrics.Counter writeCount;
   private final Metrics.Counter writtenBytes;
   private final Metrics.Counter deleteCount;
+  private final List<Consumer<String>> transferListeners = new ArrayList<>();
   private LongSupplier maxWriteBytes = () -> Long.MAX_VALUE;
 
   /** The loads in flight at one priority, each with the callbacks that wait for it. */
@@ -248,8 +249,21 @@ final class PageStore {
             onFailure.accept(new PageFailure(requireNonNull(e.getMessage()), false));
             return;
           }
+          reportTransfer(address);
           onLoaded.accept(page);
         });
+  }
+
+  /**
+   * Passes the key of each page that is read or stored to {@code listener}; returns its removal.
+   */
+  Runnable addTransferListener(Consumer<String> listener) {
+    transferListeners.add(listener);
+    return () -> transferListeners.remove(listener);
+  }
+
+  private void reportTransfer(PageAddress address) {
+    transferListeners.forEach(listener -> listener.accept(address.key()));
   }
 
   long createPageId() {
@@ -283,6 +297,7 @@ final class PageStore {
             isStored -> {
               reservation.release();
               if (isStored) {
+                reportTransfer(page.address());
                 onStored.run();
               } else {
                 onFailure.accept(

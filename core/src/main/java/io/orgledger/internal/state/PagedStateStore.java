@@ -69,7 +69,7 @@ public final class PagedStateStore implements StateStore {
             settings,
             memory,
             memory.getAccount(accountName, MemoryBudget.Priority.LOAD));
-    mergePermits = new MergePermits(background.getFailingObjects()::isKeyFailing);
+    mergePermits = new MergePermits(background.getFailingObjects()::isKeyFailing, memory);
     collisionCount = metrics.getCounter("id_collisions_total");
     metrics.setGauge("id_merges_running", mergePermits::getMergeCount);
   }
@@ -155,10 +155,26 @@ public final class PagedStateStore implements StateStore {
       String key,
       long round,
       StateImage image,
+      Runnable onProgress,
       Consumer<Snapshot> onBuilt,
       Consumer<KeyState.PageFailure> onFailure) {
+    Runnable removeListener =
+        pages.addTransferListener(
+            pageKey -> {
+              if (pageKey.equals(key)) {
+                onProgress.run();
+              }
+            });
     new SnapshotBuilder(
-            key, round, image, scheduler, pages, settings, createLifecycle(key), onBuilt, onFailure)
+            key,
+            round,
+            image,
+            scheduler,
+            pages,
+            settings,
+            createLifecycle(key),
+            onBuilt.andThen(unused -> removeListener.run()),
+            onFailure.andThen(unused -> removeListener.run()))
         .start();
   }
 

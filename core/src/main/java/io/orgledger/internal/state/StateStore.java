@@ -39,12 +39,13 @@ public interface StateStore {
   /**
    * Writes the pages of {@code image}, named with {@code round}, and passes {@code onBuilt} the
    * snapshot for a new head of that round. Consumes the image in batches, so memory does not grow
-   * with its size. Checks no size limit.
+   * with its size. Checks no size limit. Runs {@code onProgress} for each page read or stored.
    */
   void buildSnapshot(
       String key,
       long round,
       StateImage image,
+      Runnable onProgress,
       Consumer<Snapshot> onBuilt,
       Consumer<KeyState.PageFailure> onFailure);
 }

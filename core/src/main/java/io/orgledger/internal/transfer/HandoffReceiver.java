@@ -103,6 +103,7 @@ final class HandoffReceiver {
   private boolean isAcceptable(String key, Batch batch) {
     return !placement.isDraining()
         && placement.getView().isLive(batch.holderLogId)
+        && keys.admitsKey(/* isUrgent= */ batch.draining)
         && keys.findKey(key) == null
         && !grantedBatchesByKey.containsKey(key)
         && (batch.draining || placement.isTarget(key));

@@ -63,15 +63,16 @@ public final class KeyMover implements LocalKeys {
       StateStore stateStore,
       OwnershipSettings settings,
       LongSupplier firstRound,
-      Metrics metrics,
+      Metrics replicaMetrics,
       MemoryBudget budget) {
     this.log = log;
     this.keys = keys;
     this.membership = membership;
     Lifetime lifetime = log.getLifetime();
     scheduler = new ScopedScheduler(replicaScheduler, lifetime);
-    var takeoverMemory = budget.getAccount("takeovers", MemoryBudget.Priority.LOAD);
-    takeoverMemory.releaseAll();
+    var takeoverMemory = budget.getAccount("takeovers", MemoryBudget.Priority.LOAD, lifetime);
+    var recoveryMemory = budget.getAccount("recoveries", MemoryBudget.Priority.LOAD, lifetime);
+    Metrics metrics = replicaMetrics.createScopedView(lifetime);
     PeerOutbox outbox = router.getOutbox();
     var store = stores.createClient(Priority.TAKEOVER, lifetime);
     var backgroundStore = stores.createClient(Priority.BACKGROUND, lifetime);
@@ -120,6 +121,8 @@ public final class KeyMover implements LocalKeys {
     recoverer =
         new Recoverer(
             placement,
+            recoveryMemory,
+            budget.getWorkLimitBytes() / 4,
             logId ->
                 new LogRecovery(
                     logId,
@@ -130,8 +133,9 @@ public final class KeyMover implements LocalKeys {
                     outbox,
                     corruption,
                     settings.maxOfferBytes(),
+                    recoveryMemory.createReservation(),
                     this::onRecoveryStepDone));
-    metrics.setGauge("custody_keys", () -> lifetime.isActive() ? custody.getKeyCount() : 0);
+    metrics.setGauge("custody_keys", custody::getKeyCount);
   }
 
   /** Starts the background work, once the log's root exists. */

@@ -4,8 +4,10 @@ import static io.orgledger.internal.base.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Backoff;
 import io.orgledger.internal.base.Lifetime;
+import io.orgledger.internal.base.MemoryBudget.Reservation;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.key.CorruptionReporter;
@@ -50,6 +52,12 @@ final class LogRecovery {
    */
   private static final int SLICE_KEY_COUNT = 1024;
 
+  /** An entry with its key, and its nodes in a map and a set. */
+  private static final int ENTRY_HEAP_BYTES = 200;
+
+  /** A log whose indexes take longer to read does not delay the recovery of further logs. */
+  private static final long LISTING_TIMEOUT_NANOS = SECONDS.toNanos(1);
+
   private final long logId;
   private final Scheduler scheduler;
   private final LocalPlacement placement;
@@ -58,19 +66,21 @@ final class LogRecovery {
   private final PeerOutbox outbox;
   private final CorruptionReporter corruption;
   private final int maxOfferBytes;
+  private final Reservation memory;
+  private final long startNanos;
   private final Runnable onStepDone;
 
   /** The keys to offer, in the order of the runs, so that a batch is one range of each run. */
   private final TreeSet<Entry> waitingEntries =
       new TreeSet<>(
-          Comparator.comparingLong((Entry entry) -> entry.keyHash)
-              .thenComparing(entry -> entry.listing.key()));
+          Comparator.comparingLong((Entry entry) -> entry.keyHash).thenComparing(Entry::getKey));
 
   /** The keys that no other log is known to list. */
-  private final Map<String, Entry> entriesByKey = new LinkedHashMap<>();
+  private final Map<ByteString, Entry> entriesByKey = new LinkedHashMap<>();
 
   private Phase phase = Phase.UNLISTED;
   private @Nullable LogImage image;
+  private boolean closed;
   private View offeredView = View.EMPTY;
 
   private enum Phase {
@@ -82,7 +92,12 @@ final class LogRecovery {
   }
 
   private static final class Entry {
-    final KeyListing listing;
+    /** Shares the bytes of the log's index. */
+    final ByteString encodedKey;
+
+    final long round;
+    final long nextDueMillis;
+    final long runBytes;
     final long keyHash;
     boolean outstanding;
 
@@ -92,9 +107,16 @@ final class LogRecovery {
     long sentNanos;
     int repeatCount;
 
-    Entry(KeyListing listing) {
-      this.listing = listing;
+    Entry(ByteString encodedKey, KeyListing listing) {
+      this.encodedKey = encodedKey;
+      round = listing.round();
+      nextDueMillis = listing.nextDueMillis();
+      runBytes = listing.runBytes();
       keyHash = Text.computeHash(listing.key());
+    }
+
+    String getKey() {
+      return encodedKey.toStringUtf8();
     }
   }
 
@@ -107,6 +129,7 @@ final class LogRecovery {
       PeerOutbox outbox,
       CorruptionReporter corruption,
       int maxOfferBytes,
+      Reservation memory,
       Runnable onStepDone) {
     this.logId = logId;
     this.scheduler = scheduler;
@@ -116,7 +139,25 @@ final class LogRecovery {
     this.outbox = outbox;
     this.corruption = corruption;
     this.maxOfferBytes = maxOfferBytes;
+    this.memory = memory;
+    startNanos = scheduler.getNanos();
     this.onStepDone = onStepDone;
+  }
+
+  /**
+   * Returns whether this recovery is about to read its log's indexes, and to reserve their heap.
+   */
+  boolean isStarting() {
+    return image == null && scheduler.getNanos() - startNanos < LISTING_TIMEOUT_NANOS;
+  }
+
+  boolean hasWaitingKeys() {
+    return !waitingEntries.isEmpty();
+  }
+
+  void close() {
+    closed = true;
+    memory.release();
   }
 
   int getOutstandingCount() {
@@ -140,9 +181,9 @@ final class LogRecovery {
   }
 
   void onAcquired(String key, long round) {
-    Entry entry = entriesByKey.get(key);
-    if (entry != null && round > entry.listing.round()) {
-      entriesByKey.remove(key);
+    Entry entry = entriesByKey.get(ByteString.copyFromUtf8(key));
+    if (entry != null && round > entry.round) {
+      entriesByKey.remove(entry.encodedKey);
       waitingEntries.remove(entry);
     }
   }
@@ -155,7 +196,10 @@ final class LogRecovery {
       abandonReadIfFailing(batch, read);
     }
     reader.readRecords(
-        batch.stream().map(entry -> createQuery(entry.listing)).toList(),
+        batch.stream()
+            .filter(this::offersRecords)
+            .map(entry -> new RecordQuery(entry.getKey(), entry.round, 0))
+            .toList(),
         result -> {
           if (!read.isActive()) {
             return;
@@ -189,21 +233,27 @@ final class LogRecovery {
             }));
   }
 
-  private static RecordQuery createQuery(KeyListing listing) {
-    return new RecordQuery(listing.key(), listing.round(), 0);
+  /** A successor reads larger records itself, once it has reserved memory for them. */
+  private boolean offersRecords(Entry entry) {
+    return entry.runBytes <= maxOfferBytes;
   }
 
   private void listKeys(LogImage sealed) {
+    if (closed) {
+      return;
+    }
     image = sealed;
-    finishStepInSlices(
-        sealed.getKeys(),
-        keys -> {
-          for (KeyListing listing : sealed.getListings(keys)) {
-            Entry entry = new Entry(listing);
-            entriesByKey.put(listing.key(), entry);
-            waitingEntries.add(entry);
-          }
-        });
+    List<ByteString> encodedKeys = sealed.getEncodedKeys();
+    memory.resize(sealed.getMemoryBytes() + (long) ENTRY_HEAP_BYTES * encodedKeys.size());
+    finishStepInSlices(encodedKeys, slice -> slice.forEach(key -> listKey(sealed, key)));
+  }
+
+  private void listKey(LogImage sealed, ByteString encodedKey) {
+    for (KeyListing listing : sealed.getListings(List.of(encodedKey.toStringUtf8()))) {
+      Entry entry = new Entry(encodedKey, listing);
+      entriesByKey.put(encodedKey, entry);
+      waitingEntries.add(entry);
+    }
   }
 
   private <T> void finishStepInSlices(List<T> items, Consumer<List<T>> sliceHandler) {
@@ -244,7 +294,7 @@ final class LogRecovery {
     for (Entry entry : waitingEntries) {
       if (batchBytes < MAX_BATCH_BYTES && (batch.size() < freeCount || isUrgent(entry))) {
         batch.add(entry);
-        batchBytes += entry.listing.runBytes();
+        batchBytes += entry.runBytes;
       }
     }
     return batch;
@@ -273,7 +323,10 @@ final class LogRecovery {
       finishStepInSlices(
           batch,
           slice ->
-              slice.forEach(entry -> sendOffer(entry, records.getDeltas(entry.listing.key()))));
+              slice.forEach(
+                  entry ->
+                      sendOffer(
+                          entry, offersRecords(entry) ? records.getDeltas(entry.getKey()) : null)));
     }
   }
 
@@ -286,8 +339,8 @@ final class LogRecovery {
     }
     Offer.Builder builder =
         Offer.newBuilder()
-            .setKey(entry.listing.key())
-            .setRound(entry.listing.round())
+            .setKey(entry.getKey())
+            .setRound(entry.round)
             .setLogId(logId)
             .setCustodianLogId(placement.getLogId())
             .setUrgent(isUrgent(entry));
@@ -300,7 +353,7 @@ final class LogRecovery {
   }
 
   private boolean isUrgent(Entry entry) {
-    long dueMillis = entry.listing.nextDueMillis();
+    long dueMillis = entry.nextDueMillis;
     return dueMillis != 0 && dueMillis - scheduler.getWallMillis() <= URGENT_WITHIN_MILLIS;
   }
 

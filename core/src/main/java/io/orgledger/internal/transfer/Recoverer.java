@@ -1,5 +1,8 @@
 package io.orgledger.internal.transfer;
 
+import static java.util.Objects.requireNonNull;
+
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.proto.Acquired;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,12 +18,26 @@ final class Recoverer {
   /** Bounds the offered keys that are not acknowledged, and so the records in flight. */
   private static final int MAX_OUTSTANDING_KEY_COUNT = 32_768;
 
+  /** Bounds the logs whose indexes are being read, and so have an unknown size. */
+  private static final int MAX_STARTING_COUNT = 2;
+
   private final LocalPlacement placement;
+  private final MemoryBudget.Account memory;
+
+  /** The heap of the running recoveries at which further ones wait. */
+  private final long maxMemoryBytes;
+
   private final LongFunction<LogRecovery> recoveryFactory;
   private final Map<Long, LogRecovery> recoveries = new LinkedHashMap<>();
 
-  Recoverer(LocalPlacement placement, LongFunction<LogRecovery> recoveryFactory) {
+  Recoverer(
+      LocalPlacement placement,
+      MemoryBudget.Account memory,
+      long maxMemoryBytes,
+      LongFunction<LogRecovery> recoveryFactory) {
     this.placement = placement;
+    this.memory = memory;
+    this.maxMemoryBytes = maxMemoryBytes;
     this.recoveryFactory = recoveryFactory;
   }
 
@@ -33,14 +50,29 @@ final class Recoverer {
                     !placement.isDraining()
                         && placement.findTargetLogId(logId) == placement.getLogId())
             .toList();
-    recoveries.keySet().retainAll(logIds);
-    logIds.forEach(logId -> recoveries.computeIfAbsent(logId, recoveryFactory::apply));
+    for (long logId : List.copyOf(recoveries.keySet())) {
+      if (!logIds.contains(logId)) {
+        requireNonNull(recoveries.remove(logId)).close();
+      }
+    }
+    for (long logId : logIds) {
+      if (!recoveries.containsKey(logId) && mayStartRecovery()) {
+        recoveries.put(logId, recoveryFactory.apply(logId));
+      }
+    }
     int freeCount =
         MAX_OUTSTANDING_KEY_COUNT
             - recoveries.values().stream().mapToInt(LogRecovery::getOutstandingCount).sum();
     for (LogRecovery recovery : recoveries.values()) {
       freeCount -= recovery.proceed(freeCount);
     }
+  }
+
+  /** A recovery that has offered all its keys delays no other, since one of them may be damaged. */
+  private boolean mayStartRecovery() {
+    return recoveries.values().stream().filter(LogRecovery::isStarting).count() < MAX_STARTING_COUNT
+        && (memory.getHeldBytes() < maxMemoryBytes
+            || recoveries.values().stream().noneMatch(LogRecovery::hasWaitingKeys));
   }
 
   void onAcquired(Acquired acquired) {

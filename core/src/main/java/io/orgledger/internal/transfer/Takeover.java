@@ -10,6 +10,7 @@ import io.orgledger.internal.base.MemoryBudget.Reservation;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.head.EndedRound;
 import io.orgledger.internal.head.HeadPrefix;
+import io.orgledger.internal.head.ReadReservation;
 import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.key.HeldKey;
 import io.orgledger.internal.log.LogReader;
@@ -45,12 +46,6 @@ final class Takeover {
   static final int BASE_BYTES = 1024;
 
   private static final int MAX_UNRESERVED_BYTES = 64 << 10;
-
-  /** Larger records are read only with a reservation. */
-  private static final int MAX_UNRESERVED_RECORD_BYTES = 512 << 10;
-
-  /** The stored head and records, the replayed state, and the indexes of their items. */
-  private static final int HEAD_COPY_COUNT = 3;
 
   private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(10);
   private static final Backoff RETRY_NANOS =
@@ -493,7 +488,7 @@ final class Takeover {
         && isLive) {
       forwardCalls(logId);
     } else if (isPrefetch ? reader.mayPrefetchLog(logId) : mayReadLog(logId, offer != null)) {
-      readLog(stored, isLive, MAX_UNRESERVED_RECORD_BYTES);
+      readLog(stored, isLive, ReadReservation.MAX_UNRESERVED_BYTES);
     } else if (isPrefetch) {
       retainHead(stored);
       transitionTo(State.IDLE);
@@ -602,7 +597,7 @@ final class Takeover {
    * memory of small keys. A large one waits for its own, without a slot.
    */
   private void reserveMemory(long sizeBytes, Runnable next) {
-    long copyBytes = HEAD_COPY_COUNT * MemoryBudget.getArrayBytes(sizeBytes);
+    long copyBytes = ReadReservation.estimateHeapBytes(sizeBytes);
     if (headMemory != null) {
       headMemory.resize(copyBytes);
     }
@@ -653,7 +648,8 @@ final class Takeover {
       return;
     }
     transitionTo(State.WRITING_HEAD);
-    unreservedHeadBytes = headMemory == null ? HEAD_COPY_COUNT * ended.getSizeBytes() : 0;
+    unreservedHeadBytes =
+        headMemory == null ? ReadReservation.estimateHeapBytes(ended.getSizeBytes()) : 0;
     boolean isUrgent = !calls.isEmpty() || offers.stream().anyMatch(Offer::getUrgent);
     attempt = starter.startRound(ended, finalState, isUrgent, activityNanos, this::onHeadPut);
     if (!calls.isEmpty()) {

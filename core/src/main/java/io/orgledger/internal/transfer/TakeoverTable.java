@@ -117,6 +117,7 @@ final class TakeoverTable implements Takeover.Host {
     if (placement.isDraining()
         || !placement.getView().isLive(hint.getLogId())
         || hint.getLogId() == placement.getLogId()
+        || !keys.admitsKey(/* isUrgent= */ true)
         || keys.findKey(key) != null) {
       return;
     }
@@ -139,7 +140,7 @@ final class TakeoverTable implements Takeover.Host {
   /** The custodian repeats an offer that is dropped for lack of memory, or as another's key. */
   void receiveOffer(Offer offer) {
     String key = offer.getKey();
-    if (acknowledgeIfListed(offer) || offer.getPassed()) {
+    if (acknowledgeIfListed(offer) || offer.getPassed() || !keys.admitsKey(offer.getUrgent())) {
       return;
     }
     boolean isUrgent = offer.getUrgent();
@@ -148,7 +149,10 @@ final class TakeoverTable implements Takeover.Host {
       long jitterNanos = Math.floorMod(Text.computeHash(key), IDLE_KEY_DELAY_NANOS);
       takeover.deferStart(
           isUrgent ? 0 : IDLE_KEY_DELAY_NANOS + jitterNanos,
-          () -> !placement.isDraining() && (isUrgent || placement.isTarget(key)));
+          () ->
+              !placement.isDraining()
+                  && keys.admitsKey(isUrgent)
+                  && (isUrgent || placement.isTarget(key)));
     }
   }
 

@@ -10,6 +10,7 @@ import io.orgledger.api.OrgledgerException.Reason;
 import io.orgledger.api.Query;
 import io.orgledger.api.QueryResult;
 import io.orgledger.api.StoreAccessSettings;
+import io.orgledger.api.StoreWriter.ImportStatus;
 import io.orgledger.internal.store.InMemoryObjectStore;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
@@ -106,6 +107,29 @@ class StoreFaultTest {
 
       assertFailure(first, Reason.TIMEOUT, "cannot list keys");
       assertFailure(second, Reason.TIMEOUT, "20 ms");
+    }
+  }
+
+  @Test
+  void importsForLongerThanTheTimeoutWhilePagesAreStored() {
+    var settings = new StoreAccessSettings(1, 1, Duration.ofSeconds(3));
+    long latencyNanos = Duration.ofMillis(200).toNanos();
+    var slow =
+        StoreWorkers.open(
+            settings,
+            (loop, index) ->
+                new InMemoryObjectStore(objects, task -> loop.schedule(latencyNanos, task), 10));
+    try (var writer = new DirectStoreWriter(slow)) {
+      var result =
+          writer.importKey(
+              "acme",
+              content -> {
+                for (int index = 0; index < 18; index++) {
+                  content.put("value-" + index, new byte[1 << 20]);
+                }
+              });
+
+      assertThat(result).succeedsWithin(TIMEOUT).isEqualTo(ImportStatus.CREATED);
     }
   }
 

@@ -31,13 +31,22 @@ class LargeReplayTest {
   @Test
   void encodesALargeHeadAsProtobufDoes() throws Exception {
     Head head =
-        Head.newBuilder().setKey("acme").setSnapshot(replayRandomWrites().encodeSnapshot()).addPastRounds(1).addPastRounds(7).build();
+        Head.newBuilder()
+            .setKey("acme")
+            .setSnapshot(replayRandomWrites().encodeSnapshot())
+            .addPastRounds(1)
+            .addPastRounds(7)
+            .build();
 
     ByteString frame = ObjectFormat.HEAD.encode(head);
 
     assertThat(frame.size()).isGreaterThan(1 << 20);
-    assertThat(frame.substring(ObjectFormat.HEADER_BYTES).toByteArray()).isEqualTo(head.toByteArray());
-    assertThat(ObjectFormat.HEAD.decode("head", ByteString.copyFrom(frame.toByteArray()), Head.parser())).isEqualTo(head);
+    assertThat(frame.substring(ObjectFormat.HEADER_BYTES).toByteArray())
+        .isEqualTo(head.toByteArray());
+    assertThat(
+            ObjectFormat.HEAD.decode(
+                "head", ByteString.copyFrom(frame.toByteArray()), Head.parser()))
+        .isEqualTo(head);
   }
 
   private KeyState replayRandomWrites() {
@@ -67,7 +76,8 @@ class LargeReplayTest {
   }
 
   private String createRandomName() {
-    return List.of("a", "\uFFFD", "😀").get(fixture.getRandom().nextInt(3)) + fixture.getRandom().nextInt(40_000);
+    return List.of("a", "\uFFFD", "😀").get(fixture.getRandom().nextInt(3))
+        + fixture.getRandom().nextInt(40_000);
   }
 
   private void assertEntries(KeyState state) {
@@ -85,10 +95,18 @@ class LargeReplayTest {
     }
   }
 
-  private void assertScan(KeyState state, String from, String to, Direction direction, Map<String, ByteString> expected) {
+  private void assertScan(
+      KeyState state,
+      String from,
+      String to,
+      Direction direction,
+      Map<String, ByteString> expected) {
     List<StateEntry> scanned =
         fixture.read(state, pins -> state.scan(from, to, direction, Integer.MAX_VALUE, pins));
     assertThat(scanned)
-        .isEqualTo(expected.entrySet().stream().map(entry -> new StateEntry(entry.getKey(), entry.getValue())).toList());
+        .isEqualTo(
+            expected.entrySet().stream()
+                .map(entry -> new StateEntry(entry.getKey(), entry.getValue()))
+                .toList());
   }
 }

@@ -1,11 +1,11 @@
 package io.orgledger.internal.state;
 
-import io.orgledger.internal.proto.Delta;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.state.KeyState.Checkpoint;
@@ -117,8 +117,16 @@ final class StateFixture implements Scheduler {
   KeyState replayState(Snapshot snapshot, List<Delta> deltas) {
     return await(
         onReplayed ->
-            store.replayState(KEY, snapshot, deltas,
-                new StateStore.ReplayCallback(() -> true, onReplayed, reason -> { throw new AssertionError(reason); })));
+            store.replayState(
+                KEY,
+                snapshot,
+                deltas,
+                new StateStore.ReplayCallback(
+                    () -> true,
+                    onReplayed,
+                    reason -> {
+                      throw new AssertionError(reason);
+                    })));
   }
 
   /** Runs one task or store request, and returns whether there was one. */
@@ -209,6 +217,7 @@ final class StateFixture implements Scheduler {
                     KEY,
                     round,
                     image,
+                    () -> {},
                     onBuilt,
                     failure -> {
                       throw new AssertionError(failure.reason());

@@ -151,10 +151,12 @@ public final class GoldenBucket {
         new ClusterSettings(
             new EngineSettings(defaults.log(), defaults.ownership(), defaults.state(), memoryBytes),
             ClusterSettings.DEFAULT.listInterval(),
-            Duration.ZERO), application);
+            Duration.ZERO),
+        application);
   }
 
-  private SimulatedReplica startReplica(String name, ClusterSettings settings, Application application) {
+  private SimulatedReplica startReplica(
+      String name, ClusterSettings settings, Application application) {
     SimulatedReplica replica =
         new SimulatedReplica(
             world, name, world.startProcess(name + ":7000"), settings, application);

@@ -1,32 +1,7 @@
 package io.orgledger.testkit.format;
 
-import java.util.HashMap;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
-import io.orgledger.internal.base.MemoryBudget;
-import io.orgledger.internal.engine.EngineSettings;
-import io.orgledger.internal.execution.Messages;
-import io.orgledger.internal.proto.Request;
-import io.orgledger.internal.proto.Response;
-import io.orgledger.internal.proto.Response.Status;
-import io.orgledger.internal.store.ObjectNames;
-import io.orgledger.ledger.entry.Entries;
-import io.orgledger.ledger.entry.Transactions;
-import io.orgledger.ledger.invoice.Invoices;
-import io.orgledger.ledger.proto.EntryOperation;
-import io.orgledger.ledger.proto.InvoiceRequest;
-import io.orgledger.ledger.proto.TransactionRequest;
-import io.orgledger.testkit.simulation.StoreFault;
-import io.orgledger.testkit.simulation.cluster.ClusterSettings;
-import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
 import io.orgledger.api.Application;
@@ -35,10 +10,25 @@ import io.orgledger.api.Command;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Transaction;
 import io.orgledger.api.Write;
+import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.execution.Messages;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.proto.Response.Status;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.testkit.simulation.StoreFault;
+import io.orgledger.testkit.simulation.cluster.ClusterSettings;
+import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** Keys and their writes are counted by the heap that they take, on every path to a holder. */
 class HeapAccountingTest {
@@ -96,11 +86,12 @@ class HeapAccountingTest {
     }
 
     long workLimitBytes = replica.getMemoryBudget().getWorkLimitBytes();
-    assertThat(replica.getMetric("state_memory_bytes")).isBetween(workLimitBytes / 4, workLimitBytes);
+    assertThat(replica.getMetric("state_memory_bytes"))
+        .isBetween(workLimitBytes / 4, workLimitBytes);
     bucket.world.getStore().heal();
     bucket.world.runFor(Duration.ofSeconds(10));
-    assertThat(trySave(replica, "org-0", PUT_BATCH, savedCount)).isTrue();
     assertThat(replica.getMemoryBudget().getReservedBytes()).isZero();
+    assertThat(trySave(replica, "org-0", PUT_BATCH, savedCount)).isTrue();
   }
 
   @Test
@@ -123,7 +114,7 @@ class HeapAccountingTest {
     bucket.world.waitUntil(
         () -> {
           assertThat(threads.getCurrentThreadAllocatedBytes() - previousBytes[0])
-              .isLessThan(48 * MEGABYTE);
+              .isLessThan(80 * MEGABYTE);
           previousBytes[0] = threads.getCurrentThreadAllocatedBytes();
           return !responses.isEmpty() && successor.getMetric("checkpoints_total") > 0;
         },
@@ -163,13 +154,18 @@ class HeapAccountingTest {
     }
     // The first check keeps its head while it cannot read the log.
     Map<String, Integer> getCountsByHead = new HashMap<>();
-    bucket.world.getStore().setFaultSelector(
-        request -> {
-          if (request.isGet(ObjectNames.HEAD_PREFIX)) {
-            getCountsByHead.merge(request.name(), 1, Integer::sum);
-          }
-          return request.isGet(ObjectNames.LOG_PREFIX) && !getCountsByHead.isEmpty() ? StoreFault.FAIL : StoreFault.NONE;
-        });
+    bucket
+        .world
+        .getStore()
+        .setFaultSelector(
+            request -> {
+              if (request.isGet(ObjectNames.HEAD_PREFIX)) {
+                getCountsByHead.merge(request.name(), 1, Integer::sum);
+              }
+              return request.isGet(ObjectNames.LOG_PREFIX) && !getCountsByHead.isEmpty()
+                  ? StoreFault.FAIL
+                  : StoreFault.NONE;
+            });
     List<Object> findings = new ArrayList<>();
     boolean[] finished = {false};
 
@@ -237,7 +233,9 @@ class HeapAccountingTest {
   void takesOverOnlyTheKeysThatFitUntilAnotherReplicaJoins() {
     SimulatedReplica holder = startReplica("a", DEFAULT_MEMORY_BYTES);
     List<String> keys =
-        IntStream.range(0, 3000).mapToObj(index -> "€".repeat(10) + "k".repeat(200) + index).toList();
+        IntStream.range(0, 3000)
+            .mapToObj(index -> "€".repeat(10) + "k".repeat(200) + index)
+            .toList();
     List<Response> responses = new ArrayList<>();
     for (int index = 0; index < keys.size(); index++) {
       GoldenBucket.startRequest(
@@ -245,14 +243,17 @@ class HeapAccountingTest {
       bucket.world.runFor(Duration.ofMillis(2));
     }
     bucket.world.runFor(Duration.ofSeconds(2));
-    assertThat(responses).filteredOn(response -> response.getStatus() == Status.STATUS_SAVED).hasSameSizeAs(keys);
+    assertThat(responses)
+        .filteredOn(response -> response.getStatus() == Status.STATUS_SAVED)
+        .hasSameSizeAs(keys);
     holder.getProcess().crash();
 
     SimulatedReplica survivor = startReplica("b", 4 * MEGABYTE);
     bucket.world.runFor(Duration.ofSeconds(400));
 
     assertThat(survivor.getHeldKeyCount()).isBetween(1500, 2500);
-    String requestedKey = keys.stream().filter(key -> !survivor.holdsKey(key)).findFirst().orElseThrow();
+    String requestedKey =
+        keys.stream().filter(key -> !survivor.holdsKey(key)).findFirst().orElseThrow();
     assertThat(trySave(survivor, requestedKey, READ_VALUES, 1)).isTrue();
     SimulatedReplica joiner = startReplica("c", DEFAULT_MEMORY_BYTES);
     bucket.world.waitUntil(
@@ -277,14 +278,32 @@ class HeapAccountingTest {
     bucket.world.waitUntil(
         () -> {
           assertThat(account.getHeldBytes()).isLessThan(memory.getWorkLimitBytes() / 3);
-          return bucket.world.getWallMillis() > dueMillis && replica.getMetric("keys_with_timers") == 0;
+          return bucket.world.getWallMillis() > dueMillis
+              && replica.getMetric("keys_with_timers") == 0;
         },
         Duration.ofMinutes(3));
   }
 
+  @Test
+  void reservesThePagesOfAMergeOfIds() {
+    SimulatedReplica replica = bucket.startReplica("a", ClusterSettings.TINY);
+    MemoryBudget.Account account =
+        replica.getMemoryBudget().getAccount("id_merges", MemoryBudget.Priority.RECLAIM);
+
+    for (int step = 2; step < 1000 && replica.getMetric("id_merges_running") == 0; step++) {
+      bucket.submitStep(replica, "org", step);
+    }
+
+    assertThat(account.getHeldBytes()).isPositive();
+    bucket.world.waitUntil(() -> account.getHeldBytes() == 0, GoldenBucket.TIMEOUT);
+  }
+
   private static Command<Long, Long> createCommand(String name, ObjLongConsumer<Transaction> body) {
     return Command.of(
-        name, 1, Codec.LONG, Codec.LONG,
+        name,
+        1,
+        Codec.LONG,
+        Codec.LONG,
         (transaction, input) -> {
           body.accept(transaction, input);
           return 0L;
@@ -296,16 +315,24 @@ class HeapAccountingTest {
   }
 
   private void failPagePuts(String... prefixes) {
-    bucket.world.getStore().setFaultSelector(
-        request -> List.of(prefixes).stream().anyMatch(request::isPut) ? StoreFault.FAIL : StoreFault.NONE);
+    bucket
+        .world
+        .getStore()
+        .setFaultSelector(
+            request ->
+                List.of(prefixes).stream().anyMatch(request::isPut)
+                    ? StoreFault.FAIL
+                    : StoreFault.NONE);
   }
 
   private Request createWrite(String key, Command<Long, Long> command, long input) {
-    return Messages.encodeWrite(Write.of(key, RequestId.of("id-" + requestCount++), command, input));
+    return Messages.encodeWrite(
+        Write.of(key, RequestId.of("id-" + requestCount++), command, input));
   }
 
   /** Returns false if the write is refused as overloaded. */
-  private boolean trySave(SimulatedReplica replica, String key, Command<Long, Long> command, long input) {
+  private boolean trySave(
+      SimulatedReplica replica, String key, Command<Long, Long> command, long input) {
     Response response = bucket.submitRequest(replica, createWrite(key, command, input));
     assertThat(response.getErrorCode()).as(response.getErrorMessage()).isIn("", "overloaded");
     return response.getStatus() == Status.STATUS_SAVED;

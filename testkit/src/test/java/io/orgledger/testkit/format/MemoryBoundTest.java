@@ -3,7 +3,6 @@ package io.orgledger.testkit.format;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.internal.base.MemoryBudget;
-import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
@@ -16,7 +15,6 @@ import io.orgledger.ledger.proto.EntryOperation;
 import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.TransactionRequest;
 import io.orgledger.testkit.simulation.StoreFault;
-import io.orgledger.testkit.simulation.cluster.ClusterSettings;
 import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
 import java.time.Duration;
 import java.util.ArrayList;

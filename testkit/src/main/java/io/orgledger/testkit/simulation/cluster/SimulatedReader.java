@@ -8,6 +8,7 @@ import io.orgledger.internal.execution.Containment;
 import io.orgledger.internal.execution.ExecutionSettings;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.execution.OperationRunner;
+import io.orgledger.internal.head.ReadReservation;
 import io.orgledger.internal.head.StoredKeyLoader;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.Request;
@@ -26,12 +27,14 @@ import io.orgledger.testkit.simulation.SimulatedProcess;
 /** A process that answers queries from the store alone. It reports damage as unavailable. */
 final class SimulatedReader {
   private final StoreAudit audit;
+  private final SimulatedProcess process;
   private final StateStore states;
   private final StoredKeyLoader loader;
   private final OperationRunner runner;
 
   SimulatedReader(SimulatedProcess process, StoreAudit audit, Application application) {
     this.audit = audit;
+    this.process = process;
     Metrics metrics = new Metrics();
     StoreClient store = new StoreClient(process.getStore(), process, () -> true);
     // Without a cache, every read proves that all of its pages exist.
@@ -68,8 +71,11 @@ final class SimulatedReader {
     }
 
     void start() {
+      MemoryBudget.Account account =
+          new MemoryBudget(Integer.MAX_VALUE).getAccount("read", MemoryBudget.Priority.LOAD);
       loader.load(
           query.getKey(),
+          new ReadReservation(account, process),
           result -> {
             if (result instanceof StoredKeyLoader.Loaded loaded) {
               runQuery(loaded.state(), loaded.round());
