@@ -49,6 +49,11 @@ record OrgHistory(List<Call> calls, List<SavedWrite> writes) {
     return calls.stream().filter(OrgHistory::isObservation).toList();
   }
 
+  /** If so, {@link SettlementCheck} takes the place of the {@link InvoiceModel}. */
+  boolean hasSettlements() {
+    return calls.stream().anyMatch(call -> call.getKind() == Kind.SETTLE);
+  }
+
   /** Jobs and webhook deliveries take versions that no client sees. */
   boolean hasBackgroundWrites() {
     return writes.stream()

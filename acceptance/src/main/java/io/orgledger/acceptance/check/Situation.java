@@ -16,6 +16,8 @@ enum Situation {
   DEFERRED_USAGE("Invoices with deferred usage"),
   FUTURE_PERIOD("Invoices with a period end in the future"),
   UNCOLLECTABLE_TOTAL("Collections of a total of 0 or less"),
+  SETTLEMENT("Collections that were settled as declined, and started again"),
+  SETTLED_CHARGE("Such settlements after the provider had charged"),
   EDIT_WITH_DUE_RUN("Job edits while a run was due"),
   EDIT_AFTER_RUN("Job edits after a run"),
   TIME_ZONE_CHANGE("Changes of a daily job's time zone"),

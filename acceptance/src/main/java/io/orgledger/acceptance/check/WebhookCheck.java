@@ -19,6 +19,12 @@ record WebhookCheck(Findings findings, OrgHistory history) {
       JsonNode response = write.call().response();
       invoicesByWebhookId.putIfAbsent(InvoiceModel.getWebhookId(response), response);
     }
+    if (history.hasSettlements()) {
+      // The id that follows a declined resend is in no answer to a write.
+      for (JsonNode invoice : history.listFinalElements(Kind.LIST_INVOICES, "invoices")) {
+        invoicesByWebhookId.putIfAbsent(InvoiceModel.getWebhookId(invoice), invoice);
+      }
+    }
     Map<String, JsonNode> payloadsByJobId = new HashMap<>();
     for (Call job : history.listWrites(Kind.PUT_JOB)) {
       payloadsByJobId.put(job.request().target(), job.request().body().at("/action/payload"));

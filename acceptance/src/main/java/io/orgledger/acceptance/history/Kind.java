@@ -7,6 +7,7 @@ public enum Kind {
   PAY("POST", "/v1/orgs/{org}/invoices/{target}/pay"),
   VOID("POST", "/v1/orgs/{org}/invoices/{target}/void"),
   COLLECT("POST", "/v1/orgs/{org}/invoices/{target}/collect"),
+  SETTLE("POST", "/v1/orgs/{org}/invoices/{target}/settle"),
   TRANSACTION("POST", "/v1/orgs/{org}/transactions"),
   PUT_JOB("PUT", "/v1/orgs/{org}/jobs/{target}"),
   CANCEL_JOB("DELETE", "/v1/orgs/{org}/jobs/{target}"),

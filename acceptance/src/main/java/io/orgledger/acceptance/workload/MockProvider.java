@@ -33,6 +33,7 @@ public final class MockProvider implements AutoCloseable {
   private final Recorder recorder;
   private final Set<String> receivedWebhookIds = ConcurrentHashMap.newKeySet();
   private final Set<String> receivedJobIds = ConcurrentHashMap.newKeySet();
+  private final Set<String> unansweredOrgs = ConcurrentHashMap.newKeySet();
 
   public MockProvider(InetSocketAddress address, String secret, Recorder recorder)
       throws IOException {
@@ -52,6 +53,15 @@ public final class MockProvider implements AutoCloseable {
     return receivedJobIds;
   }
 
+  /** Decides each charge of {@code org}, but drops its response until {@link #deliverAnswers}. */
+  void dropAnswers(String org) {
+    unansweredOrgs.add(org);
+  }
+
+  void deliverAnswers(String org) {
+    unansweredOrgs.remove(org);
+  }
+
   private void handleWebhook(HttpExchange exchange) throws IOException {
     try (exchange) {
       String bodyText = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
@@ -67,6 +77,9 @@ public final class MockProvider implements AutoCloseable {
       String decision = Math.floorMod(id.hashCode(), 3) == 0 ? "declined" : "paid";
       JsonNode body = Json.parseText(bodyText);
       JsonNode data = body.path("data");
+      if (unansweredOrgs.contains(Json.getText(data, "org"))) {
+        status = Call.NO_RESPONSE;
+      }
       recorder.recordCall(
           new Request(Kind.WEBHOOK, Json.getText(data, "org"), "", id, body),
           startMicros,

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -44,6 +45,7 @@ public final class Session {
   private final RetryingClient retryingClient;
   private final JobScheduler jobs;
   private final JobScenarios jobScenarios;
+  private final Settlements settlements;
   private final ErasureObserver erasureObserver;
   private final Erasures erasures;
   private final List<DelayedDebits> debits = new ArrayList<>();
@@ -61,6 +63,7 @@ public final class Session {
     retryingClient = new RetryingClient(client, deployment.replicas());
     jobs = new JobScheduler(retryingClient, organizations);
     jobScenarios = new JobScenarios(retryingClient, organizations);
+    settlements = new Settlements(retryingClient, organizations, provider);
     erasureObserver = new ErasureObserver(retryingClient, new BucketScanner(deployment), recorder);
     erasures = new Erasures(retryingClient, organizations, erasureObserver);
     store = new StoreCommands(deployment, recorder);
@@ -97,6 +100,7 @@ public final class Session {
     FleetListings listings = new FleetListings(retryingClient, recorder, () -> isLoadRunning);
     startLoop(() -> listings.listOrgs(Kind.LIST_ORGS, Set.copyOf(organizations.getActive())), 100);
     startLoop(() -> listings.listOrgs(Kind.SCAN_ORGS, organizations.collectAll()), 1000);
+    startLoop(() -> settlements.collectAndSettle(ThreadLocalRandom.current()), 0);
     printProgress("load started");
   }
 
@@ -187,6 +191,7 @@ public final class Session {
     retryingClient.resolveWrites();
     jobs.cancelCronJobs();
     jobScenarios.finishScenarios();
+    settlements.finishSettlements();
     erasureObserver.waitForCompletion();
     Set<String> busyOrgs = ConcurrentHashMap.newKeySet();
     busyOrgs.addAll(organizations.getActive());

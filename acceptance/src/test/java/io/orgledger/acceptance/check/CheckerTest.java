@@ -187,6 +187,16 @@ final class CheckerTest {
             "/conditions",
             "[{'name':'n','exists':true}]"),
         inResponse(COLLECTIONS, "charged once", "declined charge", "/status", "'paid'"),
+        new Defect(
+            COLLECTIONS,
+            "a new webhook id only",
+            history -> history.setRequestId("resent charge", "s2")),
+        inResponse(
+            COLLECTIONS,
+            "status and payments",
+            "settled invoices",
+            "/invoices/0/collection/payments",
+            "[]"),
         inRequest(COLLECTIONS, "saved collection", "charge", "/data/invoice/total", "9"),
         new Defect(
             COLLECTIONS,

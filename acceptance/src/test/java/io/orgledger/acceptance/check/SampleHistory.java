@@ -68,6 +68,7 @@ final class SampleHistory {
     addStep("second init", Request.ofRead(Kind.INIT, ""), 200, "'cluster_id':'1'");
     addLedgerSteps();
     addCollectionSteps();
+    addSettlementSteps();
     addJobSteps();
     RejectionSample.addSteps(this);
     ReissueSample.addSteps(this);
@@ -151,6 +152,38 @@ final class SampleHistory {
         "'invoices':[{" + formatCollection("paid", "w2") + "}]," + formatPosition(1, 6));
     addRead("deliveries", LIST_DELIVERIES, "'deliveries':[]," + formatPosition(1, 6));
     addRead("collection usage", READ_USAGE, "'meters':{}," + formatPosition(1, 6));
+  }
+
+  private void addSettlementSteps() {
+    startOrg("settlement");
+    addWrite(
+        "settled collection",
+        CREATE_INVOICE,
+        "i",
+        "{'collect':true,'lines':[{'amount':7}]," + INVOICE_REQUEST + "}",
+        formatCollection("collecting", "s1") + "," + formatPosition(1, 1));
+    addWebhook("unanswered charge", "s1", CHARGE, "paid");
+    editStep("unanswered charge", step -> step.status = Call.NO_RESPONSE);
+    addWrite(
+        "settlement",
+        Kind.SETTLE,
+        "i",
+        "{'status':'declined'}",
+        formatCollection("open", "s1") + "," + formatPosition(1, 4));
+    addWrite(
+        "resend",
+        COLLECT,
+        "i",
+        "{}",
+        formatCollection("collecting", "s1") + "," + formatPosition(1, 5));
+    addWebhook("resent charge", "s1", CHARGE, "paid");
+    phase = Phase.FINAL;
+    addRead(
+        "settled invoices",
+        LIST_INVOICES,
+        "'invoices':[{" + formatCollection("paid", "s1") + "}]," + formatPosition(1, 7));
+    setMember("settled invoices", "/invoices/0/collection/payments", "[{'webhook_id':'s1'}]");
+    addRead("settlement usage", READ_USAGE, "'meters':{}," + formatPosition(1, 7));
   }
 
   private void addJobSteps() {
