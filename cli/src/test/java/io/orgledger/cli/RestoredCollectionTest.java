@@ -17,6 +17,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -129,11 +131,7 @@ class RestoredCollectionTest {
     target.postEvent("acme", "late", 5000, eventTime);
     target.requestJson("PUT", ORG + "/jobs/j", job);
 
-    waitUntil(
-        () ->
-            target.sendRequest("GET", ORG + "/deliveries", "").contains("amount_mismatch")
-                || getStatus(target, invoiceId).equals("paid"));
-    assertThat(getStatus(target, invoiceId)).isEqualTo("collecting");
+    assertThat(waitForAnswer(ORG, invoiceId)).isEqualTo("collecting");
     assertThat(provider.chargesById.values()).containsExactly(700L);
   }
 
@@ -170,6 +168,36 @@ class RestoredCollectionTest {
   }
 
   @Test
+  void needsNoAmountAfterAnImportThatCreatesNothing() throws Exception {
+    provider.statesAmount = false;
+    expectJson(0, target.importText("{'org':'other','next_invoice_number':7}"));
+    assertThat(target.runCommand("import", "--json", exportSource()).out())
+        .containsPattern("\"created_orgs\" ?: ?0");
+    target.startReplica(provider);
+
+    target.requestJson("POST", ORG + "/invoices", INVOICE.formatted(true));
+
+    assertThat(waitForAnswer(ORG, "x")).isEqualTo("paid");
+  }
+
+  @Test
+  void needsTheAmountAtOnceAfterARestoreBesideARunningReplica() throws Exception {
+    provider.statesAmount = false;
+    String backup = exportSource();
+    target.startReplica(provider);
+    var restore =
+        CompletableFuture.supplyAsync(() -> target.runCommand("import", "--json", backup));
+    waitUntil(() -> target.sendRequest("GET", "/v1/orgs", "").contains("other"));
+
+    target.requestJson("POST", "/v1/orgs/other/invoices", INVOICE.formatted(true));
+    expectJson(0, restore.join());
+    target.requestJson("POST", ORG + "/invoices", INVOICE.formatted(true));
+
+    assertThat(waitForAnswer("/v1/orgs/other", "x")).isEqualTo("collecting");
+    assertThat(waitForAnswer(ORG, "x")).isEqualTo("collecting");
+  }
+
+  @Test
   void needsNoAmountAfterAMigration() throws Exception {
     provider.statesAmount = false;
     expectJson(0, target.importText("{'org':'acme','next_invoice_number':7}"));
@@ -181,10 +209,25 @@ class RestoredCollectionTest {
     assertThat(provider.chargesById.values()).containsExactly(5L);
   }
 
-  private void restoreTarget() throws IOException {
+  /** Returns the status of the target's invoice after the provider's answer. */
+  private String waitForAnswer(String orgPath, String id) throws Exception {
+    Callable<String> readStatus =
+        () -> target.requestJson("GET", orgPath + "/invoices/" + id, "").get("status").asText();
+    waitUntil(
+        () ->
+            target.sendRequest("GET", orgPath + "/deliveries", "").contains("amount_mismatch")
+                || readStatus.call().equals("paid"));
+    return readStatus.call();
+  }
+
+  private String exportSource() throws IOException {
     String backup = directory.resolve("backup.jsonl").toString();
     expectJson(0, source.runCommand("export", "--json", backup));
-    expectJson(0, target.runCommand("import", "--json", backup));
+    return backup;
+  }
+
+  private void restoreTarget() throws IOException {
+    expectJson(0, target.runCommand("import", "--json", exportSource()));
     target.startReplica(provider);
   }
 

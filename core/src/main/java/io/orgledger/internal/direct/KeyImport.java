@@ -56,6 +56,7 @@ final class KeyImport {
   private final StoreOperation<ImportStatus> operation;
   private final String key;
   private final ImportedState.Content content;
+  private final @Nullable RestoreMarker restoreMarker;
 
   /** The root of the holder's log when the wait for the end of its round began. */
   private @Nullable String awaitedRootEtag;
@@ -64,23 +65,31 @@ final class KeyImport {
   private boolean sealAttempted;
 
   private KeyImport(
-      StoreOperation<ImportStatus> operation, String key, ImportedState.Content content) {
+      StoreOperation<ImportStatus> operation,
+      String key,
+      ImportedState.Content content,
+      @Nullable RestoreMarker restoreMarker) {
     this.operation = operation;
     this.key = key;
     this.content = content;
+    this.restoreMarker = restoreMarker;
   }
 
   static void importKey(
       StoreOperation<ImportStatus> operation,
       String key,
       long expectedBytes,
-      Consumer<ImportTransaction> function) {
+      Consumer<ImportTransaction> function,
+      @Nullable RestoreMarker restoreMarker) {
     createContent(
         operation,
         key,
         expectedBytes,
-        function,
-        content -> new KeyImport(operation, key, content).loadKey());
+        transaction -> {
+          transaction.setRestoreMark(restoreMarker != null);
+          function.accept(transaction);
+        },
+        content -> new KeyImport(operation, key, content, restoreMarker).loadKey());
   }
 
   /** Completes {@code operation} without a store request. */
@@ -102,7 +111,7 @@ final class KeyImport {
       StoreOperation<ImportStatus> operation,
       String key,
       long expectedBytes,
-      Consumer<ImportTransaction> function,
+      Consumer<? super ImportedState> function,
       Consumer<ImportedState.Content> next) {
     KeyState emptyState = operation.session.states.openEmptyState(key);
     RequestSpool requests = new RequestSpool();
@@ -144,7 +153,7 @@ final class KeyImport {
   private void inspectKey(StoredKey stored) {
     Loaded loaded = stored.loaded;
     if (loaded == null) {
-      writePages(EndedRound.ofAbsentHead(key), /* previousVersion= */ 0, List.of());
+      createKey(EndedRound.ofAbsentHead(key), /* previousVersion= */ 0, List.of());
       return;
     }
     stored.read(
@@ -155,7 +164,7 @@ final class KeyImport {
           } else if (includesContent(rejections.get())) {
             operation.complete(ImportStatus.ALREADY_IMPORTED);
           } else if (loaded.endedRound() != null) {
-            writePages(loaded.endedRound(), stored.state.getVersion(), rejections.get());
+            createKey(loaded.endedRound(), stored.state.getVersion(), rejections.get());
           } else {
             waitForRoundEnd(Objects.requireNonNull(loaded.root()));
           }
@@ -196,6 +205,15 @@ final class KeyImport {
           .fenceSlots(new SlotScan.Callback(putSeal, operation::failAsCorrupt));
     } else {
       putSeal.accept(List.of());
+    }
+  }
+
+  private void createKey(EndedRound ended, long previousVersion, List<StoredRequest> rejections) {
+    Runnable write = () -> writePages(ended, previousVersion, rejections);
+    if (restoreMarker == null) {
+      write.run();
+    } else {
+      operation.runCallback(restoreMarker::markCluster, write);
     }
   }
 

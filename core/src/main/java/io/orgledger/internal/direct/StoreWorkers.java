@@ -43,18 +43,8 @@ public final class StoreWorkers {
     return open(location, settings, writable ? bucket -> {} : null);
   }
 
-  /** Opens a writer, and makes new keys start above every round that another cluster has. */
-  public static StoreWorkers openForRestore(StoreLocation location, StoreAccessSettings settings) {
-    long nowMillis = System.currentTimeMillis();
-    return open(
-        location,
-        settings,
-        bucket ->
-            bucket.updateRecord(
-                record -> record.setFirstRound(Math.max(record.getFirstRound(), nowMillis))));
-  }
-
-  private static StoreWorkers open(
+  /** With {@code writerSetup}, opens a writer and passes its bucket to that function. */
+  static StoreWorkers open(
       StoreLocation location,
       StoreAccessSettings settings,
       @Nullable Consumer<Bucket> writerSetup) {

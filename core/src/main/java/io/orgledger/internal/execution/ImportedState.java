@@ -62,6 +62,7 @@ public final class ImportedState extends StateTransaction implements ImportTrans
   private ErasureMark completedErasure = ErasureMark.getDefaultInstance();
   private @Nullable Long contentHash;
   private boolean pauseChosen;
+  private boolean hasRestoreMark;
   private boolean restoring;
 
   /** The part of the written bytes that the size limit does not cover. */
@@ -243,6 +244,11 @@ public final class ImportedState extends StateTransaction implements ImportTrans
     }
   }
 
+  /** Sets whether the key gets {@link StoredNames#RESTORED}, which the content hash omits. */
+  public void setRestoreMark(boolean isRestore) {
+    hasRestoreMark = isRestore;
+  }
+
   /** Validates the content and ends the transaction. */
   public Content finish() {
     if (!pauseChosen
@@ -275,6 +281,9 @@ public final class ImportedState extends StateTransaction implements ImportTrans
     // A key whose every version is a rejection stays vacant, so that a later import can replace it.
     boolean vacant = entries.isEmpty() && requestCount >= version && !hasAppliedRequest;
     if (!vacant) {
+      if (hasRestoreMark) {
+        entries.add(0, new StateEntry(StoredNames.RESTORED, ByteString.EMPTY));
+      }
       entries.add(
           0, new StateEntry(StoredNames.IMPORT_HASH, ByteString.copyFrom(Codec.LONG.encode(hash))));
     }

@@ -43,7 +43,7 @@ class StateTransaction extends StateReader implements Transaction {
 
   @Override
   public boolean isRestored() {
-    return isRestored.getAsBoolean();
+    return isRestored.getAsBoolean() || overlay.get(StoredNames.RESTORED) != null;
   }
 
   @Override

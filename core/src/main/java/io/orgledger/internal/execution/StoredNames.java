@@ -16,6 +16,9 @@ final class StoredNames {
   /** The content hash of the import that created the key. It survives a clear. */
   static final String IMPORT_HASH = "\0a";
 
+  /** Present if a restore created the key, of which its holder may not have heard otherwise. */
+  static final String RESTORED = "\0ar";
+
   /** Present while timers and outbox entries are paused. */
   static final String PAUSED = "\0b";
 

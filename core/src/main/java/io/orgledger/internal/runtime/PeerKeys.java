@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class PeerKeys {
   private static final Logger LOG = LoggerFactory.getLogger(PeerKeys.class);
-  private static final long POLL_INTERVAL_NANOS = SECONDS.toNanos(10);
+  public static final long POLL_INTERVAL_NANOS = SECONDS.toNanos(10);
   private static final long MIN_REFRESH_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long DELETE_TIMEOUT_MILLIS = 500;
 

@@ -1,0 +1,61 @@
+package io.orgledger.internal.direct;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.runtime.Bucket;
+import io.orgledger.internal.runtime.PeerKeys;
+
+/**
+ * Marks a cluster as restored, by making its new keys start above every round that another cluster
+ * has. A restore that finds all of its keys present leaves no mark. Its methods block.
+ */
+final class RestoreMarker {
+  private static final long PROPAGATION_NANOS = PeerKeys.POLL_INTERVAL_NANOS + SECONDS.toNanos(1);
+
+  private final Bucket bucket;
+  private volatile boolean hasKeys;
+  private boolean isMarked;
+  private long propagatedNanos = System.nanoTime();
+
+  RestoreMarker(Bucket bucket) {
+    this.bucket = bucket;
+  }
+
+  /** Records that the restore has a key, whether or not it creates it. */
+  void recordKey() {
+    hasKeys = true;
+  }
+
+  /** Must precede the first write of each key. */
+  synchronized void markCluster() {
+    if (isMarked) {
+      return;
+    }
+    boolean wasRestored = bucket.getRecord().getFirstRound() != 0;
+    long nowMillis = System.currentTimeMillis();
+    bucket.updateRecord(
+        record -> record.setFirstRound(Math.max(record.getFirstRound(), nowMillis)));
+    isMarked = true;
+    if (!wasRestored && hasHadReplicas()) {
+      propagatedNanos = System.nanoTime() + PROPAGATION_NANOS;
+    }
+  }
+
+  /** Returns once running replicas have read the mark, which they need for keys not restored. */
+  synchronized void finishRestore() {
+    // The source may have created keys after an empty export.
+    if (!hasKeys && !hasHadReplicas()) {
+      markCluster();
+    }
+    try {
+      NANOSECONDS.sleep(propagatedNanos - System.nanoTime());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private boolean hasHadReplicas() {
+    return bucket.getRecord().getCommandNamesCount() > 0;
+  }
+}
