@@ -29,6 +29,7 @@ public record Problem(Kind kind, @Nullable String key, String description) {
     UNHEALTHY,
     SLOW_THREAD,
     WRITE_SIZE_LIMIT,
+    UNSUPPORTED_WORK,
     PAUSED_KEYS,
     PAUSED_IMPORTS;
 

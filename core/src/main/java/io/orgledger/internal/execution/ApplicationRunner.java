@@ -51,12 +51,15 @@ public final class ApplicationRunner implements OperationRunner {
     var queries =
         new OperationTable<StateReader>(
             scheduler, containment, metrics, settings.slowCommandNanos());
+    var unsupportedWork = new UnsupportedWork(scheduler, metrics);
     var timers =
         new TimerRunner(
             commands,
             new CatchUpLimiter(scheduler, storeClock, application.getCommands()),
+            unsupportedWork,
             metrics);
-    var outboxes = new OutboxTransitions(application.getOutboxes(), containment, metrics);
+    var outboxes =
+        new OutboxTransitions(application.getOutboxes(), containment, unsupportedWork, metrics);
     Map<String, OutboxDispatcher.Lane> lanes = new LinkedHashMap<>();
     for (var binding : application.getOutboxes()) {
       lanes.computeIfAbsent(
@@ -81,7 +84,14 @@ public final class ApplicationRunner implements OperationRunner {
             commands,
             queries,
             new RenamedCommands(application.getCommands()));
-    dueWork = new DueWorkRunner(scheduler, settings.isRestored(), timers, outboxes, dispatcher);
+    dueWork =
+        new DueWorkRunner(
+            scheduler,
+            settings.isRestored(),
+            new TimerSelector(commands),
+            timers,
+            outboxes,
+            dispatcher);
   }
 
   /** Sets the path by which the answers of outbox handlers are saved, before any timer fires. */

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class DueWorkRunner {
   private final Scheduler scheduler;
   private final BooleanSupplier isRestored;
+  private final TimerSelector selector;
   private final TimerRunner timers;
   private final OutboxTransitions outboxes;
   private final OutboxDispatcher dispatcher;
@@ -25,11 +26,13 @@ final class DueWorkRunner {
   DueWorkRunner(
       Scheduler scheduler,
       BooleanSupplier isRestored,
+      TimerSelector selector,
       TimerRunner timers,
       OutboxTransitions outboxes,
       OutboxDispatcher dispatcher) {
     this.scheduler = scheduler;
     this.isRestored = isRestored;
+    this.selector = selector;
     this.timers = timers;
     this.outboxes = outboxes;
     this.dispatcher = dispatcher;
@@ -41,7 +44,9 @@ final class DueWorkRunner {
 
     boolean paused = transaction.isPaused();
     EntryOverlay overlay = transaction.overlay;
-    Position timer = paused ? null : transaction.findEarliestTimer();
+    TimerSelector.Selection selection =
+        paused ? TimerSelector.Selection.NONE : selector.selectTimer(transaction);
+    Position timer = selection.timer();
     long otherDueMillis = timer == null ? Long.MAX_VALUE : timer.millis();
     boolean awaitsSlot = false;
     for (Front front : paused ? List.<Front>of() : OutboxQueues.listFronts(overlay)) {
@@ -59,12 +64,21 @@ final class DueWorkRunner {
       awaitsSlot = true;
     }
     if (timer != null && timers.canFire(transaction, timer)) {
-      return timers.fire(transaction, timer, pins)
+      return timers.fire(transaction, timer, selection.mayWait(), pins)
           ? createSavedOutcome(round, state, null)
           : Outcomes.PAGE_MISS;
     }
     if (restartLatestDelay(transaction, state)) {
       return createSavedOutcome(round, state, null);
+    }
+    if (selection.lastWaitingTimer() != null) {
+      otherDueMillis =
+          Math.min(
+              otherDueMillis,
+              TimerRunner.getReleaseCheckMillis(selection.lastWaitingTimer(), nowMillis));
+      if (!awaitsSlot && otherDueMillis > nowMillis) {
+        return new OperationRunner.AwaitsRelease(otherDueMillis);
+      }
     }
     return awaitsSlot && otherDueMillis > nowMillis
         ? new OperationRunner.AwaitsSlot(otherDueMillis == Long.MAX_VALUE ? 0 : otherDueMillis)

@@ -63,6 +63,10 @@ final class MonitoredOperation<V extends StateReader> {
     return operation.getVersion();
   }
 
+  boolean isQuarantined(String key) {
+    return containment.quarantine().findEntry(key, operation.getName()) != null;
+  }
+
   boolean isReserved() {
     return operation.isReserved();
   }

@@ -57,6 +57,9 @@ public interface OperationRunner {
    */
   record AwaitsSlot(long otherDueMillis) implements Outcome {}
 
+  /** Nothing has changed, and all due timers are quarantined; run again at {@code retryMillis}. */
+  record AwaitsRelease(long retryMillis) implements Outcome {}
+
   /**
    * A response, with round and version set, that must not leave the replica before the writes it
    * depends on are saved. {@code afterSave} starts external effects at that point.

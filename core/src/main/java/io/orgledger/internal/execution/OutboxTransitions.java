@@ -55,6 +55,7 @@ final class OutboxTransitions {
 
   private final Map<OutboxVersion, OutboxBinding<?, ?>> bindings = new HashMap<>();
   private final Containment containment;
+  private final UnsupportedWork unsupportedWork;
   private final Metrics.Counter parkedCount;
 
   /** A delivery that may start once the write that counted it is saved. */
@@ -72,7 +73,12 @@ final class OutboxTransitions {
     }
   }
 
-  OutboxTransitions(List<OutboxBinding<?, ?>> outboxes, Containment containment, Metrics metrics) {
+  OutboxTransitions(
+      List<OutboxBinding<?, ?>> outboxes,
+      Containment containment,
+      UnsupportedWork unsupportedWork,
+      Metrics metrics) {
+    this.unsupportedWork = unsupportedWork;
     this.containment = containment;
     for (OutboxBinding<?, ?> binding : outboxes) {
       bindings.put(new OutboxVersion(binding.outbox().name(), binding.outbox().version()), binding);
@@ -107,6 +113,9 @@ final class OutboxTransitions {
         containment
             .quarantine()
             .findEntry(transaction.getKey(), Containment.getOutboxOperation(stored.getOutbox()));
+    if (binding == null) {
+      unsupportedWork.recordWait(describeUnsupported(stored));
+    }
     if (binding == null || quarantined != null) {
       entry.setLastError(
           quarantined != null

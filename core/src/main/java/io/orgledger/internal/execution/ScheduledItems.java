@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * format 1 stored it.
  */
 final class ScheduledItems<T extends MessageLite> {
+  static final String JOB_COMMAND = "job.fire";
+
   static final ScheduledItems<StoredTimer> TIMERS =
       new ScheduledItems<>(DueTable.TIMERS, "timer id", List::of, ScheduledItems::isJobTimer);
 
@@ -149,7 +151,7 @@ final class ScheduledItems<T extends MessageLite> {
   }
 
   private static boolean isJobTimer(EntryTable entries, Item<StoredTimer> timer) {
-    return timer.value.getCommand().equals("job.fire")
+    return timer.value.getCommand().equals(JOB_COMMAND)
         && entries.get(LEDGER, "j" + timer.id) != null;
   }
 }

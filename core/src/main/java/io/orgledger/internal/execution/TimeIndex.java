@@ -52,6 +52,15 @@ record TimeIndex<T>(String prefix, ToLongFunction<T> millisGetter) {
     return findFirst(overlay, from, Direction.ASCENDING);
   }
 
+  /** Returns the positions after {@code position} and up to {@code lastMillis}. */
+  List<Position> listAfter(EntryOverlay overlay, Position position, long lastMillis, int limit) {
+    String from = prefix + HEX.toHexDigits(position.millis()) + position.id() + '\0';
+    String to = prefix + HEX.toHexDigits(lastMillis + 1);
+    return overlay.scan(from, to, Direction.ASCENDING, limit).stream()
+        .map(entry -> parsePosition(entry.name()))
+        .toList();
+  }
+
   Position parsePosition(String name) {
     int idIndex = prefix.length() + TIME_DIGITS;
     try {

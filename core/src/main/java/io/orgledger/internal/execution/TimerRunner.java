@@ -23,12 +23,18 @@ final class TimerRunner {
 
   private final OperationTable<StateTransaction> commands;
   private final CatchUpLimiter limiter;
+  private final UnsupportedWork unsupportedWork;
   private final Metrics.Counter firedCount;
   private final Metrics.Counter failureCount;
   private final Metrics.Counter latenessSumMillis;
   private final Metrics.Counter[] lateCounts = new Metrics.Counter[LATENESS_BOUNDS_MILLIS.length];
 
-  TimerRunner(OperationTable<StateTransaction> commands, CatchUpLimiter limiter, Metrics metrics) {
+  TimerRunner(
+      OperationTable<StateTransaction> commands,
+      CatchUpLimiter limiter,
+      UnsupportedWork unsupportedWork,
+      Metrics metrics) {
+    this.unsupportedWork = unsupportedWork;
     this.limiter = limiter;
     this.commands = commands;
     firedCount = metrics.getCounter("timers_fired_total");
@@ -41,23 +47,34 @@ final class TimerRunner {
     }
   }
 
+  /** Returns when to check again whether the command of {@code waitingTimer} is released. */
+  static long getReleaseCheckMillis(StoredTimer waitingTimer, long nowMillis) {
+    long waitedMillis = nowMillis - waitingTimer.getDelayStartMillis();
+    return nowMillis
+        + Math.max(INITIAL_BACKOFF_MILLIS, Math.min(waitedMillis, MAX_UNSUPPORTED_BACKOFF_MILLIS));
+  }
+
   boolean canFire(StateTransaction transaction, TimeIndex.Position due) {
     return due.millis() <= transaction.nowMillis
         && limiter.allowsFiring(transaction.getKey(), due.id(), due.millis());
   }
 
-  /** Applies one write for the timer {@code due}, or returns false after a page miss. */
-  boolean fire(StateTransaction transaction, TimeIndex.Position due, PagePins pins) {
+  /**
+   * Applies one write for the timer {@code due}, or returns false after a page miss. With {@code
+   * mayWait}, a quarantined timer only records the cause.
+   */
+  boolean fire(
+      StateTransaction transaction, TimeIndex.Position due, boolean mayWait, PagePins pins) {
     String id = due.id();
     StoredTimer timer = DueTable.TIMERS.getIndexed(transaction.overlay, DueTable.TIMER_QUEUE, due);
     var command = commands.find(timer.getCommand(), timer.getCommandVersion());
     String error;
     long maxBackoffMillis = MAX_UNSUPPORTED_BACKOFF_MILLIS;
     if (command == null) {
-      error =
-          ErrorCodes.UNSUPPORTED_COMMAND
-              + ": "
-              + OperationTable.describeUnsupported(timer.getCommand(), timer.getCommandVersion());
+      String cause =
+          OperationTable.describeUnsupported(timer.getCommand(), timer.getCommandVersion());
+      unsupportedWork.recordWait(cause);
+      error = ErrorCodes.UNSUPPORTED_COMMAND + ": " + cause;
     } else {
       ByteString input = Payloads.readInput(transaction.overlay, id, timer);
       transaction.startFiring(id, timer, input);
@@ -70,6 +87,16 @@ final class TimerRunner {
         return true;
       } catch (QuarantinedException e) {
         error = ErrorCodes.QUARANTINED + ": " + e.getMessage();
+        if (mayWait) {
+          storeError(
+              transaction,
+              id,
+              timer.toBuilder()
+                  .setNextAttemptMillis(DueRecords.toQueueMillis(timer.getDueMillis())),
+              error,
+              pins);
+          return true;
+        }
       } catch (WriteTooLargeException e) {
         maxBackoffMillis = MAX_FAILURE_BACKOFF_MILLIS;
         error = ErrorCodes.LIMIT_EXCEEDED + ": " + e.getMessage();
@@ -81,18 +108,32 @@ final class TimerRunner {
     long backoffMillis =
         DueRecords.computeBackoffMillis(
             timer.getFailureCount() + 1, INITIAL_BACKOFF_MILLIS, maxBackoffMillis);
-    StateTransaction postponement = transaction.restartTransaction(pins);
-    postponement.setStoredTimer(
+    storeError(
+        transaction,
         id,
         timer.toBuilder()
             .setFailureCount(timer.getFailureCount() + 1)
+            .setNextAttemptMillis(transaction.nowMillis + backoffMillis),
+        error,
+        pins);
+    return true;
+  }
+
+  private void storeError(
+      StateTransaction transaction,
+      String id,
+      StoredTimer.Builder timer,
+      String error,
+      PagePins pins) {
+    StateTransaction postponement = transaction.restartTransaction(pins);
+    postponement.setStoredTimer(
+        id,
+        timer
             .setLastError(Writes.truncateError(error))
             .setDelayStartMillis(DueRecords.toQueueMillis(transaction.nowMillis))
-            .setNextAttemptMillis(transaction.nowMillis + backoffMillis)
             .build());
     postponement.applyBookkeeping();
     failureCount.increment();
-    return true;
   }
 
   private void recordLateness(long latenessMillis) {

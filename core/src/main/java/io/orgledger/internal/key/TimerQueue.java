@@ -375,6 +375,9 @@ final class TimerQueue {
         suspendKey(held, RETRY_MILLIS);
       } else if (outcome instanceof Completed completed) {
         completeFiring(held, completed);
+      } else if (outcome instanceof OperationRunner.AwaitsRelease awaitsRelease) {
+        latestOverdueMillis = Math.max(latestOverdueMillis, getWallMillis());
+        moveKey(held, awaitsRelease.retryMillis());
       } else if (outcome instanceof OperationRunner.AwaitsSlot awaitsSlot) {
         keysAwaitingSlot.put(held.getKey(), held);
         moveKey(held, awaitsSlot.otherDueMillis());

@@ -65,6 +65,7 @@ final class RunnerFixture implements Scheduler {
   final Metrics metrics = new Metrics();
   final MemoryBudget memory = new MemoryBudget(MemoryBudget.getLimitForHeap(512 << 20));
   KeyState state;
+  Containment containment;
   long storeClockMillis;
   int pageMissCount;
 
@@ -102,12 +103,14 @@ final class RunnerFixture implements Scheduler {
 
   /** Replaces the runner, as a holder with another release would. */
   void deploy(Application.Builder application, ExecutionSettings settings) {
+    containment =
+        Containment.create(
+            this, new InMemoryObjectStore(new TreeMap<>(), this::execute, 1), metrics);
     runner =
         new ApplicationRunner(
             application.addCommand(scriptCommand).build(),
             this,
-            Containment.create(
-                this, new InMemoryObjectStore(new TreeMap<>(), this::execute, 1), metrics),
+            containment,
             metrics,
             () -> Runnable::run,
             () -> storeClockMillis,

@@ -10,6 +10,7 @@ import io.orgledger.api.Empty;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.NameRange;
 import io.orgledger.api.Timer;
+import io.orgledger.internal.proto.QuarantineEntry;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.state.Mutation;
 import java.time.Duration;
@@ -130,6 +131,57 @@ class TimerExecutionTest {
     fixture.fireDueTimers();
 
     assertThat(readTrace()).isEqualTo("a");
+  }
+
+  @Test
+  void firesQuarantinedTimersInOrderAfterReleaseAndOtherTimersMeanwhile() {
+    fixture
+        .containment
+        .quarantine()
+        .addLocalEntry(
+            QuarantineEntry.newBuilder()
+                .setOperation("append")
+                .setConfirmed(true)
+                .setProvisionalProcessId(1)
+                .build());
+    setTimer("c", start);
+    setTimer("b", start.plusSeconds(8));
+    setTimer("a", start.plusSeconds(11));
+    fixture.write(
+        transaction -> transaction.setTimer("other", start.plusSeconds(9), HOURLY, Empty.INSTANCE));
+    fireTimersForSeconds(10);
+    long otherRunCount = fixture.read(view -> view.getLong("runs"));
+    assertThat(otherRunCount).isEqualTo(1);
+    assertThat(listTimers().get(2).lastError()).startsWith(ErrorCodes.QUARANTINED);
+
+    fixture.deploy(Application.newBuilder().addCommand(APPEND), ExecutionSettings.DEFAULT);
+    fixture.reopenCold();
+    fireTimersForSeconds(30);
+
+    assertThat(readTrace()).isEqualTo("cba");
+  }
+
+  @Test
+  void reportsProblemWhileTimerWaitsForItsCommand() {
+    fixture.metrics.startProblemPolling(fixture);
+    setTimer("a", start);
+    fixture.deploy(Application.newBuilder(), ExecutionSettings.DEFAULT);
+    fireTimersForSeconds(100);
+    assertThat(fixture.metrics.getProblems().describeProblems(RunnerFixture.KEY))
+        .singleElement()
+        .asString()
+        .contains("append version 1");
+
+    fixture.write(transaction -> transaction.cancelTimer("a"));
+    fireTimersForSeconds(62);
+    assertThat(fixture.metrics.getProblems().describeProblems(RunnerFixture.KEY)).isEmpty();
+  }
+
+  private void fireTimersForSeconds(int secondCount) {
+    for (int second = 0; second < secondCount; second++) {
+      fixture.fireDueTimers();
+      fixture.advance(Duration.ofSeconds(1));
+    }
   }
 
   @Test

@@ -89,7 +89,8 @@ final class InvoiceCollection {
 
   private static Invoice collectUnderNewId(Transaction transaction, Invoice.Builder invoice) {
     int count = invoice.getCollectionCount() + 1;
-    String webhookId = Deliveries.deriveId(transaction, "collect " + count + " " + invoice.getId());
+    String name = invoice.getPeriodId().isEmpty() ? invoice.getId() : invoice.getPeriodId();
+    String webhookId = Deliveries.deriveId(transaction, "collect " + count + " " + name);
     return enqueueCollection(
         transaction,
         invoice.setCollectionCount(count),

@@ -49,7 +49,7 @@ public final class Invoices {
           1,
           Codecs.of(InvoiceRequest::parseFrom),
           Codecs.INVOICE,
-          Invoices::createInvoice);
+          (transaction, request) -> createInvoice(transaction, request, /* periodId= */ ""));
 
   public static final Command<String, Invoice> PAY =
       newOpenInvoiceCommand(
@@ -191,7 +191,9 @@ public final class Invoices {
     return putInvoice(transaction, invoice.setStatus(Status.STATUS_VOID));
   }
 
-  private static Invoice createInvoice(Transaction transaction, InvoiceRequest request) {
+  /** Runs {@link #CREATE} for a job. Unless empty, {@code periodId} determines the webhook ids. */
+  public static Invoice createInvoice(
+      Transaction transaction, InvoiceRequest request, String periodId) {
     InvoiceDraft.checkRequest(request);
     if (hasInvoice(transaction, request.getId())) {
       throw new RejectedException(
@@ -206,6 +208,7 @@ public final class Invoices {
     Invoice.Builder invoice =
         InvoiceDraft.buildInvoice(transaction, request)
             .setNumber(number)
+            .setPeriodId(periodId)
             .setRequiresAmount(transaction.isRestored());
     return request.getCollect() && InvoiceCollection.isCollectable(invoice)
         ? InvoiceCollection.startCollection(transaction, invoice, /* isConfirmed= */ false)

@@ -6,6 +6,7 @@ import static io.orgledger.ledger.job.CronField.DAY_OF_WEEK;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
@@ -75,6 +76,10 @@ final class CronPattern {
 
   boolean hasOneTimeOfDay() {
     return Long.bitCount(minutes) == 1 && Long.bitCount(hours) == 1;
+  }
+
+  LocalTime getFirstTimeOfDay() {
+    return LocalTime.of(Long.numberOfTrailingZeros(hours), Long.numberOfTrailingZeros(minutes));
   }
 
   boolean matchesEveryHour() {

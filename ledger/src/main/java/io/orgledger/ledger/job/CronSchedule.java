@@ -129,12 +129,19 @@ public final class CronSchedule {
   /** Returns the local time that {@code run} stands for, which may be in a skipped hour. */
   LocalDateTime getMatchedTime(Instant run) {
     Instant before = followsClock ? run : run.minusMillis(1);
-    LocalDateTime localTime = LocalDateTime.ofInstant(before, getOffset(before));
+    LocalDateTime localTime = LocalDateTime.ofInstant(before, zoneRules.getOffset(before));
     return followsClock ? localTime : pattern.findNextMatch(localTime).orElseThrow();
   }
 
-  ZoneOffset getOffset(Instant time) {
-    return zoneRules.getOffset(time);
+  /** Returns whether {@code time} is the run for {@code localTime}. */
+  boolean hasRun(Instant time, LocalDateTime localTime) {
+    return findNextRun(time.minusMillis(1)).equals(Optional.of(time))
+        && getMatchedTime(time).equals(localTime);
+  }
+
+  /** Returns whether each matching local time is a period, which has one run in any zone. */
+  boolean hasLocalPeriods() {
+    return !followsClock && !pattern.matchesEveryHour();
   }
 
   CronPattern getPattern() {

@@ -44,24 +44,28 @@ final class JobActions {
     }
   }
 
-  static void applyAction(Transaction transaction, JobDefinition job, Instant scheduledTime) {
+  static void applyAction(
+      Transaction transaction, JobDefinition job, Instant scheduledTime, Instant periodTime) {
     if (job.hasEvent()) {
       Usage.RECORD.execute(transaction, toEvent(job.getEvent(), scheduledTime));
     } else if (job.hasInvoice()) {
       InvoiceRequest request = toInvoiceRequest(job, scheduledTime);
       // An operator may have created this run's invoice manually while the job was failing.
       if (!Invoices.hasInvoice(transaction, request.getId())) {
-        Invoices.CREATE.execute(transaction, request);
+        Invoices.createInvoice(
+            transaction,
+            request,
+            periodTime.equals(scheduledTime) ? "" : formatInvoiceId(job, periodTime));
       }
     } else {
-      enqueueWebhook(transaction, job, scheduledTime);
+      enqueueWebhook(transaction, job, scheduledTime, periodTime);
     }
   }
 
   private static void enqueueWebhook(
-      Transaction transaction, JobDefinition job, Instant scheduledTime) {
+      Transaction transaction, JobDefinition job, Instant scheduledTime, Instant periodTime) {
     String payload = job.getWebhookPayloadJson();
-    String cause = "job " + scheduledTime + " " + job.getId();
+    String cause = "job " + periodTime + " " + job.getId();
     transaction.enqueue(
         Jobs.WEBHOOK_OUTBOX,
         Deliveries.deriveId(transaction, cause),
@@ -82,10 +86,14 @@ final class JobActions {
 
   private static InvoiceRequest toInvoiceRequest(JobDefinition job, Instant scheduledTime) {
     InvoiceRequest.Builder request =
-        job.getInvoice().toBuilder().setId(job.getId() + "-" + scheduledTime);
+        job.getInvoice().toBuilder().setId(formatInvoiceId(job, scheduledTime));
     if (request.hasUsageBeforeMillis()) {
       request.setUsageBeforeMillis(scheduledTime.toEpochMilli());
     }
     return request.build();
+  }
+
+  private static String formatInvoiceId(JobDefinition job, Instant time) {
+    return job.getId() + "-" + time;
   }
 }

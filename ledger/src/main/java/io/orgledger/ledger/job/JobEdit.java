@@ -57,12 +57,13 @@ final class JobEdit {
       // Otherwise no edit could repair a run that fails.
       job.getEarlierRunsBuilderList().forEach(this::replaceAction);
     }
+    updatePeriodSchedule();
+    Optional<Instant> firstRun = findFirstRun(oldNextRun);
     Rejections.checkLimit(
         "a job with due runs",
         job.getEarlierRunsCount(),
         MAX_EARLIER_DEFINITION_COUNT,
         "earlier definitions");
-    Optional<Instant> firstRun = findFirstRun(oldNextRun);
     job.setDefinition(newDefinition).setUpdatedAtMillis(now.toEpochMilli());
     return JobRuns.setDefinitionRun(job, firstRun);
   }
@@ -71,12 +72,18 @@ final class JobEdit {
   private @Nullable Instant separateDueRuns(boolean failed) {
     Instant dueTime = cancelled ? Instant.ofEpochMilli(job.getUpdatedAtMillis()) : now;
     Instant nextRun = JobRuns.findDefinitionRun(job).orElse(null);
+    // A new run_at is another try of the one run that has failed or was cancelled.
+    boolean moved = (failed || cancelled) && !oldDefinition.hasCron() && !newDefinition.hasCron();
     if (nextRun == null) {
+      int lastIndex = job.getEarlierRunsCount() - 1;
+      if (moved && lastIndex >= 0 && !job.getEarlierRuns(lastIndex).getDefinition().hasCron()) {
+        // An edit of its action has made it the last of the earlier runs.
+        job.removeEarlierRuns(lastIndex);
+      }
       // Format 1 keeps no run of a cancelled job.
       return cancelled ? oldSchedule.findNextRun(dueTime).orElse(null) : null;
     }
-    // A new run_at is another try of the one run that has failed or was cancelled.
-    boolean moved = (failed || cancelled) && !oldDefinition.hasCron() && !newDefinition.hasCron();
+
     if (nextRun.isAfter(dueTime) || moved) {
       return nextRun;
     }
@@ -84,9 +91,27 @@ final class JobEdit {
     job.addEarlierRuns(
         DueRuns.newBuilder()
             .setDefinition(oldDefinition)
+            .setPeriodSchedule(job.getPeriodSchedule())
             .setFirstRunMillis(nextRun.toEpochMilli())
             .setLastRunMillis(lastRun.toEpochMilli()));
     return oldSchedule.findNextRun(lastRun).orElse(null);
+  }
+
+  private void updatePeriodSchedule() {
+    CronSchedule oldCron = oldSchedule.getCron();
+    CronSchedule newCron = newSchedule.getCron();
+    boolean keepsPeriods =
+        oldCron != null
+            && newCron != null
+            && ((oldCron.getPattern().hasOneTimeOfDay() && newCron.getPattern().hasOneTimeOfDay())
+                || (newCron.hasLocalPeriods() && hasEquivalentCron()));
+    if (!keepsPeriods) {
+      job.clearPeriodSchedule();
+    } else if (!job.hasPeriodSchedule()) {
+      job.getPeriodScheduleBuilder()
+          .setCron(oldDefinition.getCron())
+          .setTimezone(oldDefinition.getTimezone());
+    }
   }
 
   private boolean hasEquivalentCron() {
@@ -94,7 +119,7 @@ final class JobEdit {
     CronSchedule newCron = newSchedule.getCron();
     return oldCron != null
         && newCron != null
-        && oldCron.getPattern().isEquivalent(newCron.getPattern());
+        && (oldDefinition.getCron().equals(newDefinition.getCron()) || oldCron.getPattern().isEquivalent(newCron.getPattern()));
   }
 
   private void replaceAction(DueRuns.Builder runs) {
@@ -116,13 +141,41 @@ final class JobEdit {
     if (cron == null) {
       return findOneTimeRun(lastRun);
     }
-    Instant after = getLatest(getCoveredTime(cron, oldNextRun), lastRun);
+    Instant after = getCoveredTime(cron, oldNextRun);
     if (caughtUp.hasLastRunEpochDay() && cron.getPattern().hasOneTimeOfDay()) {
       LocalDate lastDate = LocalDate.ofEpochDay(caughtUp.getLastRunEpochDay());
       after = getLatest(after, getInstantBefore(cron, lastDate.plusDays(1).atStartOfDay()));
     }
     boolean missedWhileCancelled = oldNextRun != null && !oldNextRun.isAfter(now) && cancelled;
-    return cron.findNextRun(missedWhileCancelled ? getLatest(after, now) : after);
+    if (missedWhileCancelled) {
+      after = getLatest(after, now);
+    } else if (oldNextRun != null && cron.hasLocalPeriods() && hasEquivalentCron()) {
+      return postponeRuns(cron, after, lastRun);
+    }
+    return cron.findNextRun(getLatest(after, lastRun));
+  }
+
+  /**
+   * A zone further east can have its next periods before {@code lastRun}. Schedules those for the
+   * milliseconds after it, and returns the run that follows them.
+   */
+  private Optional<Instant> postponeRuns(CronSchedule cron, Instant after, Instant lastRun) {
+    Optional<Instant> run = cron.findNextRun(after);
+    for (Instant latest = lastRun;
+        run.isPresent() && !run.get().isAfter(latest);
+        run = cron.findNextRun(run.get())) {
+      latest = latest.plusMillis(1);
+      Instant periodTime =
+          JobPeriods.getPeriodTime(job.getPeriodSchedule(), newDefinition, run.get());
+      job.addEarlierRuns(
+          DueRuns.newBuilder()
+              .setDefinition(newDefinition.toBuilder().setRunAtMillis(latest.toEpochMilli()))
+              .setPeriodSchedule(
+                  JobDefinition.newBuilder().setRunAtMillis(periodTime.toEpochMilli()))
+              .setFirstRunMillis(latest.toEpochMilli())
+              .setLastRunMillis(latest.toEpochMilli()));
+    }
+    return run;
   }
 
   private Optional<Instant> findOneTimeRun(Instant lastRun) {
@@ -147,8 +200,7 @@ final class JobEdit {
     LocalDateTime localTime = oldCron.getMatchedTime(oldNextRun);
     if (hasEquivalentCron()) {
       // The period of an hourly job is an hour that passes, whatever its local name.
-      return cron.getPattern().matchesEveryHour()
-              || cron.getOffset(oldNextRun).equals(oldCron.getOffset(oldNextRun))
+      return cron.getPattern().matchesEveryHour() || cron.hasRun(oldNextRun, localTime)
           ? oldNextRun.minusMillis(1)
           : getInstantBefore(cron, localTime);
     }

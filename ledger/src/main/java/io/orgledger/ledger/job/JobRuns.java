@@ -49,6 +49,12 @@ final class JobRuns {
     var schedule = new JobSchedule(getNextDefinition(job));
     Instant run = Instant.ofEpochMilli(job.getNextRunAtMillis());
     Optional<Instant> nextRun = schedule.findNextRun(run);
+    Instant periodTime = JobPeriods.getNextPeriodTime(job);
+    if (periodTime.equals(run)) {
+      job.clearLastPeriodMillis();
+    } else {
+      job.setLastPeriodMillis(periodTime.toEpochMilli());
+    }
     setLastRun(job.setRunCount(job.getRunCount() + 1), schedule, run);
     if (job.getEarlierRunsCount() == 0) {
       return setDefinitionRun(job, nextRun);
@@ -83,7 +89,12 @@ final class JobRuns {
   /** Returns {@code job} without what only its next runs and edits need. */
   static Job.Builder toAnswer(Job job) {
     Job.Builder answer =
-        job.toBuilder().clearEarlierRuns().clearDefinitionRunMillis().clearLastRunEpochDay();
+        job.toBuilder()
+            .clearEarlierRuns()
+            .clearDefinitionRunMillis()
+            .clearLastRunEpochDay()
+            .clearPeriodSchedule()
+            .clearLastPeriodMillis();
     int count = job.getEarlierRunsCount();
     if (count > 0 && job.hasNextRunAtMillis()) {
       answer.setEarlierRunsUntilMillis(job.getEarlierRuns(count - 1).getLastRunMillis());

@@ -29,6 +29,7 @@ import io.orgledger.ledger.value.Rejections;
 import io.orgledger.ledger.value.WorkStatuses;
 import io.orgledger.ledger.webhook.Deliveries;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,15 @@ public final class Jobs {
 
   public static final Query<PageRequest, Page> LIST =
       newQuery("job.list", 1, Codecs.PAGE_REQUEST, Codecs.PAGE, Jobs::listJobs);
+
+  /** {@link #FIRE} with an input that it ignores, but that orders the timers of one due time. */
+  private static final Command<byte[], Empty> RANKED_FIRE =
+      newCommand(
+          FIRE.getName(),
+          FIRE.getVersion(),
+          Codec.BYTES,
+          Codec.EMPTY,
+          (transaction, rank) -> fireJob(transaction));
 
   /** Bounds the write of {@link #alignTimers}. */
   private static final int MAX_ALIGNED_TIMER_COUNT = 1_000;
@@ -145,8 +155,17 @@ public final class Jobs {
     if (alignTimers(transaction, timer, job)) {
       return Empty.INSTANCE;
     }
+    if (!Arrays.equals(timer.input(), getRank(job))) {
+      // An earlier release has set this timer, without a rank.
+      setTimer(transaction, job);
+      return Empty.INSTANCE;
+    }
     Instant scheduledTime = Instant.ofEpochMilli(job.getNextRunAtMillis());
-    JobActions.applyAction(transaction, JobRuns.getNextDefinition(job), scheduledTime);
+    JobActions.applyAction(
+        transaction,
+        JobRuns.getNextDefinition(job),
+        scheduledTime,
+        JobPeriods.getNextPeriodTime(job));
     Job advanced = JobRuns.completeRun(job.toBuilder()).build();
     JobStore.putProgress(transaction, advanced);
     updateTimer(transaction, advanced);
@@ -176,7 +195,19 @@ public final class Jobs {
   }
 
   private static void setTimer(Transaction transaction, Job job) {
-    transaction.setTimer(job.getDefinition().getId(), getDueTime(job), FIRE, Empty.INSTANCE);
+    transaction.setTimer(job.getDefinition().getId(), getDueTime(job), RANKED_FIRE, getRank(job));
+  }
+
+  /**
+   * Orders the jobs of one due time: events of the previous millisecond, other jobs, and events of
+   * this one. Only other jobs are due at a whole second, so the many that cron puts there need no
+   * comparison.
+   */
+  private static byte[] getRank(Job job) {
+    long dueMillis = getDueTime(job).toEpochMilli();
+    return dueMillis != job.getNextRunAtMillis() || dueMillis % 1000 == 0
+        ? new byte[0]
+        : new byte[] {(byte) (JobRuns.getNextDefinition(job).hasEvent() ? 2 : 1)};
   }
 
   /** An event follows an invoice of the same time, whose period ends just before that event. */
@@ -249,8 +280,10 @@ public final class Jobs {
     Timer timer = job.hasNextRunAtMillis() ? view.findTimer(job.getDefinition().getId()) : null;
     if (timer != null) {
       long dueMillis = Math.max(job.getNextRunAtMillis(), job.getUpdatedAtMillis());
+      // A quarantined run has an error, but has not failed.
+      String failure = timer.failureCount() > 0 ? timer.lastError() : "";
       answer
-          .setStatus(WorkStatuses.getPendingStatus(view, dueMillis, timer.lastError()))
+          .setStatus(WorkStatuses.getPendingStatus(view, dueMillis, failure))
           .setFailureCount(timer.failureCount())
           .setLastError(timer.lastError());
     }

@@ -138,6 +138,19 @@ class JobEditTest {
     assertThat(listRuns(fixture)).containsExactly("01-20T00:00=2");
   }
 
+  @Test
+  void movesFailedOneTimeRunThatWasEditedWhileDue() {
+    fixture.advanceTo("01-20T00:00");
+    fixture.pauseJobs();
+    fixture.putJob(createOneTimeJob("01-19T00:00", FAILING_AMOUNT));
+    fixture.putJob(createOneTimeJob("01-19T00:00", 1));
+    fixture.resumeJobs();
+
+    fixture.putJob(createOneTimeJob("01-20T00:00", 2));
+
+    assertThat(listRuns(fixture)).containsExactly("01-20T00:00=2");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void neverRunsAOneTimeJobTwiceForOneTime(boolean cancelled) {

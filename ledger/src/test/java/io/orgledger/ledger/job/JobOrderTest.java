@@ -19,6 +19,7 @@ import io.orgledger.ledger.storage.LedgerOperations;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An hourly event job and a daily invoice job on one organization. */
@@ -85,6 +86,25 @@ class JobOrderTest {
     fixture.advanceTo("01-21T00:10");
 
     assertThat(fixture.listInvoices()).extracting(Invoice::getTotal).containsExactly(100L);
+  }
+
+  /** An event job and an invoice job in each of three milliseconds, with ids in both orders. */
+  @ParameterizedTest
+  @CsvSource({"0,1", "0,-1", "500,1", "500,-1", "997,1", "997,-1", "999,1", "999,-1"})
+  void ordersJobsOfAdjacentMilliseconds(int firstMillis, int idDirection) {
+    fixture.advanceTo("01-20T12:00");
+    fixture.pauseJobs();
+    for (int index = 0; index < 6; index++) {
+      fixture.putJob(
+          (index % 2 == 0 ? invoiceJob : eventJob)
+              .setId("job-" + (50 + idDirection * index))
+              .setRunAtMillis(parseTime("01-20T11:05").toEpochMilli() + firstMillis + index / 2));
+    }
+    fixture.resumeJobs();
+
+    assertThat(fixture.listInvoices())
+        .extracting(Invoice::getTotal)
+        .containsExactly(0L, 100L, 100L);
   }
 
   @ParameterizedTest

@@ -1,0 +1,18 @@
+# A restore charged an edited run twice
+
+Found by the billing tester, a model.
+
+**Symptom.** Export, change a job's time zone, let it run, restore, and repeat the edit. One month had two webhook ids.
+
+**Cause.** By the repeated edit the run was due, and kept its old time. The time is part of the webhook id.
+
+**Fix.** The restored cluster cannot know whether the original edit came before the run, so the id must not depend on that. A job
+keeps its schedule from before the edits of zone and time of day, and `JobPeriods` identifies a run by its time in that schedule.
+Using the local time would be simpler, but would change the ids of unedited jobs, and charge them twice after a restore from an
+older export. These times only increase, so a later `run_at` cannot get the id of another run. An edit to other dates has no
+corresponding run; the restore procedure now cancels the job first, which discards or moves the due run.
+
+**Cost.** Jobs and invoices have new fields. A holder of 0ae465f keeps them, and derives ids from the scheduled time as before.
+Schedules that follow the clock, or run in every hour, keep their scheduled times as ids.
+
+**Test.** `JobRestoreTest` and `JobPeriodPropertyTest`
