@@ -6,12 +6,13 @@ Found by the tools tester, a model.
 
 **Cause.** Compaction copied a body without verifying it. Recovery took any invalid record of the newest segment for a torn tail.
 
-**Fix.** Compaction leaves a segment with a damaged object alone. Recovery truncates only if no record header follows; otherwise
+**Fix.** Compaction marks the copy of a damaged body. A first attempt left its segment alone, which kept 64 MiB on disk for each
+such object. Recovery truncates only if no record header follows; otherwise
 it keeps a damaged body, which gets 500, and refuses to start on a damaged header. Damage to the very last record still looks like
 a torn write, and drops that put.
 
-**Cost.** A damaged object keeps its segment of 64 MiB on disk. A power loss that persists a batch out of order now gives an error
+**Cost.** One more record flag. A power loss that persists a batch out of order now gives an error
 in place of a truncation.
 
 **Test.** `RecoveryTest`: `keepsPutsThatFollowDamagedBodyInNewestSegment`, `refusesToTruncatePutsThatFollowDamagedHeader` and
-`compactsOtherSegmentsAndCopiesNoDamagedBody`
+`restartsWhenLastRecordIsCopyOfDamagedBody`

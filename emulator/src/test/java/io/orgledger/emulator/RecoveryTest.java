@@ -198,37 +198,28 @@ class RecoveryTest {
   }
 
   @Test
-  void compactsOtherSegmentsAndCopiesNoDamagedBody() throws Exception {
+  void restartsWhenLastRecordIsCopyOfDamagedBody() throws Exception {
     runSession(
         createOptions(),
         connection -> {
           connection.putObject("a", "x");
-          connection.putObject("overwritten", new byte[2 * SEGMENT_BYTES]);
+          connection.putObject("garbage", new byte[8 * SEGMENT_BYTES]);
         });
     File damaged = listFiles(dataDirectory, ".segment").get(0);
     runSession(
         createOptions(),
         connection -> {
           flipBit(damaged, FIRST_BODY_OFFSET);
-          for (int index = 0; index < 40; index++) {
-            connection.putObject("live-" + index, "value");
-            connection.putObject("overwritten", new byte[SEGMENT_BYTES]);
-          }
-          TestSupport.waitUntil(
-              "the segments are compacted",
-              () -> TestSupport.getDirectoryBytes(dataDirectory) < 12 * SEGMENT_BYTES);
+          connection.putObject("b", "value");
+          connection.deleteObject("garbage");
+          TestSupport.waitUntil("the damaged segment is compacted", () -> !damaged.exists());
         });
 
-    assertThat(damaged).exists();
     runSession(
         createOptions(),
         connection -> {
           assertThat(connection.getObject("a").status()).isEqualTo(500);
-          for (int index = 0; index < 40; index++) {
-            assertThat(connection.getObject("live-" + index).getText()).isEqualTo("value");
-          }
-          connection.deleteObject("a");
-          TestSupport.waitUntil("the damaged segment is deleted", () -> !damaged.exists());
+          assertThat(connection.getObject("b").getText()).isEqualTo("value");
         });
   }
 

@@ -190,6 +190,7 @@ final class Committer implements Runnable {
     }
     BodyDigest digest = BodyDigest.NONE;
     long modifiedMillis = timeMillis;
+    int damageFlag = 0;
     if (mutation instanceof Mutation.Put put) {
       digest = put.digest();
       setAuditFields(write, put.client());
@@ -199,6 +200,7 @@ final class Committer implements Runnable {
       Entry source = relocation.source();
       digest = new BodyDigest(source.md5High(), source.md5Low(), source.bodyChecksum());
       modifiedMillis = source.timeMillis();
+      damageFlag = relocation.damaged() ? RecordWriter.FLAG_DAMAGED_BODY : 0;
     }
     // Reusing the string of the current version keeps one copy of the name in the heap.
     String name = current == null ? mutation.name() : current.name();
@@ -213,7 +215,7 @@ final class Committer implements Runnable {
             modifiedMillis,
             log.id(),
             log.writer().getNextBodyOffset(name, write.auditClient));
-    log.writer().append(entry, write.auditClient, write.auditFlags, body);
+    log.writer().append(entry, write.auditClient, write.auditFlags | damageFlag, body);
     uncommittedEntries.put(name, entry);
     write.entry = entry;
     write.createsObject = current == null;

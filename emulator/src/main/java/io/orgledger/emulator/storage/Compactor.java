@@ -14,6 +14,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,10 +38,6 @@ final class Compactor implements Runnable {
   private final Consumer<Mutation> committer;
   private final BlockingQueue<SegmentLog> fullLogs;
   private final Map<Segment, Long> indexedSegmentBytes = new HashMap<>();
-
-  /** The unreadable object of each segment that has one. A copy would look like a torn write. */
-  private final Map<Segment, Entry> damagedEntries = new HashMap<>();
-
   private int nextUnindexedId;
   private int indexFileCount;
   private long snapshotBytes;
@@ -108,7 +105,6 @@ final class Compactor implements Runnable {
     for (Segment segment : List.copyOf(indexedSegmentBytes.keySet())) {
       if (segment.getLiveBytes() == 0) {
         indexedSegmentBytes.remove(segment);
-        damagedEntries.remove(segment);
         index.removeSegment(segment);
         segment.close();
         Files.delete(directory.getPath(FileType.SEGMENT, segment.getId()));
@@ -136,10 +132,6 @@ final class Compactor implements Runnable {
     Segment sparsest = null;
     double minLiveFraction = 1;
     for (Map.Entry<Segment, Long> candidate : indexedSegmentBytes.entrySet()) {
-      Entry damaged = damagedEntries.get(candidate.getKey());
-      if (damaged != null && damaged.equals(index.getEntry(damaged.name()))) {
-        continue;
-      }
       long segmentLiveBytes = candidate.getKey().getLiveBytes();
       liveBytes += segmentLiveBytes;
       garbageBytes += candidate.getValue() - segmentLiveBytes;
@@ -174,19 +166,13 @@ final class Compactor implements Runnable {
     int pendingCount = 0;
     long pendingBytes = 0;
     for (Entry entry : entries) {
-      ByteBuf body;
-      try {
-        body = segment.readBody(entry);
-      } catch (IOException e) {
-        LOGGER.error(
-            "Segment {} stays until its damaged object is replaced: {}",
-            segment.getId(),
-            e.toString());
-        damagedEntries.put(segment, entry);
-        break;
-      }
+      ByteBuf body = segment.readBytes(entry.bodyOffset(), entry.sizeBytes());
       committer.accept(
-          new Mutation.Relocation(entry, body, (outcome, relocated) -> completions.release()));
+          new Mutation.Relocation(
+              entry,
+              body,
+              BodyDigest.computeChecksum(new CRC32C(), body) != entry.bodyChecksum(),
+              (outcome, relocated) -> completions.release()));
       pendingCount++;
       pendingBytes += entry.getRecordBytes();
       if (pendingBytes >= RELOCATION_BATCH_BYTES) {

@@ -39,7 +39,8 @@ public sealed interface Mutation {
       implements Mutation {}
 
   /** Compaction's copy of {@code source}, applied only if that is still the current version. */
-  record Relocation(Entry source, ByteBuf body, Callback callback) implements Mutation {
+  record Relocation(Entry source, ByteBuf body, boolean damaged, Callback callback)
+      implements Mutation {
     @Override
     public String name() {
       return source.name();

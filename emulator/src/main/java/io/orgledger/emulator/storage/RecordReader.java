@@ -88,7 +88,8 @@ final class RecordReader implements Closeable {
       checksum.update(body);
       position += body.length;
       if ((int) checksum.getValue() != entry.bodyChecksum()) {
-        if (!damagedBodyAllowed || !hasHeaderFrom(position, entry.segmentId())) {
+        if ((flags & RecordWriter.FLAG_DAMAGED_BODY) == 0
+            && !(damagedBodyAllowed && hasHeaderFrom(position, entry.segmentId()))) {
           return null;
         }
         body = null;

@@ -23,6 +23,10 @@ final class RecordWriter implements Closeable {
   static final int FLAG_HAS_BODY = 2;
   static final int FLAG_AUDIT = 4;
   static final int FLAG_AUDIT_BODY = 8;
+
+  /** Compaction copied a body that was damaged already, so the record is not a torn write. */
+  static final int FLAG_DAMAGED_BODY = 16;
+
   private static final int BUFFER_BYTES = 512 * 1024;
 
   private final FileChannel channel;
@@ -44,13 +48,13 @@ final class RecordWriter implements Closeable {
     return Math.toIntExact(getPosition() + HEADER_BYTES + name.length() + client.length());
   }
 
-  void append(Entry entry, String client, int auditFlags, @Nullable ByteBuf body)
+  void append(Entry entry, String client, int extraFlags, @Nullable ByteBuf body)
       throws IOException {
     if (buffer.remaining() < HEADER_BYTES + entry.name().length() + client.length()) {
       flush();
     }
     int flags =
-        auditFlags | (entry.isDelete() ? FLAG_DELETE : 0) | (body == null ? 0 : FLAG_HAS_BODY);
+        extraFlags | (entry.isDelete() ? FLAG_DELETE : 0) | (body == null ? 0 : FLAG_HAS_BODY);
     int start = buffer.position();
     buffer
         .putInt(0)

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.zip.CRC32C;
 
 /** Reads one segment file, and tracks which objects have their current version in it. */
 final class Segment implements Closeable {
@@ -49,16 +48,6 @@ final class Segment implements Closeable {
   void removeLiveEntry(Entry entry) {
     liveNames.remove(entry.name());
     liveBytes.addAndGet(-entry.getRecordBytes());
-  }
-
-  /** Reads a whole body and verifies its checksum. The caller releases the buffer. */
-  ByteBuf readBody(Entry entry) throws IOException {
-    ByteBuf body = readBytes(entry.bodyOffset(), entry.sizeBytes());
-    if (BodyDigest.computeChecksum(new CRC32C(), body) != entry.bodyChecksum()) {
-      body.release();
-      throw new IOException("checksum mismatch in object " + ObjectNames.toText(entry.name()));
-    }
-    return body;
   }
 
   /** Returns a buffer that the caller releases. */

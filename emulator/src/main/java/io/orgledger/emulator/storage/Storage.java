@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Iterator;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** The objects of one bucket. Thread-safe. A write is visible only after it is durable. */
@@ -96,16 +97,21 @@ public final class Storage implements Closeable {
     if (segment == null) {
       return null;
     }
+    ByteBuf body;
     try {
-      return length == entry.sizeBytes()
-          ? segment.readBody(entry)
-          : segment.readBytes((long) entry.bodyOffset() + offset, length);
+      body = segment.readBytes((long) entry.bodyOffset() + offset, length);
     } catch (ClosedChannelException e) {
       if (index.findSegment(entry.segmentId()) == null) {
         return null;
       }
       throw e;
     }
+    if (length == entry.sizeBytes()
+        && BodyDigest.computeChecksum(new CRC32C(), body) != entry.bodyChecksum()) {
+      body.release();
+      throw new IOException("checksum mismatch in object " + ObjectNames.toText(entry.name()));
+    }
+    return body;
   }
 
   /** Returns a moving average of the duration of a group commit. */

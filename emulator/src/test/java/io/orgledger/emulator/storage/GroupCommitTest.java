@@ -106,7 +106,7 @@ class GroupCommitTest {
 
   private void submitRelocation() throws IOException {
     ByteBuf body = storage.readBody(initial, 0, initial.sizeBytes());
-    storage.submit(new Mutation.Relocation(initial, body, createCallback()));
+    storage.submit(new Mutation.Relocation(initial, body, false, createCallback()));
   }
 
   private Mutation.Callback createCallback() {
