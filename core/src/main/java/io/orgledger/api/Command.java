@@ -147,9 +147,12 @@ public final class Command<I, R> extends Operation<I, R> {
     return catchUpLimited;
   }
 
-  /** Runs the function. One command may call this to include another in its transaction. */
+  /**
+   * Runs the function. One command may call this to include another in its transaction. If it
+   * throws, it has changed nothing.
+   */
   public R execute(Transaction transaction, I input) {
-    return function.apply(transaction, input);
+    return transaction.callAtomically(() -> function.apply(transaction, input));
   }
 
   /** Returns the former names, oldest first. */

@@ -2,6 +2,7 @@ package io.orgledger.api;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +80,12 @@ public interface Transaction extends StateView {
 
   /** Ends the backoff of the timer {@code id}, and returns whether there is such a timer. */
   boolean retryTimer(String id);
+
+  /** Returns the result of {@code function}, and discards its changes if it throws. */
+  default <R> R callAtomically(Supplier<R> function) {
+    // Only implementations outside this library, such as test doubles, use this body.
+    return function.get();
+  }
 
   /** Returns the timer that runs this command, or null if a request does. */
   @Nullable Timer getFiredTimer();

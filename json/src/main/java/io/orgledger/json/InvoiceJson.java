@@ -100,6 +100,9 @@ public final class InvoiceJson {
     json.beginArray("unpriced_meters");
     invoice.getUnpricedMetersList().forEach(json::addText);
     json.endArray();
+    if (invoice.getOmittedUnpricedMeterCount() > 0) {
+      json.putNumber("omitted_unpriced_meter_count", invoice.getOmittedUnpricedMeterCount());
+    }
     if (invoice.getCollectionCount() > 0) {
       String result =
           switch (invoice.getCollectionResult()) {

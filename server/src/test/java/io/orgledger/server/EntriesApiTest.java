@@ -57,6 +57,15 @@ class EntriesApiTest {
   }
 
   @Test
+  void treatsNullEqualsAsAbsentOnlyWhereEntryMustNotExist() {
+    String put = "{'type':'put','name':'a','value':1}";
+    applyTransaction("null", "{'name':'a','exists':false,'equals':null}", put).expectStatus(200);
+    applyTransaction("null", "{'name':'b','entry_version':0,'equals':null}", put).expectStatus(200);
+    applyTransaction("null", "{'name':'a','exists':true,'equals':null}", put)
+        .expectProblem(409, "condition_failed");
+  }
+
+  @Test
   void requiresAnIdempotencyKeyAndAppliesARetryOnce() {
     String path = "/v1/orgs/retry/transactions";
     String body = "{'operations':[{'type':'add','name':'n','amount':1}]}";

@@ -79,8 +79,10 @@ public final class Call {
       }
       case STATUS_UNAVAILABLE -> {
         lastError = response;
-        // Only an operator ends a quarantine.
-        yield !mayBeApplied() && response.getErrorCode().equals(ErrorCodes.QUARANTINED);
+        // Only an operator ends a quarantine or adds capacity.
+        yield !mayBeApplied()
+            && (response.getErrorCode().equals(ErrorCodes.QUARANTINED)
+                || response.getErrorCode().equals(ErrorCodes.TOO_MANY_KEYS));
       }
       case STATUS_UNKNOWN, UNRECOGNIZED -> {
         lastError = response;

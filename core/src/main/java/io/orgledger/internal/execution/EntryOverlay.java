@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The changes of one run on top of a key's state, which they leave untouched. */
@@ -25,6 +26,9 @@ final class EntryOverlay {
   private long writtenBytes;
   private boolean cleared;
   private boolean closed;
+
+  /** Reverts the changes since the outermost savepoint that follows a change; otherwise null. */
+  private @Nullable List<Runnable> undoLog;
 
   EntryOverlay(KeyState state, PagePins pins) {
     this.state = state;
@@ -72,9 +76,49 @@ final class EntryOverlay {
     if (mutationsByName == null && singleMutation == null) {
       singleMutation = mutation;
     } else {
-      writtenBytes -= getSizeBytes(getOrCreateMutationMap().put(name, mutation));
+      Mutation replaced = getOrCreateMutationMap().put(name, mutation);
+      writtenBytes -= getSizeBytes(replaced);
+      if (undoLog != null) {
+        undoLog.add(() -> getOrCreateMutationMap().compute(name, (key, current) -> replaced));
+      }
     }
     writtenBytes += getSizeBytes(mutation);
+  }
+
+  /** Returns the result of {@code function}, and discards its changes if it throws. */
+  <R> R callAtomically(Supplier<R> function) {
+    boolean wasEmpty = singleMutation == null && mutationsByName == null;
+    boolean wasCleared = cleared;
+    long previousBytes = writtenBytes;
+    List<Runnable> outerLog = undoLog;
+    // Most calls are a whole command, whose changes need no log to be discarded.
+    List<Runnable> log = wasEmpty ? null : new ArrayList<>();
+    undoLog = log;
+    Runnable rollback =
+        () -> {
+          if (log == null) {
+            singleMutation = null;
+            mutationsByName = null;
+          } else {
+            for (int index = log.size() - 1; index >= 0; index--) {
+              log.get(index).run();
+            }
+          }
+          cleared = wasCleared;
+          writtenBytes = previousBytes;
+        };
+    try {
+      R result = function.get();
+      if (outerLog != null) {
+        outerLog.add(rollback);
+      }
+      return result;
+    } catch (Throwable failure) {
+      rollback.run();
+      throw failure;
+    } finally {
+      undoLog = outerLog;
+    }
   }
 
   /** Returns the size of the names and values that are set. */
@@ -92,6 +136,14 @@ final class EntryOverlay {
   /** Deletes every entry without reading any, so the size of the key does not matter. */
   void clear() {
     checkOpen();
+    if (undoLog != null) {
+      NavigableMap<String, Mutation> previous = getOrCreateMutationMap();
+      undoLog.add(
+          () -> {
+            singleMutation = null;
+            mutationsByName = previous;
+          });
+    }
     singleMutation = null;
     mutationsByName = null;
     writtenBytes = 0;

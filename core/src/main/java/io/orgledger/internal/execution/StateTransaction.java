@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a command. Its changes stay in the overlay until the caller applies them. */
@@ -39,6 +40,11 @@ class StateTransaction extends StateReader implements Transaction {
     super(key, state, pins, nowMillis);
     this.state = state;
     this.isRestored = isRestored;
+  }
+
+  @Override
+  public <R> R callAtomically(Supplier<R> function) {
+    return overlay.callAtomically(function);
   }
 
   @Override

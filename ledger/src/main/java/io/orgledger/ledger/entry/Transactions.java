@@ -18,13 +18,16 @@ import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.value.Decimals;
 import io.orgledger.ledger.value.Identifiers;
 import io.orgledger.ledger.value.InvalidInputException;
+import io.orgledger.ledger.value.JsonFingerprint;
 import io.orgledger.ledger.value.JsonTexts;
 import io.orgledger.ledger.value.Rejections;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Conditional, atomic changes to the application's entries. */
@@ -121,8 +124,9 @@ public final class Transactions {
         break;
       }
       ApplicationEntry entry = Entries.findEntry(view, group.getKey());
+      Map<String, JsonFingerprint> fingerprints = new HashMap<>();
       for (int index : group.getValue()) {
-        if (index < failedIndex && !isSatisfied(conditions.get(index), entry)) {
+        if (index < failedIndex && !isSatisfied(conditions.get(index), entry, fingerprints)) {
           String cause =
               entry == null ? "it does not exist" : "it exists, at version " + entry.getVersion();
           failure = newFailure(group.getKey(), "fails conditions[" + index + "]: " + cause);
@@ -136,26 +140,38 @@ public final class Transactions {
     }
   }
 
-  private static boolean isSatisfied(Condition condition, @Nullable ApplicationEntry entry) {
+  private static boolean isSatisfied(
+      Condition condition,
+      @Nullable ApplicationEntry entry,
+      Map<String, JsonFingerprint> fingerprints) {
     long version = entry == null ? 0 : entry.getVersion();
     return (!condition.hasExists() || condition.getExists() == (entry != null))
         && (!condition.hasVersion() || condition.getVersion() == version)
         && (!condition.hasEqualsJson()
-            || (entry != null && areEqual(entry.getValueJson(), condition.getEqualsJson())));
+            || (entry != null
+                && areEqual(entry.getValueJson(), condition.getEqualsJson(), fingerprints)));
   }
 
   /** Equates a number with its canonical string, which is the form that an addition stores. */
-  private static boolean areEqual(String leftJson, String rightJson) {
+  private static boolean areEqual(
+      String leftJson, String rightJson, Map<String, JsonFingerprint> fingerprints) {
     if (leftJson.equals(rightJson)) {
       return true;
     }
     // Two strings compare as text: "007" and "7" may be different identifiers.
-    if (leftJson.startsWith("\"") && rightJson.startsWith("\"")) {
-      return false;
+    if (!leftJson.startsWith("\"") || !rightJson.startsWith("\"")) {
+      BigDecimal left = findDecimal(leftJson);
+      BigDecimal right = findDecimal(rightJson);
+      if (left != null && right != null) {
+        return left.compareTo(right) == 0;
+      }
     }
-    BigDecimal left = findDecimal(leftJson);
-    BigDecimal right = findDecimal(rightJson);
-    return left != null && right != null && left.compareTo(right) == 0;
+    // Only HTTP gives a value its canonical spelling.
+    Function<String, JsonFingerprint> hasher =
+        json -> JsonFingerprint.computeFingerprint("equals", json);
+    return fingerprints
+        .computeIfAbsent(leftJson, hasher)
+        .equals(fingerprints.computeIfAbsent(rightJson, hasher));
   }
 
   private static String applyAddition(Transaction transaction, String name, Addition addition) {

@@ -1,5 +1,7 @@
 package io.orgledger.ledger.invoice;
 
+import com.google.protobuf.CodedOutputStream;
+import io.orgledger.api.Codec;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.RejectedException;
 import io.orgledger.api.Transaction;
@@ -7,6 +9,7 @@ import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceLine;
 import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.UnitPrice;
+import io.orgledger.ledger.storage.Codecs;
 import io.orgledger.ledger.value.Decimals;
 import io.orgledger.ledger.value.Identifiers;
 import io.orgledger.ledger.value.InvalidInputException;
@@ -27,6 +30,10 @@ public final class InvoiceDraft {
 
   /** Below the limit of a command's result, with room for what a later status change adds. */
   private static final int MAX_INVOICE_BYTES = 1_000_000;
+
+  /** The codec of a command's result, which lists only as many unpriced meters as fit. */
+  static final Codec<Invoice> RESULT_CODEC =
+      Codec.of(invoice -> truncateUnpricedMeters(invoice).toByteArray(), Codecs.INVOICE::decode);
 
   private InvoiceDraft() {}
 
@@ -82,8 +89,28 @@ public final class InvoiceDraft {
     }
     invoice.setTotal(toAmount("the total", total));
     Rejections.checkLimit(
-        "an invoice", invoice.build().getSerializedSize(), MAX_INVOICE_BYTES, "bytes");
+        "an invoice",
+        invoice.clone().clearUnpricedMeters().build().getSerializedSize(),
+        MAX_INVOICE_BYTES,
+        "bytes");
     return invoice;
+  }
+
+  private static Invoice truncateUnpricedMeters(Invoice invoice) {
+    int count = invoice.getUnpricedMetersCount();
+    for (int sizeBytes = invoice.getSerializedSize();
+        sizeBytes > MAX_INVOICE_BYTES && count > 0; ) {
+      sizeBytes -=
+          CodedOutputStream.computeStringSize(
+              Invoice.UNPRICED_METERS_FIELD_NUMBER, invoice.getUnpricedMeters(--count));
+    }
+    return count == invoice.getUnpricedMetersCount()
+        ? invoice
+        : invoice.toBuilder()
+            .clearUnpricedMeters()
+            .addAllUnpricedMeters(invoice.getUnpricedMetersList().subList(0, count))
+            .setOmittedUnpricedMeterCount(invoice.getUnpricedMetersCount() - count)
+            .build();
   }
 
   private static Map<String, BigDecimal> parsePrices(InvoiceRequest request) {

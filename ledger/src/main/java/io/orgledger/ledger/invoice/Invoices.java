@@ -48,7 +48,7 @@ public final class Invoices {
           "invoice.create",
           1,
           Codecs.of(InvoiceRequest::parseFrom),
-          Codecs.INVOICE,
+          InvoiceDraft.RESULT_CODEC,
           (transaction, request) -> createInvoice(transaction, request, /* periodId= */ ""));
 
   public static final Command<String, Invoice> PAY =
@@ -97,7 +97,7 @@ public final class Invoices {
           "invoice.settle",
           1,
           Codecs.of(Settlement::parseFrom),
-          Codecs.INVOICE,
+          InvoiceDraft.RESULT_CODEC,
           InvoiceCollection::settleInvoice);
 
   public static final Query<String, Invoice> GET =
@@ -182,7 +182,7 @@ public final class Invoices {
         name,
         1,
         Codec.STRING,
-        Codecs.INVOICE,
+        InvoiceDraft.RESULT_CODEC,
         (transaction, id) ->
             function.apply(transaction, editInvoice(transaction, id, Status.STATUS_OPEN)));
   }

@@ -119,7 +119,8 @@ final class JobEdit {
     CronSchedule newCron = newSchedule.getCron();
     return oldCron != null
         && newCron != null
-        && (oldDefinition.getCron().equals(newDefinition.getCron()) || oldCron.getPattern().isEquivalent(newCron.getPattern()));
+        && (oldDefinition.getCron().equals(newDefinition.getCron())
+            || oldCron.getPattern().isEquivalent(newCron.getPattern()));
   }
 
   private void replaceAction(DueRuns.Builder runs) {

@@ -8,7 +8,7 @@ import java.io.IOException;
 /** Validates the JSON in a command's input, which HTTP answers and webhooks embed unchanged. */
 public final class JsonTexts {
   // Numbers are not converted here, so their length costs only linear time.
-  private static final JsonFactory FACTORY =
+  static final JsonFactory FACTORY =
       JsonFactory.builder()
           // The factory would otherwise retain thousands of names of any length.
           .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)

@@ -3,7 +3,6 @@ package io.orgledger.server.endpoint;
 import io.orgledger.json.InvoiceJson;
 import io.orgledger.json.JsonFields;
 import io.orgledger.ledger.invoice.Invoices;
-import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.Page;
 import io.orgledger.ledger.proto.Settlement;
@@ -19,8 +18,6 @@ record InvoiceEndpoints(OwnerCalls owner) {
 
   private static final String INVOICES = "/v1/orgs/{org}/invoices";
   private static final String INVOICE = INVOICES + "/{id}";
-  private static final OwnerCalls.Resource<Invoice> RESOURCE =
-      new OwnerCalls.Resource<>(Invoices.GET, InvoiceJson::putInvoice);
 
   void addRoutes(HttpRouter router) {
     router.addRoute("POST", INVOICES, this::createInvoice).allowBody();
@@ -30,7 +27,9 @@ record InvoiceEndpoints(OwnerCalls owner) {
         INVOICE,
         exchange -> owner.queryById(exchange, Invoices.GET, InvoiceJson::putInvoice));
     router.addRoute(
-        "POST", INVOICE + "/pay", exchange -> owner.changeById(exchange, Invoices.PAY, RESOURCE));
+        "POST",
+        INVOICE + "/pay",
+        exchange -> owner.writeById(exchange, Invoices.PAY, InvoiceJson::putInvoice));
     router.addRoute("POST", INVOICE + "/void", this::voidInvoice).allowBody();
     router
         .addRoute("POST", INVOICE + "/collect", this::collectInvoice)
@@ -57,8 +56,7 @@ record InvoiceEndpoints(OwnerCalls owner) {
             Invoices.GET,
             Stream.of(request.getId()),
             () ->
-                owner.changeResource(
-                    exchange, Invoices.CREATE, request, 201, RESOURCE, request.getId()));
+                owner.runCommand(exchange, Invoices.CREATE, request, 201, InvoiceJson::putInvoice));
   }
 
   private void listInvoices(Exchange exchange) {
@@ -72,7 +70,8 @@ record InvoiceEndpoints(OwnerCalls owner) {
       JsonFields body = JsonFields.parseObject(exchange.takeBody()).allowOnly("write_off");
       writesOff = body.has("write_off") && body.getBoolean("write_off");
     }
-    owner.changeById(exchange, writesOff ? Invoices.WRITE_OFF : Invoices.VOID, RESOURCE);
+    owner.writeById(
+        exchange, writesOff ? Invoices.WRITE_OFF : Invoices.VOID, InvoiceJson::putInvoice);
   }
 
   private void collectInvoice(Exchange exchange) {

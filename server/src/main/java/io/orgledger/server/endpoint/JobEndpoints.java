@@ -20,8 +20,6 @@ record JobEndpoints(OwnerCalls owner) {
   static final Listing<Delivery> DELIVERY_LISTING =
       new Listing<>("deliveries", Deliveries.LIST, Page::getDeliveriesList, JobJson::putDelivery);
 
-  private static final OwnerCalls.Resource<Job> JOB_RESOURCE =
-      new OwnerCalls.Resource<>(Jobs.GET, JobJson::putJob);
   private static final String JOBS = "/v1/orgs/{org}/jobs";
   private static final String JOB = JOBS + "/{id}";
   private static final String DELIVERIES = "/v1/orgs/{org}/deliveries";
@@ -34,9 +32,9 @@ record JobEndpoints(OwnerCalls owner) {
     router.addRoute("PUT", JOB, this::putJob).allowBody();
     router.addRoute("GET", JOB, exchange -> owner.queryById(exchange, Jobs.GET, JobJson::putJob));
     router.addRoute(
-        "DELETE", JOB, exchange -> owner.changeById(exchange, Jobs.CANCEL, JOB_RESOURCE));
+        "DELETE", JOB, exchange -> owner.writeById(exchange, Jobs.CANCEL, JobJson::putJob));
     router.addRoute(
-        "POST", JOB + "/retry", exchange -> owner.changeById(exchange, Jobs.RETRY, JOB_RESOURCE));
+        "POST", JOB + "/retry", exchange -> owner.writeById(exchange, Jobs.RETRY, JobJson::putJob));
     router
         .addRoute("GET", DELIVERIES, exchange -> DELIVERY_LISTING.sendPage(owner, exchange))
         .allowParameters("limit", "cursor", "status");
@@ -67,8 +65,6 @@ record JobEndpoints(OwnerCalls owner) {
             "job",
             Jobs.GET,
             Stream.of(definition.getId()),
-            () ->
-                owner.changeResource(
-                    exchange, Jobs.PUT, definition, 200, JOB_RESOURCE, definition.getId()));
+            () -> owner.runCommand(exchange, Jobs.PUT, definition, 200, JobJson::putJob));
   }
 }

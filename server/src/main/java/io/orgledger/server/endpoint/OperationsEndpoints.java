@@ -1,6 +1,8 @@
 package io.orgledger.server.endpoint;
 
 import io.orgledger.api.ErrorCodes;
+import io.orgledger.api.KeyExplanation;
+import io.orgledger.api.QueryResult;
 import io.orgledger.api.Replica;
 import io.orgledger.json.JsonWriter;
 import io.orgledger.server.http.Exchange;
@@ -12,6 +14,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** Probes, membership, ownership and the API's description. */
 final class OperationsEndpoints {
@@ -53,10 +56,24 @@ final class OperationsEndpoints {
         "GET",
         "/v1/orgs/{org}/explain",
         exchange ->
-            OwnerCalls.sendQueryResult(
-                exchange,
+            exchange.awaitResult(
                 replica.explain(exchange.getPathParameter("org")),
-                ClusterJson::putExplanation));
+                result -> sendExplanation(exchange, result)));
+  }
+
+  /** A stuck request has not reached a holder, so its answer has no round and version. */
+  private static void sendExplanation(Exchange exchange, QueryResult<KeyExplanation> result) {
+    KeyExplanation explanation = result.value();
+    if (explanation != null && explanation.holder().isEmpty() && result.round() == 0) {
+      exchange.renderJson(
+          200,
+          json ->
+              ClusterJson.putExplanation(
+                  json.putText("org", exchange.getPathParameter("org")), explanation));
+    } else {
+      OwnerCalls.sendQueryResult(
+          exchange, CompletableFuture.completedFuture(result), ClusterJson::putExplanation);
+    }
   }
 
   static void requireReady(Replica replica) {

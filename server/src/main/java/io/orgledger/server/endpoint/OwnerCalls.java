@@ -27,9 +27,6 @@ final class OwnerCalls {
 
   private final Replica replica;
 
-  /** A kind of item that {@code query} reads by its id. */
-  record Resource<R>(Query<String, R> query, BiConsumer<JsonWriter, R> putMembers) {}
-
   OwnerCalls(Replica replica) {
     this.replica = replica;
   }
@@ -98,35 +95,6 @@ final class OwnerCalls {
                     replica.submit(write, exchange.getTimeout()),
                     successStatus,
                     putMembers));
-  }
-
-  /** Like {@link #changeResource}, for a command whose input is the {@code id} in the path. */
-  <R> void changeById(Exchange exchange, Command<String, R> command, Resource<R> resource) {
-    String id = exchange.getPathParameter("id");
-    changeResource(exchange, command, id, 200, resource, id);
-  }
-
-  /**
-   * Runs a command that returns the resource {@code id}. Without an idempotency key no client can
-   * ask for that result again, so it is not stored.
-   */
-  <I, R> void changeResource(
-      Exchange exchange,
-      Command<I, R> command,
-      I input,
-      int successStatus,
-      Resource<R> resource,
-      String id) {
-    if (exchange.getHeader(KEY_HEADER) != null) {
-      runCommand(exchange, command, input, successStatus, resource.putMembers);
-      return;
-    }
-    Write<R> write = Write.of(exchange.getPathParameter("org"), RequestId.random(), command, input);
-    var unstored = new UnstoredWrite<>(replica, write, resource.query, id, exchange.getTimeout());
-    getDotSegments()
-        .checkOrg(
-            exchange,
-            () -> sendWriteResult(exchange, unstored.submit(), successStatus, resource.putMembers));
   }
 
   private static <R> void sendWriteResult(

@@ -66,8 +66,7 @@ final class SwarmSettings {
     if (sampler.sampleBoolean(0.25)) {
       cluster.setMachineSampler(() -> Machine.sampleReference(sampler.random()));
     }
-    // The client retries a refused key until its timeout, and its last attempt may hide the cause.
-    if (engine.ownership().maxHeldKeys() > MAX_SAMPLED_KEY_LIMIT && sampler.sampleBoolean(0.35)) {
+    if (sampler.sampleBoolean(0.35)) {
       cluster.startJavaClient(
           ClientPorts.LOAD_BALANCER_ADDRESS, sampler.sampleElement(List.of(0.3, 0.9)));
     }

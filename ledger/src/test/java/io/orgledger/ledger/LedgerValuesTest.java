@@ -1,0 +1,100 @@
+package io.orgledger.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.api.Command;
+import io.orgledger.api.InMemoryCluster;
+import io.orgledger.api.RequestId;
+import io.orgledger.api.WriteResult;
+import io.orgledger.ledger.entry.Transactions;
+import io.orgledger.ledger.invoice.Invoices;
+import io.orgledger.ledger.proto.Condition;
+import io.orgledger.ledger.proto.EntryOperation;
+import io.orgledger.ledger.proto.Invoice;
+import io.orgledger.ledger.proto.InvoiceRequest;
+import io.orgledger.ledger.proto.TransactionRequest;
+import io.orgledger.ledger.proto.UnitPrice;
+import io.orgledger.ledger.usage.Usage;
+import io.orgledger.ledger.usage.UsageEvent;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Values that only some clients send, or only large organizations have. */
+@Timeout(120)
+class LedgerValuesTest {
+  @AutoClose
+  private final InMemoryCluster cluster = InMemoryCluster.start(Ledger.newApplication(), 1);
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      {"b": [1.50, "\\u0061"], "a": null} | {"a":null,"b":[15e-1,"a"]} | true
+      " 7" | "7" | false
+      "\\u0037" | "7" | true
+      {"a":1,"b":2} | {"a":2,"b":1} | false
+      {"a":null} | {} | false
+      [1,2] | [2,1] | false
+      ["1"] | [1] | false
+      [] | {} | false
+      """)
+  void comparesJsonValuesAndNotTheirSpelling(String stored, String expected, boolean isEqual) {
+    var request =
+        TransactionRequest.newBuilder()
+            .addOperations(EntryOperation.newBuilder().setName("a").setPutJson(stored));
+    submitWrite(Transactions.APPLY, request.build()).requireValue();
+    request.addConditions(Condition.newBuilder().setName("a").setEqualsJson(expected));
+
+    assertThat(submitWrite(Transactions.APPLY, request.build()).errorCode())
+        .isEqualTo(isEqual ? "" : "condition_failed");
+  }
+
+  @Test
+  void billsOneMeterBesideMegabytesOfUnpricedNames() {
+    List<String> meters = IntStream.range(0, 5_000).mapToObj("%0255d"::formatted).toList();
+    Instant time = Instant.now().minusSeconds(3_600);
+    cluster
+        .getStoreWriter()
+        .importKey(
+            "acme",
+            content ->
+                meters.forEach(
+                    meter ->
+                        Usage.RECORD.execute(
+                            content, new UsageEvent(meter, BigDecimal.ONE, time, 0))))
+        .join();
+    var request =
+        InvoiceRequest.newBuilder()
+            .setId("i")
+            .setCurrency("USD")
+            .setUsageBeforeMillis(System.currentTimeMillis())
+            .addUnitPrices(UnitPrice.newBuilder().setMeter(meters.get(0)).setPrice("7"));
+
+    Invoice created = submitWrite(Invoices.CREATE, request.build()).requireValue();
+
+    assertThat(created.getTotal()).isEqualTo(7);
+    assertThat(created.getUnpricedMetersCount() + created.getOmittedUnpricedMeterCount())
+        .isEqualTo(4_999);
+    assertThat(submitWrite(Invoices.PAY, "i").errorCode()).isEmpty();
+    assertThat(
+            cluster
+                .getReplica(0)
+                .query("acme", Invoices.GET, "i")
+                .join()
+                .requireValue()
+                .getUnpricedMetersCount())
+        .isEqualTo(4_999);
+  }
+
+  private <I, R> WriteResult<R> submitWrite(Command<I, R> command, I input) {
+    return cluster.getReplica(0).submit("acme", RequestId.random(), command, input).join();
+  }
+}
