@@ -35,8 +35,8 @@ the first half of a checkpoint, so none is in flight, and because the head is re
 - Following the latest of several erasures would never finish for a key that is cleared every second. The holder
   finishes one version at a time.
 - A paused holder can store a page or run after the completion, and no put can be conditional on another object. A fenced
-  replica now collects after itself. What remains is a put that lands late from a process that then dies; the simulator
-  exempts exactly the puts that land after their round or log has ended, and `fsck --collect` deletes those.
+  replica now collects after itself. That left the puts that land late, until
+  [uploads became conditional](bug-late-put-after-erasure.md).
 
 ## Results
 
@@ -66,7 +66,7 @@ retries every put that has timed out and starts the spills and checkpoints that 
 
 | Option | Verdict |
 | --- | --- |
-| Create each run and page empty, and fill it with `If-Match` | The store would reject a late put, but these puts would cost twice as much |
+| Create each run and page empty, and fill it with `If-Match` | The store would reject a late put, but these puts would cost twice as much. [Built later](bug-late-put-after-erasure.md) |
 | Encrypt runs with a key in the root, and pages with a key in the head | Complete, but a cipher on every read and write of a one-core replica |
 | Send an unconditional put only if a request that began in the last 500 ms showed the log open | Chosen (`UploadGate`). Commits keep that true from 2 writes/s on. An idle replica pays one conditional GET |
 

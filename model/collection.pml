@@ -205,6 +205,10 @@ end:
        contains(segment_slots & ~confirmed_slots, slot) ->
        confirmed_slots = confirmed_slots | to_mask(slot); confirmed_batches = confirmed_batches | segments[slot]
      }
+  :: d_step { /* Rule 21: a tombstone in place of the deletion. */
+       contains(segment_slots, slot) && (writer_may_delete(slot) || recoverer_may_delete(slot)) ->
+       segment_slots = segment_slots & ~to_mask(slot); tombstone_slots = tombstone_slots | to_mask(slot)
+     }
   :: d_step {
        !is_empty(slot) && (writer_may_delete(slot) || recoverer_may_delete(slot)) ->
 #ifdef REACH_STREAM_COLLECTED

@@ -4,7 +4,6 @@ import static io.orgledger.acceptance.check.Guarantee.COVERAGE;
 import static io.orgledger.acceptance.check.Guarantee.ERASED_ANSWERS;
 import static io.orgledger.acceptance.check.Guarantee.ERASED_OBJECTS;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.acceptance.history.Call;
 import io.orgledger.acceptance.history.Json;
 import io.orgledger.acceptance.history.Kind;
@@ -12,14 +11,9 @@ import io.orgledger.acceptance.history.Outcome;
 import io.orgledger.acceptance.history.Phase;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Pattern;
 
 /** Checks that no answer and no object has erased content. An organization has one erasure. */
 record ErasureCheck(Findings findings, OrgHistory history) {
-  /** Objects that are put without a condition, which the store therefore cannot refuse. */
-  private static final Pattern UNFENCED_NAME =
-      Pattern.compile("(^|/)(pages/.*|logs/.*/run-[0-9]+)$");
-
   void checkErasure() {
     Optional<Call> erasure = history.listWrites(Kind.ERASE).stream().findFirst();
     for (SavedWrite write : history.writes()) {
@@ -129,18 +123,8 @@ record ErasureCheck(Findings findings, OrgHistory history) {
         "a final scan for each erasure");
   }
 
-  /** A former holder's upload can arrive after {@code completion}, as documented. */
   private void checkScan(Call scan, Optional<Call> completion, String expectation) {
-    boolean isClean = true;
-    for (JsonNode object : scan.response().path("objects")) {
-      boolean isLateUpload =
-          completion.isPresent()
-              && UNFENCED_NAME.matcher(Json.getText(object, "name")).find()
-              && Json.getTime(object, "last_modified")
-                  .isAfter(Json.getTime(completion.get().response(), "completed_at"));
-      findings.countSituation(Situation.LATE_UPLOAD, isLateUpload);
-      isClean &= isLateUpload;
-    }
+    boolean isClean = scan.response().path("objects").isEmpty();
     findings.checkThat(ERASED_OBJECTS, isClean, expectation, scan, completion);
   }
 

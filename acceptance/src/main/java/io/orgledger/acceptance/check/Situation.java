@@ -26,7 +26,6 @@ enum Situation {
   INTERRUPTED_ERASURE("Erasures that were pending under a later holder, or completed by one"),
   ERASED_RETRY("Retries that were answered as erased"),
   SCAN_AFTER_COMPLETION("Bucket scans right after a reported completion, during the load"),
-  LATE_UPLOAD("Objects with erased content that were stored after the completion"),
   STREAM_WRITER_FAULT("Local faults whose target was a stream writer");
 
   private final String description;

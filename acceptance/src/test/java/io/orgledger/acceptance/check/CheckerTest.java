@@ -299,6 +299,7 @@ final class CheckerTest {
   private static List<Defect> listErasureDefects() {
     String page = ErasureSample.formatObjects("pages/a/1-1", /* isLate= */ false);
     String latePage = ErasureSample.formatObjects("pages/a/1-1", /* isLate= */ true);
+    String lateRun = ErasureSample.formatObjects("logs/a/run-3", /* isLate= */ true);
     String lateRoot = ErasureSample.formatObjects("logs/a/root", /* isLate= */ true);
     return List.of(
         inResponse(ERASED_ANSWERS, "no erased content", "erased retry", "/detail", "'marker-1'"),
@@ -309,6 +310,8 @@ final class CheckerTest {
         inResponse(ERASED_OBJECTS, "once the erasure is complete", "scan", "/objects", page),
         inResponse(ERASED_OBJECTS, "once the erasure is complete", "scan", "/objects", lateRoot),
         inResponse(ERASED_OBJECTS, "without a request", "idle scan", "/objects", page),
+        inResponse(ERASED_OBJECTS, "once the erasure is complete", "scan", "/objects", lateRun),
+        inResponse(ERASED_OBJECTS, "without a request", "idle scan", "/objects", latePage),
         inResponse(ERASED_OBJECTS, "after fsck", "final scan", "/objects", latePage),
         inResponse(USAGE, "meters", "erased usage", "/meters", "{'api':{'total':'1'}}"),
         inResponse(TRANSACTIONS, "entries", "erased entries", "/entries", "[{'name':'n'}]"),
@@ -331,14 +334,6 @@ final class CheckerTest {
     SampleHistory history = new SampleHistory().setMember("first event", "/status", "'duplicate'");
 
     assertThat(findViolations(history)).isEmpty();
-  }
-
-  @Test
-  void acceptsUploadThatArrivesAfterErasureIsComplete() throws IOException {
-    String objects = ErasureSample.formatObjects("logs/a/run-3", /* isLate= */ true);
-
-    assertThat(findViolations(new SampleHistory().setMember("scan", "/objects", objects)))
-        .isEmpty();
   }
 
   @Test

@@ -155,6 +155,7 @@ public final class LogEngine implements Engine {
             memory,
             "pinned_pages");
 
+    stateStore.setLogConfirmation(uploads);
     writeSizeLimit = new WriteSizeLimit(scheduler, metrics);
     stateStore.setMaxWriteBytes(writeSizeLimit::getMaxWriteBytes);
     history =

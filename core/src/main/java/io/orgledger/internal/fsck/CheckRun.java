@@ -5,6 +5,7 @@ import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.stream.SegmentCollector;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -52,12 +53,13 @@ final class CheckRun {
   void collectObjects(List<String> names, String detail, Runnable onDone) {
     names.forEach(name -> report(Finding.Kind.COLLECTABLE, name, detail));
     List<String> deleted = collects ? names : List.of();
-    store.deleteAll(
-        deleted,
-        () -> {
-          deletedCount += deleted.size();
-          onDone.run();
-        });
+    new SegmentCollector(store)
+        .removeGarbage(
+            deleted,
+            () -> {
+              deletedCount += deleted.size();
+              onDone.run();
+            });
   }
 
   /** Reads a whole object, which is null if absent. */

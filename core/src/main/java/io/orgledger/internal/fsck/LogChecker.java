@@ -12,6 +12,7 @@ import io.orgledger.internal.proto.RunReference;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.Uploader;
 import io.orgledger.internal.stream.SegmentCollector;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,7 +31,8 @@ import java.util.regex.Pattern;
 final class LogChecker {
   private static final Pattern OBJECT_NAME =
       Pattern.compile(
-          ObjectNames.LOG_PREFIX + "([0-9a-f]{16})/(root|run-[0-9]+|slot-[0-9]+-[0-9]+)");
+          ObjectNames.LOG_PREFIX
+              + "([0-9a-f]{16})/(root|run-[0-9]+|(?:slot|reservation)-[0-9]+-[0-9]+)");
 
   private final CheckRun run;
   private final Set<Long> checkedLogIds = new HashSet<>();
@@ -78,7 +80,9 @@ final class LogChecker {
       return;
     }
     List<String> listedRuns =
-        listedNames.stream().filter(name -> !ObjectNames.isSlotName(name)).toList();
+        listedNames.stream()
+            .filter(name -> name.startsWith(ObjectNames.getRunPrefix(logId)))
+            .toList();
     run.logCount++;
     run.runCount += listedRuns.size();
     readRoot(
@@ -150,7 +154,7 @@ final class LogChecker {
               name,
               found -> {
                 try {
-                  if (found == null) {
+                  if (found == null || Uploader.isPlaceholder(found.body())) {
                     absentNames.add(name);
                   } else {
                     verifyFrames(name, reference.getIndexLength(), found.body());

@@ -154,6 +154,7 @@ public final class LogWriter {
             settings,
             store,
             stores.createClient(Priority.BACKGROUND, lifetime),
+            callback -> confirmOpen(() -> callback.accept(true)),
             memory.getAccount("log_runs", MemoryBudget.Priority.RECLAIM, lifetime),
             hedging::isCongested,
             metrics.createScopedView(lifetime),
@@ -165,7 +166,7 @@ public final class LogWriter {
             });
     purger = new RecordPurger(logId, scheduler, stores, lifetime, runSet, this::commitRoot);
     this.streams = streams;
-    stream = streams.openLog(logId);
+    stream = streams.openLog(logId, onOpen -> readRoot(savedRoot.etag(), onOpen));
     if (stream != null) {
       stream.setListener(new StreamListener());
     }
@@ -548,14 +549,23 @@ public final class LogWriter {
     long startNanos = scheduler.getNanos();
     List<Runnable> callbacks = confirmCallbacks;
     confirmCallbacks = new ArrayList<>();
-    store.get(
-        GetRequest.ifChanged(rootName, etag),
-        result -> {
+    readRoot(
+        etag,
+        () -> {
           confirming = false;
+          runCallbacks(callbacks, startNanos);
+        });
+  }
+
+  /** Runs {@code onOpen} if the stored root is open, and ends the log otherwise. */
+  private void readRoot(@Nullable String savedEtag, Runnable onOpen) {
+    store.get(
+        new GetRequest(rootName, 0, 0, savedEtag),
+        result -> {
           Found found = result instanceof Found current ? current : null;
           // A changed root that is still open is a later commit of this writer.
           if (result instanceof NotModified || (found != null && isOpenRoot(found))) {
-            runCallbacks(callbacks, startNanos);
+            onOpen.run();
           } else {
             handleForeignRoot(found);
           }

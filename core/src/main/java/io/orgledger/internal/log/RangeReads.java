@@ -6,6 +6,7 @@ import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.store.Uploader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -57,7 +58,8 @@ final class RangeReads {
         onRangeDone.run();
         continue;
       }
-      store.get(
+      Uploader.getContent(
+          store::get,
           GetRequest.ofRange(range.runName(), range.offset(), (int) range.length()),
           result -> {
             if (result instanceof Found found) {

@@ -10,6 +10,7 @@ import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.proto.RunReference;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.store.Uploader;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -48,7 +49,8 @@ final class RunSet {
   private final long logId;
   private final Scheduler scheduler;
   private final LogSettings settings;
-  private final StoreClient spillStore;
+  private final Uploader spillUploader;
+  private final Uploader mergeUploader;
   private final StoreClient backgroundStore;
   private final Consumer<List<DeferredWrites>> onSpilled;
   private final MemoryBudget.Account account;
@@ -99,6 +101,7 @@ final class RunSet {
       LogSettings settings,
       StoreClient spillStore,
       StoreClient backgroundStore,
+      Uploader.LogConfirmation confirmation,
       MemoryBudget.Account account,
       BooleanSupplier isCongested,
       Metrics metrics,
@@ -106,7 +109,8 @@ final class RunSet {
     this.logId = logId;
     this.scheduler = scheduler;
     this.settings = settings;
-    this.spillStore = spillStore;
+    spillUploader = new Uploader(spillStore, confirmation);
+    mergeUploader = new Uploader(backgroundStore, confirmation);
     this.backgroundStore = backgroundStore;
     this.onSpilled = onSpilled;
     this.isCongested = isCongested;
@@ -222,7 +226,7 @@ final class RunSet {
         runs.size(),
         List.copyOf(batches),
         sources,
-        spillStore,
+        spillUploader,
         output -> {
           spilling = false;
           batches.subList(0, batchCount).clear();
@@ -254,7 +258,7 @@ final class RunSet {
     merging = true;
     mergeCount.increment();
     nextMergeNanos = scheduler.getNanos() + settings.mergeIntervalNanos();
-    writeRun(first, end, List.of(), new ArrayList<>(), backgroundStore, output -> merging = false);
+    writeRun(first, end, List.of(), new ArrayList<>(), mergeUploader, output -> merging = false);
   }
 
   /** Returns the index of the oldest run that a spill rewrites together with the batches. */
@@ -280,7 +284,7 @@ final class RunSet {
       int end,
       List<Batch> sourceBatches,
       List<Segment> sources,
-      StoreClient store,
+      Uploader uploader,
       Consumer<RunBuilder.Output> onInstalled) {
     List<Run> inputs = List.copyOf(runs.subList(first, end));
     for (Run input : inputs) {
@@ -293,10 +297,12 @@ final class RunSet {
     MemoryBudget.Reservation reservation = account.createReservation();
     Consumer<RunBuilder.Output> upload =
         output ->
-            store.put(
+            uploader.uploadObject(
                 ObjectNames.getRunName(logId, runId),
                 output.body(),
-                () -> {
+                // The end of the log cancels the upload without a callback.
+                () -> false,
+                isStored -> {
                   reservation.release();
                   installRun(runId, output, inputs);
                   onInstalled.accept(output);
@@ -309,7 +315,7 @@ final class RunSet {
           builder.copyBatchRecords();
           return builder;
         },
-        builder -> encodeSlices(builder, store != spillStore, reservation, upload));
+        builder -> encodeSlices(builder, uploader == mergeUploader, reservation, upload));
   }
 
   private void encodeSlices(

@@ -4,23 +4,26 @@ import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.internal.store.Uploader;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the puts of runs, pages and segments only while the replica's log was recently seen open. A
- * seal need not make the store reject them, so a holder that resumes after its seal would otherwise
- * store content that has been erased meanwhile. See journal/erasure.md.
+ * Connects uploads to the replica's current log. Besides the confirmation of safety rule 20, it
+ * sends each put of a run, page or segment only while that log was recently seen open. That
+ * protects erasures on a store that accepts {@code If-Match} for an absent object. See
+ * journal/erasure.md.
  */
-public final class UploadGate implements ObjectStore {
+public final class UploadGate implements ObjectStore, Uploader.LogConfirmation {
   private static final Failed LOG_CLOSED = new Failed(FailureKind.CONFLICT, "the log is closed");
 
   private final ObjectStore store;
   private final Scheduler scheduler;
-  private final Map<Object, Consumer<PutResult>> waitingCallbacks = new LinkedHashMap<>();
+  private final Map<Object, Runnable> closeCallbacks = new LinkedHashMap<>();
   private @Nullable LogWriter log;
 
   public UploadGate(ObjectStore store, Scheduler scheduler) {
@@ -28,34 +31,50 @@ public final class UploadGate implements ObjectStore {
     this.scheduler = scheduler;
   }
 
-  /** Sets the open log, if any, and fails the puts that wait for the previous one. */
+  /** Sets the open log, if any, and fails the uploads that wait for the previous one. */
   public void setLog(@Nullable LogWriter newLog) {
     log = newLog;
-    waitingCallbacks.values().forEach(this::failPut);
-    waitingCallbacks.clear();
+    closeCallbacks.values().forEach(scheduler::execute);
+    closeCallbacks.clear();
+  }
+
+  @Override
+  public void confirmOpen(Consumer<Boolean> callback) {
+    waitForLog(LogWriter::confirmOpen, () -> callback.accept(true), () -> callback.accept(false));
   }
 
   @Override
   public void put(
       String name, ByteString body, PutCondition condition, Consumer<PutResult> callback) {
-    if (!condition.equals(PutCondition.NONE) && !ObjectNames.isSlotName(name)) {
-      store.put(name, body, condition, callback);
-    } else if (log == null) {
-      failPut(callback);
+    boolean isContentUpload =
+        condition.ifMatch() != null
+            && (name.startsWith(ObjectNames.PAGE_PREFIX)
+                || ObjectNames.parseRunId(name).isPresent());
+    if (isContentUpload || (condition.ifAbsent() && ObjectNames.isSlotName(name))) {
+      waitForLog(
+          LogWriter::runWhenRecentlyOpen,
+          () -> store.put(name, body, condition, callback),
+          () -> callback.accept(LOG_CLOSED));
     } else {
-      Object attempt = new Object();
-      waitingCallbacks.put(attempt, callback);
-      log.runWhenRecentlyOpen(
-          () -> {
-            if (waitingCallbacks.remove(attempt) != null) {
-              store.put(name, body, condition, callback);
-            }
-          });
+      store.put(name, body, condition, callback);
     }
   }
 
-  private void failPut(Consumer<PutResult> callback) {
-    scheduler.execute(() -> callback.accept(LOG_CLOSED));
+  private void waitForLog(
+      BiConsumer<LogWriter, Runnable> check, Runnable onOpen, Runnable onClosed) {
+    if (log == null) {
+      scheduler.execute(onClosed);
+      return;
+    }
+    Object waiter = new Object();
+    closeCallbacks.put(waiter, onClosed);
+    check.accept(
+        log,
+        () -> {
+          if (closeCallbacks.remove(waiter) != null) {
+            onOpen.run();
+          }
+        });
   }
 
   @Override

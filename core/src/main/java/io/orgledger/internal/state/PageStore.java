@@ -12,6 +12,7 @@ import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.store.Uploader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +38,7 @@ final class PageStore {
   private final Metrics.Counter writtenBytes;
   private final Metrics.Counter deleteCount;
   private final List<Consumer<String>> transferListeners = new ArrayList<>();
+  private Uploader uploader;
   private LongSupplier maxWriteBytes = () -> Long.MAX_VALUE;
 
   /** The loads in flight at one priority, each with the callbacks that wait for it. */
@@ -71,6 +73,7 @@ final class PageStore {
             background,
             memory.getAccount("background_pages", MemoryBudget.Priority.RECLAIM),
             new HashMap<>());
+    this.uploader = new Uploader(background, Uploader.LogConfirmation.NONE);
     this.readCount = metrics.getCounter("page_reads_total");
     this.writeCount = metrics.getCounter("page_writes_total");
     this.writtenBytes = metrics.getCounter("page_written_bytes_total");
@@ -233,8 +236,8 @@ final class PageStore {
       Consumer<Page> onLoaded,
       Consumer<PageFailure> onFailure) {
     readCount.increment();
-    client.getWhile(
-        shouldRetry,
+    Uploader.getContent(
+        (request, callback) -> client.getWhile(shouldRetry, request, callback),
         address.toGetRequest(),
         result -> {
           if (!(result instanceof Found found)) {
@@ -288,26 +291,27 @@ final class PageStore {
       cache.put(page.address(), page.contents());
     }
     String name = page.address().getObjectName();
-    background
-        .client()
-        .putUnless(
-            isAbandoned,
-            name,
-            page.body(),
-            isStored -> {
-              reservation.release();
-              if (isStored) {
-                reportTransfer(page.address());
-                onStored.run();
-              } else {
-                onFailure.accept(
-                    new PageFailure("the put of object " + name + " was abandoned", true));
-              }
-            });
+    uploader.uploadObject(
+        name,
+        page.body(),
+        isAbandoned,
+        isStored -> {
+          reservation.release();
+          if (isStored) {
+            reportTransfer(page.address());
+            onStored.run();
+          } else {
+            onFailure.accept(new PageFailure("the put of object " + name + " was abandoned", true));
+          }
+        });
   }
 
   /** The {@code body} of a page object, in which {@code address} decodes to {@code contents}. */
   record NewPage(PageAddress address, Page contents, ByteString body) {}
+
+  void setLogConfirmation(Uploader.LogConfirmation confirmation) {
+    uploader = new Uploader(background.client(), confirmation);
+  }
 
   long getMaxWriteBytes() {
     return maxWriteBytes.getAsLong();

@@ -9,6 +9,7 @@ import io.orgledger.internal.proto.WarmHint;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.store.Uploader;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -77,6 +78,11 @@ public final class PagedStateStore implements StateStore {
   @Override
   public ClusterClock getClock() {
     return pages.getClock();
+  }
+
+  /** Sets the check of the replica's log that each page upload needs, before the first one. */
+  public void setLogConfirmation(Uploader.LogConfirmation confirmation) {
+    pages.setLogConfirmation(confirmation);
   }
 
   /** Sets the source of a limit on each write, in addition to the fixed ones. */

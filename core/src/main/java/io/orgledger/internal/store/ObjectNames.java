@@ -6,9 +6,11 @@ import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Text;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,9 @@ public final class ObjectNames {
   public static final String PAUSE_MARKER_PREFIX = "paused/";
   public static final String PEER_KEY_PREFIX = "peer-keys/";
 
+  /** The consecutive slots of a stream that one reservation names. */
+  public static final int RESERVED_SLOT_COUNT = 64;
+
   private static final String ROOT_SUFFIX = "/root";
   private static final HexFormat HEX = HexFormat.of();
   private static final Pattern PAGE_NAME =
@@ -37,6 +42,8 @@ public final class ObjectNames {
       Pattern.compile(LOG_PREFIX + "[0-9a-f]{16}/run-([0-9]{1,18})");
   private static final Pattern SLOT_NAME =
       Pattern.compile(LOG_PREFIX + "([0-9a-f]{16})/slot-([0-9]{1,18})-([0-9]{1,18})");
+  private static final Pattern RESERVATION_NAME =
+      Pattern.compile(LOG_PREFIX + "([0-9a-f]{16})/reservation-([0-9]{1,18})-([0-9]{1,16})");
   private static final Pattern MEMBER_NAME = Pattern.compile(MEMBER_PREFIX + "([0-9a-f]{16})\\..*");
   private static final int HASH_DIGITS = 8;
 
@@ -160,6 +167,28 @@ public final class ObjectNames {
             Long.parseLong(matcher.group(2)),
             Long.parseLong(matcher.group(3)))
         : null;
+  }
+
+  public static String getReservationName(long logId, long streamNumber, long blockNumber) {
+    return getLogPrefix(logId) + "reservation-" + streamNumber + "-" + blockNumber;
+  }
+
+  public static boolean isReservationName(String name) {
+    return RESERVATION_NAME.matcher(name).matches();
+  }
+
+  /** Returns the slots that the reservation {@code name} covers, or none for any other name. */
+  public static List<String> listReservedSlotNames(String name) {
+    Matcher matcher = RESERVATION_NAME.matcher(name);
+    if (!matcher.matches()) {
+      return List.of();
+    }
+    long logId = HexFormat.fromHexDigitsToLong(matcher.group(1));
+    long streamNumber = Long.parseLong(matcher.group(2));
+    long firstSlot = Long.parseLong(matcher.group(3)) * RESERVED_SLOT_COUNT;
+    return LongStream.range(firstSlot, firstSlot + RESERVED_SLOT_COUNT)
+        .mapToObj(slot -> getSlotName(logId, streamNumber, slot))
+        .toList();
   }
 
   /** Returns the log id in the name of a member object, or nothing for any other name. */

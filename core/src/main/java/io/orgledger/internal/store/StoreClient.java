@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,9 @@ public final class StoreClient {
   public interface PendingSwap {
     /** Sends a hedge now, unless the outcome is known or the budget refuses it. */
     void sendAttempt();
+
+    /** Returns whether an attempt has an unknown outcome, and may yet reach the store. */
+    boolean hasUnresolvedAttempt();
   }
 
   public StoreClient(ObjectStore store, Scheduler scheduler, BooleanSupplier isActive) {
@@ -140,43 +144,54 @@ public final class StoreClient {
             }));
   }
 
-  /** Writes an immutable object whose name is unique to {@code body}. */
+  /** Writes an object without users' content, which a delayed attempt may therefore recreate. */
   public void put(String name, ByteString body, Runnable onStored) {
-    putUnless(() -> false, name, body, isStored -> onStored.run());
+    putUnless(() -> false, name, () -> body, PutCondition.NONE, result -> onStored.run());
   }
 
-  /** Like {@link #put}, but reports false in place of an attempt once {@code isAbandoned} holds. */
-  public void putUnless(
-      BooleanSupplier isAbandoned, String name, ByteString body, Consumer<Boolean> callback) {
-    putUnless(isAbandoned, name, body, 0, callback);
+  /**
+   * Sends the next of {@code bodies} until the store accepts or rejects one. Reports null in place
+   * of an attempt once {@code isAbandoned} holds.
+   */
+  void putUnless(
+      BooleanSupplier isAbandoned,
+      String name,
+      Supplier<ByteString> bodies,
+      PutCondition condition,
+      Consumer<@Nullable PutResult> callback) {
+    putUnless(isAbandoned, name, bodies, condition, 0, callback);
   }
 
   private void putUnless(
       BooleanSupplier isAbandoned,
       String name,
-      ByteString body,
+      Supplier<ByteString> bodies,
+      PutCondition condition,
       int failureCount,
-      Consumer<Boolean> callback) {
+      Consumer<@Nullable PutResult> callback) {
     if (isAbandoned.getAsBoolean()) {
-      scheduler.execute(() -> callback.accept(false));
+      scheduler.execute(() -> callback.accept(null));
       return;
     }
+    ByteString body = bodies.get();
     store.put(
         name,
         body,
-        PutCondition.NONE,
+        condition,
         bindToLifetime(
             result -> {
               budgets.getBudget(name).recordPutResult(result);
-              if (result instanceof Accepted) {
-                callback.accept(true);
-              } else {
+              if (result instanceof Failed) {
                 reportIfTooLarge(result, body);
                 retryLater(
                     name,
                     result,
                     failureCount,
-                    () -> putUnless(isAbandoned, name, body, failureCount + 1, callback));
+                    () ->
+                        putUnless(
+                            isAbandoned, name, bodies, condition, failureCount + 1, callback));
+              } else {
+                callback.accept(result);
               }
             }));
   }
@@ -321,6 +336,7 @@ public final class StoreClient {
     private int pendingAttemptCount;
     private long lastAttemptNanos;
     private boolean finished;
+    private boolean hasLostAttempt;
 
     Swap(
         String name,
@@ -367,6 +383,11 @@ public final class StoreClient {
       }
     }
 
+    @Override
+    public boolean hasUnresolvedAttempt() {
+      return pendingAttemptCount > 0 || hasLostAttempt;
+    }
+
     private void sendPut() {
       if (!isPending()) {
         return;
@@ -379,6 +400,9 @@ public final class StoreClient {
           PutCondition.replacing(expectedEtag),
           result -> {
             pendingAttemptCount--;
+            // A conflict is the store's own verdict on the attempt.
+            hasLostAttempt |=
+                result instanceof Failed failure && failure.kind() != FailureKind.CONFLICT;
             budgets.getBudget(name).recordPutResult(result);
             if (!isPending()) {
               return;

@@ -7,13 +7,14 @@ import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.StoreClient;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
-/** Finds the segments that anyone may delete (rule 18). Tombstones are never among them. */
+/** Removes the segments that no root needs (rule 18), so that none can return (rule 21). */
 public final class SegmentCollector {
   private static final int PARALLEL_READ_COUNT = 32;
 
@@ -40,19 +41,44 @@ public final class SegmentCollector {
                   names.stream()
                       .filter(name -> name.startsWith(ObjectNames.getRunPrefix(logId)))
                       .forEach(garbage::add);
-                  store.deleteAll(garbage, onDeleted);
+                  removeGarbage(garbage, onDeleted);
                 },
                 onPinned));
   }
 
   /**
-   * Passes the segments among {@code names} to {@code onGarbage}, unless a root is damaged or names
-   * a stream of {@code writerLogId}. That log must have been sealed before this call.
+   * Puts tombstones in the slots of the reservations among {@code names}, then deletes the rest.
+   */
+  public void removeGarbage(List<String> names, Runnable onRemoved) {
+    Set<String> reservedNames = new LinkedHashSet<>();
+    names.forEach(name -> reservedNames.addAll(ObjectNames.listReservedSlotNames(name)));
+    putTombstones(
+        reservedNames.stream().filter(name -> !tombstoneNames.contains(name)).toList(),
+        () ->
+            store.deleteAll(
+                names.stream().filter(name -> !reservedNames.contains(name)).toList(), onRemoved));
+  }
+
+  /** Overwrites slots that no root needs, so that the store rejects every later segment put. */
+  void putTombstones(List<String> slotNames, Runnable onStored) {
+    filterNames(
+        slotNames,
+        (name, onResult) ->
+            store.put(name, StreamFormat.encodeTombstone(name), () -> onResult.accept(true)),
+        new ArrayList<>(),
+        storedNames -> onStored.run());
+  }
+
+  /**
+   * Passes the segments and reservations among {@code names} to {@code onGarbage}, unless a root is
+   * damaged or names a stream of {@code writerLogId}. That log must have been sealed before this
+   * call.
    */
   public void findGarbage(
       long writerLogId, List<String> names, Consumer<List<String>> onGarbage, Runnable onPinned) {
     List<String> slotNames = names.stream().filter(ObjectNames::isSlotName).toList();
-    if (slotNames.isEmpty()) {
+    List<String> reservationNames = names.stream().filter(ObjectNames::isReservationName).toList();
+    if (slotNames.isEmpty() && reservationNames.isEmpty()) {
       onGarbage.accept(slotNames);
       return;
     }
@@ -65,7 +91,7 @@ public final class SegmentCollector {
                 new ArrayList<>(),
                 attachedMembers -> {
                   if (attachedMembers.isEmpty()) {
-                    selectSegments(slotNames, onGarbage);
+                    selectSegments(slotNames, new ArrayList<>(reservationNames), onGarbage);
                   } else {
                     onPinned.run();
                   }
@@ -85,8 +111,9 @@ public final class SegmentCollector {
             callback.accept(root == null || root.getAttachment().getWriterLogId() == writerLogId));
   }
 
-  /** Reads the slots, and returns those that exist and hold no tombstone. */
-  void selectSegments(List<String> slotNames, Consumer<List<String>> callback) {
+  /** Reads the slots, and adds those that exist and hold no tombstone to {@code selected}. */
+  private void selectSegments(
+      List<String> slotNames, List<String> selected, Consumer<List<String>> callback) {
     filterNames(
         slotNames.stream().filter(name -> !tombstoneNames.contains(name)).toList(),
         (name, onResult) ->
@@ -95,7 +122,7 @@ public final class SegmentCollector {
                 result ->
                     onResult.accept(
                         result instanceof Found found && !recordIfTombstone(name, found))),
-        new ArrayList<>(),
+        selected,
         callback);
   }
 

@@ -2,7 +2,6 @@ package io.orgledger.internal.stream;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.MemoryBudget;
@@ -12,13 +11,13 @@ import io.orgledger.internal.base.ScopedScheduler;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.AttachRequest;
 import io.orgledger.internal.proto.StreamMessage;
-import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreScheduler;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class StreamHost {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(500);
-
-  /** A slow put can recreate a slot after its deletion, so a listing follows after this time. */
-  private static final long SWEEP_DELAY_NANOS = SECONDS.toNanos(10);
 
   /** Each attachment costs the writer two messages per put. */
   private static final int MAX_ATTACHMENT_COUNT = 64;
@@ -45,16 +41,16 @@ final class StreamHost {
   private final StreamSettings settings;
   private final MemoryBudget.Account account;
   private final Metrics metrics;
-  private final SegmentCollector collector;
+  private final Consumer<Runnable> confirmLogOpen;
   private final TreeMap<Long, StreamWriter> streams = new TreeMap<>();
   private final Queue<Purge> purges = new ArrayDeque<>();
   private long lastStreamNumber;
-  private boolean sweepScheduled;
 
   private record Purge(long lastStreamNumber, Runnable onPurged) {}
 
   StreamHost(
       long logId,
+      Consumer<Runnable> confirmLogOpen,
       Scheduler processScheduler,
       StoreScheduler stores,
       StreamPeers peers,
@@ -62,13 +58,12 @@ final class StreamHost {
       MemoryBudget memory,
       Metrics metrics) {
     this.logId = logId;
+    this.confirmLogOpen = confirmLogOpen;
     this.peers = peers;
     this.settings = settings;
     this.metrics = metrics;
     scheduler = new ScopedScheduler(processScheduler, lifetime);
     store = stores.createClient(StoreScheduler.Priority.COMMIT, lifetime);
-    collector =
-        new SegmentCollector(stores.createClient(StoreScheduler.Priority.BACKGROUND, lifetime));
     account = memory.getAccount("stream_batches", MemoryBudget.Priority.BACKGROUND);
     metrics.setGauge("stream_attachments", () -> getOpenAttachments().size());
     scheduler.schedule(TICK_NANOS, this::runTick);
@@ -89,7 +84,15 @@ final class StreamHost {
     StreamWriter stream = streams.get(lastStreamNumber);
     if (stream == null || stream.hasEnded()) {
       stream =
-          new StreamWriter(logId, ++lastStreamNumber, scheduler, store, peers, settings, metrics);
+          new StreamWriter(
+              logId,
+              ++lastStreamNumber,
+              scheduler,
+              store,
+              confirmLogOpen,
+              peers,
+              settings,
+              metrics);
       streams.put(lastStreamNumber, stream);
     }
     return stream.grantAttachment(request, account.createReservation());
@@ -145,13 +148,11 @@ final class StreamHost {
     shedLoad();
     for (StreamWriter stream : streams.values()) {
       stream.expirePins();
-      if (stream.deleteUnpinnedSegments()) {
-        scheduleSweep();
-      }
+      stream.deleteUnpinnedSegments();
     }
     streams.values().removeIf(StreamWriter::isCollected);
     while (!purges.isEmpty() && streams.floorKey(purges.element().lastStreamNumber()) == null) {
-      sweepSlots(purges.remove().onPurged());
+      purges.remove().onPurged().run();
     }
   }
 
@@ -164,31 +165,5 @@ final class StreamHost {
           .ifPresent(
               newest -> requireNonNull(streams.get(lastStreamNumber)).closeAttachment(newest.id));
     }
-  }
-
-  private void scheduleSweep() {
-    if (!sweepScheduled) {
-      sweepScheduled = true;
-      scheduler.schedule(SWEEP_DELAY_NANOS, () -> sweepSlots(() -> sweepScheduled = false));
-    }
-  }
-
-  /** Deletes the segments that slow puts have recreated. */
-  private void sweepSlots(Runnable onDeleted) {
-    store.listAll(
-        ObjectNames.getSlotPrefix(logId),
-        names ->
-            collector.selectSegments(
-                names.stream().filter(this::isGarbage).toList(),
-                segments -> store.deleteAll(segments, onDeleted)));
-  }
-
-  private boolean isGarbage(String name) {
-    ObjectNames.SlotName slot = ObjectNames.parseSlotName(name);
-    if (slot == null) {
-      return false;
-    }
-    StreamWriter stream = streams.get(slot.streamNumber());
-    return stream == null || stream.hasDeletedSlot(slot.slotNumber());
   }
 }

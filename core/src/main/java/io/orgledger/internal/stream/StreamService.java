@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,12 +66,18 @@ public final class StreamService {
     this.metrics = metrics;
   }
 
-  /** Returns the sender of this process's new log, or null if the stream is off. */
-  public @Nullable StreamSender openLog(long logId) {
+  /**
+   * Returns the sender of this process's new log, or null if the stream is off.
+   *
+   * @param confirmLogOpen runs its argument if a new read of the root shows the log open
+   */
+  public @Nullable StreamSender openLog(long logId, Consumer<Runnable> confirmLogOpen) {
     latestLogId = logId;
     if (settings != null) {
       hostsByLogId.put(
-          logId, new StreamHost(logId, scheduler, stores, peers, settings, memory, metrics));
+          logId,
+          new StreamHost(
+              logId, confirmLogOpen, scheduler, stores, peers, settings, memory, metrics));
       sender = new StreamSender(logId, scheduler, stores, peers, settings, metrics);
     }
     return sender;

@@ -15,11 +15,15 @@ import io.orgledger.internal.proto.StreamProgress;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Fills the slots of one stream with segments (rule 14), and deletes those below every pin (rule
@@ -41,6 +45,7 @@ final class StreamWriter {
   private final long streamNumber;
   private final Scheduler scheduler;
   private final StoreClient store;
+  private final SlotReservations reservations;
   private final StreamPeers peers;
   private final StreamSettings settings;
   private final Metrics.Counter segmentCount;
@@ -54,6 +59,9 @@ final class StreamWriter {
   /** The slots that are known to hold this writer's segments, until their deletion starts. */
   private final TreeSet<Long> confirmedSlots = new TreeSet<>();
 
+  /** The puts of which an attempt could recreate its slot after a deletion (rule 21). */
+  private final Map<Long, StoreClient.PendingSwap> unresolvedPuts = new HashMap<>();
+
   private long nextAttachmentNumber = 1;
   private long nextSlot;
   private long firstTombstoneSlot = Long.MAX_VALUE;
@@ -66,6 +74,7 @@ final class StreamWriter {
       long streamNumber,
       Scheduler scheduler,
       StoreClient store,
+      Consumer<Runnable> confirmLogOpen,
       StreamPeers peers,
       StreamSettings settings,
       Metrics metrics) {
@@ -77,6 +86,8 @@ final class StreamWriter {
     this.settings = settings;
     segmentCount = metrics.getCounter("stream_segments_total");
     originNanos = scheduler.getNanos();
+    reservations = new SlotReservations(logId, streamNumber, store, confirmLogOpen);
+    reservations.reserveAhead(nextSlot, this::schedulePut);
   }
 
   /** Returns the reply that grants a new attachment, whose pin is the next slot (rule 13). */
@@ -154,14 +165,8 @@ final class StreamWriter {
         && attachments.isEmpty()
         && slotsInFlight.isEmpty()
         && confirmedSlots.isEmpty()
+        && reservations.isEmpty()
         && !deleting;
-  }
-
-  /** Returns whether {@code slot} has held a segment of this writer that is now garbage. */
-  boolean hasDeletedSlot(long slot) {
-    return slot < Math.min(nextSlot, firstTombstoneSlot)
-        && !slotsInFlight.contains(slot)
-        && !confirmedSlots.contains(slot);
   }
 
   List<Attachment> getOpenAttachments() {
@@ -184,6 +189,7 @@ final class StreamWriter {
     boolean isWindowFull =
         !slotsInFlight.isEmpty() && slotsInFlight.first() <= nextSlot - StreamFormat.WINDOW;
     return !ended
+        && reservations.isReserved(nextSlot)
         && !isWindowFull
         && attachments.values().stream().anyMatch(Attachment::hasNewBatch)
         && attachments.values().stream().mapToLong(Attachment::getBytesInFlight).sum()
@@ -205,7 +211,16 @@ final class StreamWriter {
     }
     Slot segment = builder.build();
     slotsInFlight.add(slot);
-    store.compareAndSwap(
+    reservations.reserveAhead(nextSlot, this::schedulePut);
+    unresolvedPuts
+        .entrySet()
+        .removeIf(
+            put -> !slotsInFlight.contains(put.getKey()) && !put.getValue().hasUnresolvedAttempt());
+    unresolvedPuts.put(slot, sendSegment(slot, segment));
+  }
+
+  private StoreClient.PendingSwap sendSegment(long slot, Slot segment) {
+    return store.compareAndSwap(
         segment.getName(),
         ObjectFormat.SLOT.encode(segment),
         null,
@@ -281,19 +296,30 @@ final class StreamWriter {
         });
   }
 
-  /** Starts to delete the confirmed segments below every pin, and returns whether there are any. */
-  boolean deleteUnpinnedSegments() {
+  /** Starts to remove the confirmed segments below every pin, and the unused reservations. */
+  void deleteUnpinnedSegments() {
+    if (deleting) {
+      return;
+    }
+    reservations.releaseBlocks(
+        Stream.concat(slotsInFlight.stream(), confirmedSlots.stream())
+            .reduce(ended ? Long.MAX_VALUE : nextSlot, Math::min));
     long endSlot =
         attachments.values().stream().mapToLong(Attachment::getPinnedSlot).min().orElse(nextSlot);
     Set<Long> slots = confirmedSlots.headSet(endSlot);
-    if (deleting || slots.isEmpty()) {
-      return false;
+    if (slots.isEmpty()) {
+      return;
     }
-    deleting = true;
-    store.deleteAll(
-        slots.stream().map(slot -> ObjectNames.getSlotName(logId, streamNumber, slot)).toList(),
-        () -> deleting = false);
+    List<String> deletedNames = new ArrayList<>();
+    List<String> fencedNames = new ArrayList<>();
+    for (long slot : slots) {
+      StoreClient.PendingSwap put = unresolvedPuts.remove(slot);
+      (put != null && put.hasUnresolvedAttempt() ? fencedNames : deletedNames)
+          .add(ObjectNames.getSlotName(logId, streamNumber, slot));
+    }
     slots.clear();
-    return true;
+    deleting = true;
+    new SegmentCollector(store)
+        .putTombstones(fencedNames, () -> store.deleteAll(deletedNames, () -> deleting = false));
   }
 }

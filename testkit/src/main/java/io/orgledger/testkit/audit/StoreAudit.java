@@ -8,11 +8,13 @@ import io.orgledger.internal.proto.Listing;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.proto.SegmentPart;
+import io.orgledger.internal.proto.Slot;
 import io.orgledger.internal.proto.StreamBatch;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.Uploader;
 import io.orgledger.testkit.audit.LogContents.Range;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -117,10 +119,9 @@ public final class StoreAudit {
         auditRoot(ObjectFormat.ROOT.decode(name, current.body(), Root.parser()));
       } else if (name.startsWith(ObjectNames.PAGE_PREFIX)
           || name.startsWith(ObjectNames.LOG_PREFIX)) {
-        check(
-            previous == null || previous.body().equals(current.body()),
-            "the immutable object %s is overwritten",
-            name);
+        if (previous != null && !previous.body().equals(current.body())) {
+          auditOverwrite(name, previous, current);
+        }
         if (deletedNames.contains(name)
             || (name.startsWith(ObjectNames.LOG_PREFIX)
                 && getRoot(parseLogId(name)).getState() == LogState.LOG_STATE_RETIRED)) {
@@ -134,6 +135,18 @@ public final class StoreAudit {
       }
     } catch (CorruptObjectException | InvalidProtocolBufferException e) {
       throw new Violation("a put of " + name + " wrote a damaged object: " + e.getMessage());
+    }
+  }
+
+  /** Content may replace its placeholder, and a tombstone a segment that may be deleted. */
+  private void auditOverwrite(String name, Found previous, Found current)
+      throws CorruptObjectException {
+    if (ObjectNames.isSlotName(name)
+        && ObjectFormat.SLOT.decode(name, current.body(), Slot.parser()).getTombstone()) {
+      auditDeletion("a tombstone", name);
+    } else {
+      check(
+          Uploader.isPlaceholder(previous.body()), "the immutable object %s is overwritten", name);
     }
   }
 

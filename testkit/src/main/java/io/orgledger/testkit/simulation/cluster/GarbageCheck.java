@@ -63,7 +63,7 @@ public final class GarbageCheck {
         return "rule 12: the unreferenced runs " + runs + " still exist";
       }
       for (String name : listObjects(ObjectNames.getSlotPrefix(root.getLogId()))) {
-        if (!audit.hasLandedLate(name) && !isTombstone(name)) {
+        if (!isTombstone(name)) {
           return "rule 18: the segment " + name + " still exists";
         }
       }

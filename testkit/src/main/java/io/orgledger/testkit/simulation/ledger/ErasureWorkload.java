@@ -118,11 +118,8 @@ final class ErasureWorkload {
         .getStore()
         .getObjects()
         .forEach(
-            (name, object) -> {
-              if (!cluster.getErasures().hasLandedLate(name)) {
-                checkMarkers(name, object.body().toString(ISO_8859_1), erasedVersion);
-              }
-            });
+            (name, object) ->
+                checkMarkers(name, object.body().toString(ISO_8859_1), erasedVersion));
   }
 
   private void checkMarkers(String objectName, String body, long erasedVersion) {

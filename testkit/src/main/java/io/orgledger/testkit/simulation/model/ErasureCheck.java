@@ -9,18 +9,19 @@ import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.testkit.audit.StoreAudit;
 import io.orgledger.testkit.simulation.SimulatedStore;
 import io.orgledger.testkit.simulation.StoreRequest;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Searches the raw bytes of every object for a key's earlier content, at the moment that a head
- * reports the key's erasure as complete. It must observe the store after the audit.
+ * reports the key's erasure as complete, and of every later put. It must observe the store after
+ * the audit.
  */
 public final class ErasureCheck implements SimulatedStore.Observer {
   private final Map<String, Found> objects;
@@ -28,8 +29,8 @@ public final class ErasureCheck implements SimulatedStore.Observer {
   private final ReferenceModel model;
   private final Map<String, Long> completedVersions = new HashMap<>();
 
-  /** Pages whose put landed after their round had ended, which no holder can wait for. */
-  private final Set<String> latePages = new HashSet<>();
+  /** The markers of all completed erasures. A retry of an unsaved write may store one again. */
+  private final MarkerSet erasedMarkers = new MarkerSet();
 
   public ErasureCheck(Map<String, Found> objects, StoreAudit audit, ReferenceModel model) {
     this.objects = objects;
@@ -42,14 +43,11 @@ public final class ErasureCheck implements SimulatedStore.Observer {
     String name = request.name();
     if (name.startsWith(ObjectNames.HEAD_PREFIX)) {
       checkHead(audit.getHead(ObjectNames.parseHeadName(name)));
-    } else if (name.startsWith(ObjectNames.PAGE_PREFIX)) {
-      String encodedKey = name.substring(ObjectNames.PAGE_PREFIX.length(), name.lastIndexOf('/'));
-      Head head = audit.getHead(ObjectNames.parseHeadName(ObjectNames.HEAD_PREFIX + encodedKey));
-      // Only a put that lands during the holder's last steps can escape them.
-      if (ObjectNames.parsePageRound(name).orElseThrow() < head.getRound()
-          && head.getSnapshot().getBuffer().hasErasure()) {
-        latePages.add(name);
-      }
+    }
+    if (!completedVersions.isEmpty() && erasedMarkers.occursIn(current.body())) {
+      erasedMarkers.clear();
+      completedVersions.forEach(
+          (key, version) -> checkObjects(key, version, Map.of(name, current)));
     }
   }
 
@@ -67,11 +65,6 @@ public final class ErasureCheck implements SimulatedStore.Observer {
     return null;
   }
 
-  /** Returns whether a delayed put stored the object after its writer's round or log had ended. */
-  public boolean hasLandedLate(String name) {
-    return audit.hasLandedLate(name) || latePages.contains(name);
-  }
-
   private void checkHead(Head head) {
     String key = head.getKey();
     long version = head.getSnapshot().getCompletedErasure().getVersion();
@@ -85,14 +78,19 @@ public final class ErasureCheck implements SimulatedStore.Observer {
       return;
     }
     completedVersions.put(key, version);
-    for (String name : listObjectsWithContent(key, version)) {
-      check(
-          hasLandedLate(name),
-          "erasure: key=%s is complete at version %d, but %s has earlier content",
-          key,
-          version,
-          name);
-    }
+    checkObjects(key, version, objects);
+  }
+
+  private void checkObjects(String key, long version, Map<String, Found> checkedObjects) {
+    Set<Long> markers = model.getHistory(key).listContentBefore(version);
+    erasedMarkers.addAll(markers);
+    List<String> names = listObjectsWithMarkers(checkedObjects, markers);
+    check(
+        names.isEmpty(),
+        "erasure: key=%s is complete at version %d, but %s has earlier content",
+        key,
+        version,
+        String.join(" and ", names));
   }
 
   /** Returns the objects that have a value, result or message from below {@code version}. */
@@ -100,27 +98,45 @@ public final class ErasureCheck implements SimulatedStore.Observer {
     return listObjectsWithMarkers(objects, model.getHistory(key).listContentBefore(version));
   }
 
-  /** Finds the {@code markers} as 8 big-endian bytes, and as 16 hexadecimal digits. */
   static List<String> listObjectsWithMarkers(Map<String, Found> objects, Set<Long> markers) {
-    boolean[] hasSuffix = new boolean[1 << Character.SIZE];
-    markers.forEach(marker -> hasSuffix[(char) marker.longValue()] = true);
-    LongPredicate isMarker = window -> hasSuffix[(char) window] && markers.contains(window);
+    MarkerSet markerSet = new MarkerSet();
+    markerSet.addAll(markers);
     return objects.entrySet().stream()
-        .filter(object -> containsMarker(object.getValue().body(), isMarker))
+        .filter(object -> markerSet.occursIn(object.getValue().body()))
         .map(Map.Entry::getKey)
         .toList();
   }
 
-  private static boolean containsMarker(ByteString body, LongPredicate isMarker) {
-    long byteWindow = 0;
-    long hexWindow = 0;
-    for (byte next : body.toByteArray()) {
-      byteWindow = byteWindow << Byte.SIZE | Byte.toUnsignedLong(next);
-      hexWindow = HexFormat.isHexDigit(next) ? hexWindow << 4 | HexFormat.fromHexDigit(next) : 0;
-      if (isMarker.test(byteWindow) || isMarker.test(hexWindow)) {
-        return true;
-      }
+  /** Finds its markers as 8 big-endian bytes, and as 16 hexadecimal digits. */
+  private static final class MarkerSet {
+    private final Set<Long> markers = new HashSet<>();
+    private final BitSet suffixes = new BitSet();
+
+    void addAll(Set<Long> addedMarkers) {
+      markers.addAll(addedMarkers);
+      addedMarkers.forEach(marker -> suffixes.set((char) marker.longValue()));
     }
-    return false;
+
+    void clear() {
+      markers.clear();
+      suffixes.clear();
+    }
+
+    boolean occursIn(ByteString body) {
+      long byteWindow = 0;
+      long hexWindow = 0;
+      for (byte next : body.toByteArray()) {
+        byteWindow = byteWindow << Byte.SIZE | Byte.toUnsignedLong(next);
+        hexWindow = HexFormat.isHexDigit(next) ? hexWindow << 4 | HexFormat.fromHexDigit(next) : 0;
+        if (contains(byteWindow) || contains(hexWindow)) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private boolean contains(long window) {
+      return suffixes.get((char) window) && markers.contains(window);
+    }
   }
 }

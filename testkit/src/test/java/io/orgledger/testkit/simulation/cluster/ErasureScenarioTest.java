@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.Uploader;
 import io.orgledger.testkit.simulation.HeldRequest;
 import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.cluster.SimulatedCluster.ClientWrite;
@@ -185,16 +186,50 @@ class ErasureScenarioTest {
 
   @ParameterizedTest
   @ValueSource(strings = {ObjectNames.PAGE_PREFIX, "/run-"})
-  void deletesWhatPausedHolderStoresAfterCompletion(String namePart) {
+  void rejectsPutOfPausedHolderAfterCompletion(String namePart) {
     HeldRequest put = pauseHolderDuringPut(namePart);
     scenario.world.runFor(Duration.ofSeconds(1));
     erase(b);
     assertErasedInTime();
 
     put.release();
-    assertThat(listContent()).containsExactly(put.getRequest().name());
+    assertThat(listContent()).isEmpty();
     a.getProcess().resume();
     scenario.world.runFor(Duration.ofSeconds(30));
+
+    assertThat(listContent()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {ObjectNames.PAGE_PREFIX, "/run-"})
+  void rejectsTimedOutPutOfHealthyHolderAfterCompletion(String namePart) {
+    HeldRequest put = holdContentPut(namePart);
+    scenario.world.runFor(Duration.ofSeconds(5));
+    erase(a);
+    assertErasedInTime();
+
+    put.release();
+
+    assertThat(listContent()).isEmpty();
+  }
+
+  @Test
+  void rejectsPagePutOfDeadHolderAfterCompletion() {
+    assertPutOfDeadHolderIsRejected(ObjectNames.PAGE_PREFIX);
+  }
+
+  @Test
+  void rejectsRunPutOfDeadHolderAfterCompletion() {
+    assertPutOfDeadHolderIsRejected("/run-");
+  }
+
+  private void assertPutOfDeadHolderIsRejected(String namePart) {
+    HeldRequest put = holdContentPut(namePart);
+    a.getProcess().crash();
+    erase(b);
+    assertErasedInTime();
+
+    put.release();
 
     assertThat(listContent()).isEmpty();
   }
@@ -235,18 +270,24 @@ class ErasureScenarioTest {
   }
 
   private HeldRequest pauseHolderDuringPut(String namePart) {
+    HeldRequest put = holdContentPut(namePart);
+    a.getProcess().pause();
+    return put;
+  }
+
+  private HeldRequest holdContentPut(String namePart) {
     spreadContent(ClusterSettings.DEFAULT);
     HeldRequest put =
         scenario.store.holdNext(
             request ->
                 request.clientAddress().equals("a")
                     && request.isPut("")
-                    && request.name().contains(namePart));
+                    && request.name().contains(namePart)
+                    && !Uploader.isPlaceholder(request.body()));
     while (!put.isCaptured()) {
       ClientWrite write = scenario.cluster.createWrite(KEY, Action.Kind.PUT, 0, 40_000, true);
       scenario.saveWrite(a, write);
     }
-    a.getProcess().pause();
     return put;
   }
 

@@ -26,6 +26,7 @@ import io.orgledger.testkit.simulation.SimulatedStore;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.StoreRequest;
+import io.orgledger.testkit.simulation.cluster.SimulatedCluster.ClientWrite;
 import io.orgledger.testkit.simulation.model.Action;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -166,7 +167,8 @@ class StreamScenarioTest {
     Found segment = requireNonNull(store.getObjects().get(name));
     putTombstoneInNextSlot(group);
     group.writer().getProcess().crash();
-    world.waitUntil(() -> listSlots().size() == 1, Duration.ofSeconds(30));
+    world.waitUntil(
+        () -> new GarbageCheck(cluster).findLogGarbage() == null, Duration.ofSeconds(30));
     Map<String, Found> objects = new TreeMap<>(store.getObjects());
 
     objects.put(name, segment);
@@ -178,6 +180,9 @@ class StreamScenarioTest {
   @Test
   void keepsSegmentsOfDeadWriterUntilItsHolderIsSealed() {
     Group group = startAttachedGroup(RARE_ROOTS);
+    // A fence can reach past the reserved slots.
+    putTombstone(
+        ObjectNames.getSlotName(group.writer().getLogId(), 1, ObjectNames.RESERVED_SLOT_COUNT));
     Runnable allowSeal = failRootPuts(group.holder());
     group.holder().getProcess().crash();
     group.writer().getProcess().crash();
@@ -189,7 +194,7 @@ class StreamScenarioTest {
 
     world.waitUntil(
         () -> new GarbageCheck(cluster).findLogGarbage() == null, Duration.ofSeconds(30));
-    assertThat(listSlots()).as("tombstones").hasSize(StreamFormat.WINDOW);
+    assertThat(listSlots()).as("tombstones").hasSize(ObjectNames.RESERVED_SLOT_COUNT + 1);
   }
 
   @Test
@@ -399,6 +404,44 @@ class StreamScenarioTest {
   }
 
   @Test
+  void rejectsDelayedSegmentOfLiveWriterAfterErasure() {
+    assertDelayedSegmentIsRejected(/* writerCrashes= */ false);
+  }
+
+  @Test
+  void rejectsDelayedSegmentOfDeadWriterAfterErasure() {
+    assertDelayedSegmentIsRejected(/* writerCrashes= */ true);
+  }
+
+  private void assertDelayedSegmentIsRejected(boolean writerCrashes) {
+    Group group = startAttachedGroup(RARE_ROOTS);
+    scenario.saveWrites(group.holder(), 3 * ObjectNames.RESERVED_SLOT_COUNT);
+    Predicate<StoreRequest> isSlotPut =
+        matchRequests("c", StoreRequest.Method.PUT, ObjectNames::isSlotName);
+    HeldRequest put = store.holdNext(isSlotPut);
+    if (writerCrashes) {
+      failRequests(isSlotPut);
+    }
+    scenario.saveWrites(group.holder(), 1);
+    if (writerCrashes) {
+      group.writer().getProcess().crash();
+    }
+    ClientWrite erasure =
+        cluster.createWrite(KEY, Action.Kind.ERASE, 0, 0, /* timestamped= */ true);
+    long version = scenario.saveWrite(group.holder(), erasure).getResponse().getVersion();
+    world.waitUntil(
+        () -> cluster.getErasures().findPendingErasure(List.of(KEY)) == null,
+        Duration.ofMinutes(2));
+
+    put.release();
+
+    assertThat(cluster.getErasures().listObjectsWithContent(KEY, version)).isEmpty();
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(store.getObjects())
+        .doesNotContainKey(ObjectNames.getReservationName(group.writer().getLogId(), 1, 0));
+  }
+
+  @Test
   void attachesOnlyWithinItsZone() {
     cluster.setReplicaSettings(settings -> settings.withStream(StreamSettings.forZone("other")));
     scenario.startReplica("c");
@@ -484,7 +527,10 @@ class StreamScenarioTest {
   }
 
   private void putTombstoneInNextSlot(Group group) {
-    String name = getNextSlotName(group);
+    putTombstone(getNextSlotName(group));
+  }
+
+  private void putTombstone(String name) {
     ByteString body =
         ObjectFormat.SLOT.encode(Slot.newBuilder().setName(name).setTombstone(true).build());
     cluster.getReaderProcess().getStore().put(name, body, PutCondition.IF_ABSENT, result -> {});

@@ -1,0 +1,156 @@
+package io.orgledger.internal.store;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.store.ObjectStore.Absent;
+import io.orgledger.internal.store.ObjectStore.Accepted;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.ObjectStore.GetResult;
+import io.orgledger.internal.store.ObjectStore.PutCondition;
+import java.nio.ByteBuffer;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Stores runs and pages so that no attempt can land after the object's deletion (safety rule 20).
+ * An upload creates a placeholder, confirms that the writer's log is still open, and puts the
+ * content with {@code If-Match}. So every listing after a seal has the name of each put that may
+ * still land, and the deletion of that name makes the store reject the put.
+ */
+public final class Uploader {
+  /** Less than any frame, so a range read returns either all of a placeholder or no bytes. */
+  private static final int PLACEHOLDER_BYTES = 5;
+
+  private static final byte PLACEHOLDER_TAG = '?';
+
+  private final StoreClient store;
+  private final LogConfirmation confirmation;
+  private int placeholderCount;
+
+  /** Checks the writer's log. */
+  public interface LogConfirmation {
+    /** For a writer without a log, such as an import. */
+    LogConfirmation NONE = callback -> callback.accept(true);
+
+    /** Reports whether a request that begins after this call shows the log open. */
+    void confirmOpen(Consumer<Boolean> callback);
+  }
+
+  public Uploader(StoreClient store, LogConfirmation confirmation) {
+    this.store = store;
+    this.confirmation = confirmation;
+  }
+
+  public static boolean isPlaceholder(ByteString body) {
+    return body.size() == PLACEHOLDER_BYTES && body.byteAt(0) == PLACEHOLDER_TAG;
+  }
+
+  /**
+   * Reads a run or page. A delayed put can leave a placeholder in place of a deleted object, which
+   * is reported as absent.
+   */
+  public static void getContent(
+      BiConsumer<GetRequest, Consumer<GetResult>> reader,
+      GetRequest request,
+      Consumer<GetResult> callback) {
+    reader.accept(
+        request,
+        result -> {
+          Consumer<GetResult> onStartRead =
+              start -> {
+                if (start instanceof Found found) {
+                  callback.accept(isPlaceholder(found.body()) ? new Absent() : result);
+                } else {
+                  callback.accept(start);
+                }
+              };
+          if (request.offset() > 0 && result instanceof Found found && found.body().isEmpty()) {
+            reader.accept(
+                GetRequest.ofRange(request.name(), 0, PLACEHOLDER_BYTES + 1), onStartRead);
+          } else {
+            onStartRead.accept(result);
+          }
+        });
+  }
+
+  /**
+   * Stores an immutable object whose {@code name} is unique to {@code body}. Reports false in place
+   * of the next put once {@code isAbandoned} holds or the log is closed.
+   */
+  public void uploadObject(
+      String name, ByteString body, BooleanSupplier isAbandoned, Consumer<Boolean> callback) {
+    new Upload(name, body, isAbandoned, callback).putPlaceholder();
+  }
+
+  /** Each attempt has other bytes, so a delayed one cannot restore an ETag that a put expects. */
+  private ByteString createPlaceholder() {
+    return ByteString.copyFrom(
+        ByteBuffer.allocate(PLACEHOLDER_BYTES)
+            .put(PLACEHOLDER_TAG)
+            .putInt(++placeholderCount)
+            .array());
+  }
+
+  private final class Upload {
+    private final String name;
+    private final ByteString body;
+    private final BooleanSupplier isAbandoned;
+    private final Consumer<Boolean> callback;
+
+    Upload(String name, ByteString body, BooleanSupplier isAbandoned, Consumer<Boolean> callback) {
+      this.name = name;
+      this.body = body;
+      this.isAbandoned = isAbandoned;
+      this.callback = callback;
+    }
+
+    void putPlaceholder() {
+      sendPut(Uploader.this::createPlaceholder, PutCondition.IF_ABSENT, this::putContent);
+    }
+
+    private void putContent(String placeholderEtag) {
+      confirmation.confirmOpen(
+          isOpen -> {
+            if (isOpen) {
+              sendPut(
+                  () -> body,
+                  PutCondition.replacing(placeholderEtag),
+                  etag -> callback.accept(true));
+            } else {
+              callback.accept(false);
+            }
+          });
+    }
+
+    private void sendPut(
+        Supplier<ByteString> bodies, PutCondition condition, Consumer<String> onAccepted) {
+      store.putUnless(
+          isAbandoned,
+          name,
+          bodies,
+          condition,
+          result -> {
+            if (result == null) {
+              callback.accept(false);
+            } else if (result instanceof Accepted accepted) {
+              onAccepted.accept(accepted.etag());
+            } else {
+              store.get(GetRequest.of(name), this::resolveRejection);
+            }
+          });
+    }
+
+    /** An earlier attempt has landed, or a collector has deleted the object. */
+    private void resolveRejection(GetResult stored) {
+      if (!(stored instanceof Found found)) {
+        putPlaceholder();
+      } else if (found.body().equals(body)) {
+        callback.accept(true);
+      } else {
+        putContent(found.etag());
+      }
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package io.orgledger.internal.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.ManualScheduler;
+import io.orgledger.internal.store.ObjectStore.Absent;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.ObjectStore.GetResult;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class UploaderTest {
+  private static final String NAME = "pages/key/1-0";
+  private static final ByteString BODY = ByteString.copyFromUtf8("the content of a page");
+
+  private final NavigableMap<String, Found> objects = new TreeMap<>();
+  private final StoreClient store =
+      new StoreClient(
+          new InMemoryObjectStore(objects, Runnable::run, 1), new ManualScheduler(), () -> true);
+  private final Queue<Consumer<Boolean>> confirmations = new ArrayDeque<>();
+  private final List<Boolean> outcomes = new ArrayList<>();
+
+  @BeforeEach
+  void startUpload() {
+    new Uploader(store, confirmations::add).uploadObject(NAME, BODY, () -> false, outcomes::add);
+  }
+
+  @Test
+  void putsNoContentIfLogIsClosedAfterPlaceholderIsStored() {
+    confirmations.remove().accept(false);
+
+    assertThat(outcomes).containsExactly(false);
+    assertThat(objects.values())
+        .singleElement()
+        .matches(found -> Uploader.isPlaceholder(found.body()));
+  }
+
+  @Test
+  void confirmsLogAgainUnderNewEtagIfPlaceholderIsDeleted() {
+    Found placeholder = objects.pollFirstEntry().getValue();
+
+    confirmations.remove().accept(true);
+
+    assertThat(objects.values())
+        .singleElement()
+        .extracting(Found::body)
+        .isNotIn(BODY, placeholder.body());
+    confirmations.remove().accept(true);
+    assertThat(outcomes).containsExactly(true);
+    assertThat(objects.values()).singleElement().extracting(Found::body).isEqualTo(BODY);
+  }
+
+  @Test
+  void readsEveryRangeOfPlaceholderAsAbsent() {
+    List<GetResult> results = new ArrayList<>();
+
+    Uploader.getContent(store::get, GetRequest.of(NAME), results::add);
+    Uploader.getContent(store::get, GetRequest.ofRange(NAME, 0, 8), results::add);
+    Uploader.getContent(store::get, GetRequest.ofRange(NAME, 8, 8), results::add);
+
+    assertThat(results).hasSize(3).containsOnly(new Absent());
+  }
+}

@@ -1,0 +1,37 @@
+# A delayed put stored erased content after `complete`
+
+- **Found by** the fault tester, a model, with real processes. The journal knew the case of a dead writer, and both erasure checks exempted late puts.
+  Without the exemption, 17 of 9,000 seeds kept erased content.
+- **Symptom.** A page or run put timed out, its retry succeeded, and the organization was erased. The first attempt then landed. Its content stayed,
+  with a healthy holder, and also after `fsck --collect`.
+- **Cause.** Pages and runs were put without a condition, and segments with `If-None-Match`. Both succeed once the object is deleted.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Remember attempts with an unknown outcome, and delete again | Not built. `complete` is false between the put and the deletion, no time bounds the delay, and the memory dies with the writer |
+| Encrypt with keys in heads and roots | Complete, but 0ae465f could not read the objects, so it excludes a rolling upgrade |
+| A placeholder, a confirmation of the log, and the content with `If-Match` | Chosen for pages and runs (rule 20) |
+| Tombstones where a segment could still land | Chosen for slots (rule 21). A placeholder would double a commit's latency, and a sealer would misread it |
+
+The confirmation proves that the placeholder existed before any seal, so the listing of a retirement or an erasure has its name. A page of a released
+key is covered too: its holder answers the purge only after it has discarded the state. Each placeholder has other bytes, or a delayed one would restore the ETag
+that a delayed content put expects.
+
+A live stream writer knows which of its puts have an unknown outcome. The recoverer of a dead one does not even know the slot numbers, so the writer
+reserves blocks of 64 slots by empty objects. The listing that used to delete recreated segments is gone.
+
+## Cost
+
+- Two puts for each page and run, and two more round trips. Writes above 64 KB wait for those; checkpoints, merges and imports take longer.
+- `simulate --seed 1 --deploy 16 --restarts 1 --keys-per-replica 2000 --faults crash`: 5% more puts in the steady phase (1,131 to 1,188), with a p99 of 129 ms against 132.
+- With the stream, one put and one get for 64 slots, and 64 tombstones for each block that a failed writer had reserved.
+- 0ae465f reads everything that is stored. Its own puts stay unconditional, and its retirements leave reservations to `fsck --collect`.
+- MinIO 2025-01-20 accepts `If-Match` for an absent object (minio/minio#21526, fixed since). There a delayed page or run still lands, so `UploadGate` and the
+  collection after a fence stay.
+
+## Tests
+
+`ErasureScenarioTest.rejects…`, `StreamScenarioTest.rejectsDelayedSegment…`, `UploaderTest` and `model/upload.pml`. Neither `ErasureCheck` has an exemption, and the simulator's
+also searches every put after a completion.
