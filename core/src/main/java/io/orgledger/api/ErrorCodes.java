@@ -61,7 +61,10 @@ public final class ErrorCodes {
    */
   public static final String STOPPED = "stopped";
 
-  /** Unavailable: a read without a takeover found an object of the key absent or damaged. */
+  /**
+   * Unavailable: a read without a takeover found an object of the key absent, damaged or
+   * unreadable.
+   */
   public static final String STORE_READ_FAILED = "store_read_failed";
 
   /** Unknown: the write may or may not be saved. */

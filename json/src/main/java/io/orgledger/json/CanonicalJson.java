@@ -26,6 +26,7 @@ final class CanonicalJson {
 
   static String formatValue(String field, JsonDocument document, int node) {
     String text = new CanonicalJson(document, MAX_PLAIN_SCALE).appendNode(node).toString();
+    document.countCanonicalText(node, text.length());
     return Identifiers.checkText(field, text, Integer.MAX_VALUE);
   }
 

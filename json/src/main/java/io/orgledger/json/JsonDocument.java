@@ -3,9 +3,13 @@ package io.orgledger.json;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import io.orgledger.api.ErrorCodes;
+import io.orgledger.api.Limits;
+import io.orgledger.api.RejectedException;
 import io.orgledger.ledger.value.InvalidInputException;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * One parsed JSON value, as arrays that are indexed by node. A node is a value or a member's name,
@@ -34,9 +38,16 @@ final class JsonDocument {
 
   private int childCount;
 
+  private final long maxCanonicalLength;
+  private final BitSet countedNodes = new BitSet();
+  private long canonicalLength;
+
   /** Consumes the value at the current token of {@code parser}. */
   JsonDocument(JsonParser parser, int inputLength) throws IOException {
     texts = new StringBuilder(inputLength);
+    // A line of an import may be longer than any request.
+    maxCanonicalLength =
+        inputLength > Limits.MAX_INPUT_BYTES ? 2L * inputLength : Limits.MAX_INPUT_BYTES;
     readNode(parser);
   }
 
@@ -47,6 +58,19 @@ final class JsonDocument {
   /** Returns the text of a name or scalar; empty for a container. */
   String getText(int node) {
     return getToken(node).isStructStart() ? "" : texts.substring(starts[node], ends[node]);
+  }
+
+  /** Bounds the sum of the values' canonical texts, in which a number may grow tenfold. */
+  void countCanonicalText(int node, int length) {
+    canonicalLength += countedNodes.get(node) ? 0 : length;
+    countedNodes.set(node);
+    if (canonicalLength > maxCanonicalLength) {
+      throw new RejectedException(
+          ErrorCodes.LIMIT_EXCEEDED,
+          "the JSON values may have at most "
+              + maxCanonicalLength
+              + " bytes in total with their numbers written out");
+    }
   }
 
   int getChildCount(int container) {

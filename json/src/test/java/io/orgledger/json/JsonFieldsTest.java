@@ -34,6 +34,16 @@ class JsonFieldsTest {
   }
 
   @Test
+  void limitsTheSumOfValuesWithTheirNumbersWrittenOut() {
+    String value = "[" + "1e40,".repeat(160_000) + "0]";
+    JsonFields fields = parseObject("{'a': " + value + ", 'b': " + value + "}");
+
+    assertThat(fields.getJson("a").length()).isEqualTo(160_000 * 42 + 3);
+    assertThat(fields.getJson("a").length()).as("a value counts once").isEqualTo(160_000 * 42 + 3);
+    assertThatThrownBy(() -> fields.getJson("b")).hasMessageContaining("12582912 bytes in total");
+  }
+
+  @Test
   void retainsNoMemberNameAfterAMebibyteOfInput() throws IOException {
     var parsers = new JsonParsers(/* maxNumberLength= */ 10);
     String name = readFirstName(parsers, "{\"a\": 1}");

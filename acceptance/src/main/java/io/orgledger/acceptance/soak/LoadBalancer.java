@@ -35,6 +35,10 @@ final class LoadBalancer implements AutoCloseable {
     return candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
   }
 
+  List<URI> getReplicas() {
+    return replicas;
+  }
+
   boolean areAllReady() {
     return readyReplicas.size() == replicas.size();
   }

@@ -7,6 +7,7 @@ import io.orgledger.acceptance.history.Json;
 import io.orgledger.acceptance.workload.Tasks;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -132,6 +133,15 @@ final class SoakClient {
           "%s %s got %d %.300s".formatted(method, operation.target(), status, answer.body()));
     }
     return answer;
+  }
+
+  /** Returns the metrics of {@code replica}; empty if it does not answer. */
+  String readMetrics(URI replica) {
+    return sendRequest(
+            HttpRequest.newBuilder(replica.resolve("/metrics"))
+                .header("Authorization", "Bearer " + token)
+                .build())
+        .body();
   }
 
   /** Streams {@code body}, since {@code ofByteArray} would copy it for each concurrent request. */

@@ -9,6 +9,7 @@ import io.orgledger.acceptance.soak.SoakClient.Operation;
 import io.orgledger.acceptance.workload.Deployment;
 import io.orgledger.acceptance.workload.MockProvider;
 import io.orgledger.acceptance.workload.Tasks;
+import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -169,6 +170,10 @@ public final class SoakRun implements AutoCloseable {
         () -> provider.getReceivedJobIds().containsAll(dueJobIds), SETTLE_TIMEOUT)) {
       dueJobIds.removeAll(provider.getReceivedJobIds());
       report.addViolation("%d webhook jobs were not delivered".formatted(dueJobIds.size()));
+    }
+    for (URI replica : balancer.getReplicas()) {
+      IdleCheck.checkReplica(
+          replica.toString(), () -> client.readMetrics(replica), SETTLE_TIMEOUT, report);
     }
     printProgress("killing all replicas, so that the totals come from the store");
     IntStream.range(0, cluster.getReplicaCount()).forEach(cluster::restartReplica);

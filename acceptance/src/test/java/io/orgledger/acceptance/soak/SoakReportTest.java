@@ -3,6 +3,7 @@ package io.orgledger.acceptance.soak;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.acceptance.history.Json;
+import java.time.Duration;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -42,5 +43,24 @@ class SoakReportTest {
 
   private static long[] createLatencies(int slowCount) {
     return LongStream.range(0, 1000).map(index -> index < slowCount ? 301 : 50).toArray();
+  }
+
+  @Test
+  void reportsReservationOfIdleReplica() {
+    var idleReport = new SoakReport();
+    String metrics =
+        """
+        orgledger_pending_requests 0
+        orgledger_memory_reserved_bytes{account="http_connections"} 5
+        orgledger_memory_reserved_bytes{account="http_parsing_large"} 7
+        """;
+
+    IdleCheck.checkReplica("a", () -> metrics, Duration.ofMillis(1), idleReport);
+
+    assertThat(idleReport.getViolations())
+        .singleElement()
+        .asString()
+        .contains("http_parsing_large")
+        .doesNotContain("connections", "pending_requests");
   }
 }

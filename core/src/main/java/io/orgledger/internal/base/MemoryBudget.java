@@ -250,13 +250,23 @@ public final class MemoryBudget {
      * Passes a reservation of {@code byteCount} to {@code callback} on {@code executor} once it is
      * available, after this account's earlier waiters. The callback must release it, also if its
      * work has been cancelled meanwhile. {@code executor} is called from any thread.
+     *
+     * @return the action that removes the waiter, unless it has been granted
      */
-    public void reserveAsync(long byteCount, Executor executor, Consumer<Reservation> callback) {
+    public Runnable reserveAsync(
+        long byteCount, Executor executor, Consumer<Reservation> callback) {
+      var waiter = new Waiter(byteCount, executor, callback);
       synchronized (MemoryBudget.this) {
-        waiters.add(new Waiter(byteCount, executor, callback));
+        waiters.add(waiter);
         hasWaiters = true;
       }
       MemoryBudget.this.grantWaiters();
+      return () -> {
+        synchronized (MemoryBudget.this) {
+          waiters.remove(waiter);
+        }
+        MemoryBudget.this.grantWaiters();
+      };
     }
 
     /**

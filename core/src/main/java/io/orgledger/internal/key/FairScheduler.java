@@ -40,6 +40,11 @@ final class FairScheduler {
   /** After a long run, the other keys get this time for the several events that each needs. */
   private static final long MAX_PAUSE_NANOS = MILLISECONDS.toNanos(100);
 
+  /** After this long without a run outside the slices, a pause serves only commits and answers. */
+  private static final long IDLE_NANOS = MILLISECONDS.toNanos(1000);
+
+  private static final int IDLE_PAUSE_DIVISOR = 8;
+
   /** Above what admission control lets cheap requests use, and far below a suspicion timeout. */
   private static final long MAX_DIRECT_RUN_NANOS = MILLISECONDS.toNanos(100);
 
@@ -56,10 +61,13 @@ final class FairScheduler {
    */
   private long directRunNanos;
 
+  private long lastDirectRunNanos;
+
   FairScheduler(Scheduler scheduler, Lifetime lifetime, Router router) {
     this.lifetime = lifetime;
     this.scheduler = scheduler;
     this.router = router;
+    lastDirectRunNanos = scheduler.getNanos();
   }
 
   /** Returns whether {@code call} may run now. Otherwise it is routed again later, or refused. */
@@ -103,6 +111,7 @@ final class FairScheduler {
   /** Charges {@code held} for a run. The charge is capped, since a run may include a pause. */
   void recordRun(HeldKey held, long startNanos, long endNanos) {
     if (runningCall == null) {
+      lastDirectRunNanos = endNanos;
       recordDirectRun(endNanos - startNanos);
     }
     held.lastRunLong = endNanos - startNanos > QUANTUM_NANOS;
@@ -170,7 +179,8 @@ final class FairScheduler {
     if (overrunNanos < QUANTUM_NANOS) {
       finishSlice();
     } else {
-      scheduler.schedule(Math.min(overrunNanos, MAX_PAUSE_NANOS), this::finishSlice);
+      int divisor = nowNanos - lastDirectRunNanos > IDLE_NANOS ? IDLE_PAUSE_DIVISOR : 1;
+      scheduler.schedule(Math.min(overrunNanos / divisor, MAX_PAUSE_NANOS), this::finishSlice);
     }
   }
 

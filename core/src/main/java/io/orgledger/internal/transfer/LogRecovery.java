@@ -41,6 +41,9 @@ final class LogRecovery {
   private static final Backoff OFFER_TIMEOUT_NANOS =
       new Backoff(SECONDS.toNanos(3), SECONDS.toNanos(12));
 
+  /** An offer with this many repeats is past its deadline, and no longer delays other offers. */
+  private static final int OVERDUE_REPEAT_COUNT = 7;
+
   private static final long FAILURE_PAUSE_NANOS = SECONDS.toNanos(5);
 
   /** Each batch costs a packet for every successor, so it is as large as its records allow. */
@@ -82,6 +85,7 @@ final class LogRecovery {
   private @Nullable LogImage image;
   private boolean closed;
   private View offeredView = View.EMPTY;
+  private int overdueCount;
 
   private enum Phase {
     UNLISTED,
@@ -161,7 +165,7 @@ final class LogRecovery {
   }
 
   int getOutstandingCount() {
-    return entriesByKey.size() - waitingEntries.size();
+    return Math.max(0, entriesByKey.size() - waitingEntries.size() - overdueCount);
   }
 
   /**
@@ -273,10 +277,12 @@ final class LogRecovery {
     long nowNanos = scheduler.getNanos();
     boolean viewChanged = !placement.getView().equals(offeredView);
     offeredView = placement.getView();
+    overdueCount = 0;
     for (Entry entry : entriesByKey.values()) {
       if (!entry.outstanding) {
         continue;
       }
+      overdueCount += entry.repeatCount >= OVERDUE_REPEAT_COUNT ? 1 : 0;
       int retryCount = isUrgent(entry) ? 0 : entry.repeatCount;
       if (viewChanged && entry.successorLogId != placement.findTargetLogId(entry.keyHash)) {
         entry.outstanding = false;

@@ -16,6 +16,7 @@ import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.routing.Call;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -54,6 +55,7 @@ final class TakeoverTable implements Takeover.Host {
   private final Metrics.Counter prefetchHitCount;
   private final Map<String, Takeover> takeovers = new LinkedHashMap<>();
   private final Set<String> prefetchedKeys = new HashSet<>();
+  private final Map<Long, Long> firstOfferNanosBySealedLog = new HashMap<>();
 
   TakeoverTable(
       Scheduler scheduler,
@@ -108,6 +110,7 @@ final class TakeoverTable implements Takeover.Host {
   }
 
   void runTick() {
+    firstOfferNanosBySealedLog.keySet().retainAll(placement.getView().getSealedLogIds());
     List.copyOf(takeovers.values()).forEach(Takeover::runTick);
   }
 
@@ -146,14 +149,25 @@ final class TakeoverTable implements Takeover.Host {
     boolean isUrgent = offer.getUrgent();
     Takeover takeover = isUrgent ? getOrCreateTakeover(key) : tryGetOrCreateTakeover(key);
     if (takeover != null && takeover.addOffer(offer)) {
-      long jitterNanos = Math.floorMod(Text.computeHash(key), IDLE_KEY_DELAY_NANOS);
       takeover.deferStart(
-          isUrgent ? 0 : IDLE_KEY_DELAY_NANOS + jitterNanos,
+          isUrgent ? 0 : computeIdleDelayNanos(offer),
           () ->
               !placement.isDraining()
                   && keys.admitsKey(isUrgent)
                   && (isUrgent || placement.isTarget(key)));
     }
+  }
+
+  /**
+   * A recoverer offers further keys only as earlier ones are taken over, so the delays of a large
+   * log would add up. They shrink to 0 by the time that the first keys of the log are due.
+   */
+  private long computeIdleDelayNanos(Offer offer) {
+    long nowNanos = scheduler.getNanos();
+    long firstOfferNanos =
+        firstOfferNanosBySealedLog.computeIfAbsent(offer.getLogId(), unused -> nowNanos);
+    long jitterNanos = Math.floorMod(Text.computeHash(offer.getKey()), IDLE_KEY_DELAY_NANOS);
+    return Math.max(0, IDLE_KEY_DELAY_NANOS + jitterNanos - 2 * (nowNanos - firstOfferNanos));
   }
 
   /** Returns whether this log has the offered round or a later one, and so needs no takeover. */

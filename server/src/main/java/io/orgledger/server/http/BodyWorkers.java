@@ -19,9 +19,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BodyWorkers implements AutoCloseable {
   /** The body, the parser's UTF-16 buffer, the parsed text and the encoded request. */
-  private static final int PARSING_BYTES_PER_BODY_BYTE = 6;
+  static final int PARSING_BYTES_PER_BODY_BYTE = 6;
 
-  /** The queued bodies may hold the memory, so a wait without a timeout could deadlock. */
+  /**
+   * Smaller bodies in the queue may hold the memory, so a wait without a timeout could deadlock.
+   */
   private static final long MEMORY_TIMEOUT_MILLIS = 1000;
 
   private static final long MAX_PAUSE_NANOS = MILLISECONDS.toNanos(250);
@@ -78,15 +80,21 @@ public final class BodyWorkers implements AutoCloseable {
 
   private static @Nullable Reservation waitForMemory(Account account, long byteCount) {
     CompletableFuture<@Nullable Reservation> granted = new CompletableFuture<>();
-    account.reserveAsync(
-        byteCount,
-        Runnable::run,
-        reservation -> {
-          if (!granted.complete(reservation)) {
-            reservation.release();
-          }
-        });
-    return granted.completeOnTimeout(null, MEMORY_TIMEOUT_MILLIS, MILLISECONDS).join();
+    Runnable cancelWait =
+        account.reserveAsync(
+            byteCount,
+            Runnable::run,
+            reservation -> {
+              if (!granted.complete(reservation)) {
+                reservation.release();
+              }
+            });
+    Reservation reservation =
+        granted.completeOnTimeout(null, MEMORY_TIMEOUT_MILLIS, MILLISECONDS).join();
+    if (reservation == null) {
+      cancelWait.run();
+    }
+    return reservation;
   }
 
   private SizeClass createSizeClass(String name, int threadCount) {

@@ -25,6 +25,12 @@ public final class HttpMemory {
   /** A batch of 1,000 events is of medium size. */
   static final int MAX_MEDIUM_BYTES = 512 << 10;
 
+  /**
+   * What a body needs besides its buffer: its parsing, the request, and three copies in the log.
+   */
+  private static final int PROCESSING_BYTES_PER_BODY_BYTE =
+      BodyWorkers.PARSING_BYTES_PER_BODY_BYTE + 4;
+
   /** Long enough for one refusal to end every stalled transfer. */
   private static final long CONTENTION_NANOS = SECONDS.toNanos(2);
 
@@ -134,6 +140,26 @@ public final class HttpMemory {
       }
       recordRefusal();
       return false;
+    }
+
+    /**
+     * Like {@link #tryResize}, for a request's body. The other large buffers must leave the memory
+     * for processing it, or queued bodies would hold all that the first of them waits for.
+     */
+    boolean tryResizeBody(long byteCount) {
+      long bodyBytes = Math.max(byteCount, expectedBytes);
+      if (bodyBytes > MAX_MEDIUM_BYTES) {
+        long limitBytes = budget.getWorkLimitBytes();
+        long spareBytes =
+            limitBytes
+                - MemoryBudget.getHeadroomBytes(bodyBytes, limitBytes)
+                - (1 + PROCESSING_BYTES_PER_BODY_BYTE) * bodyBytes;
+        if (largeBuffers.getHeldBytes() - getByteCount() > Math.max(spareBytes, bodyBytes / 2)) {
+          recordRefusal();
+          return false;
+        }
+      }
+      return tryResize(byteCount);
     }
 
     /** Like {@link #tryResize}, but may take half of what large items leave for small ones. */

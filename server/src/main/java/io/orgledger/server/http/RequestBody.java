@@ -106,7 +106,7 @@ final class RequestBody {
   }
 
   private void reserveCapacity(int capacity) {
-    if (!reservation.tryResize((long) headBytes + capacity)) {
+    if (!reservation.tryResizeBody((long) headBytes + capacity)) {
       throw HttpMemory.newRefusal();
     }
   }

@@ -22,8 +22,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a replica retains for its callers stays within its memory budget. */
 class MemoryBoundTest {
@@ -32,23 +30,46 @@ class MemoryBoundTest {
   private final GoldenBucket bucket = new GoldenBucket(1);
   private SimulatedReplica replica;
 
-  @ParameterizedTest
-  @CsvSource({"held key, 2", "new key, 4"})
-  void refusesRequestsWhileTimedOutOnesStillWaitForTheStore(String key, int shareDivisor) {
-    replica = startReplica("a", 2 * MEGABYTE);
-    bucket.submitStep(replica, "held key", 2);
-    bucket.world.getStore().disconnectClient(replica.getAddress());
-    Request write = Messages.encodeWrite(GoldenBucket.createWrite(key, 4));
+  @Test
+  void refusesRequestsWhileTimedOutOnesStillWaitForTheStore() {
+    Request write = startOutage("held key");
     List<Response> responses = new ArrayList<>();
     for (int count = 0; count < 20; count++) {
       responses.addAll(submitCopies(write, 100));
     }
 
+    checkAdmittedCount(responses, /* shareDivisor= */ 2);
+    checkRecovery(write);
+  }
+
+  @Test
+  void boundsRequestsThatWaitForATakeoverAndReleasesTimedOutOnes() {
+    Request write = startOutage("new key");
+    for (int count = 0; count < 5; count++) {
+      checkAdmittedCount(submitCopies(write, 2000), /* shareDivisor= */ 4);
+      bucket.world.runFor(Duration.ofMillis(200));
+      assertThat(replica.getMetric("pending_requests")).isZero();
+    }
+
+    checkRecovery(write);
+  }
+
+  /** Disconnects a new replica from the store, and returns a write to {@code key}. */
+  private Request startOutage(String key) {
+    replica = startReplica("a", 2 * MEGABYTE);
+    bucket.submitStep(replica, "held key", 2);
+    bucket.world.getStore().disconnectClient(replica.getAddress());
+    return Messages.encodeWrite(GoldenBucket.createWrite(key, 4));
+  }
+
+  private void checkAdmittedCount(List<Response> responses, int shareDivisor) {
     // One key may hold half of the work limit, and cold keys a quarter, at 1 KB or more a request.
     long maxCount = replica.getMemoryBudget().getWorkLimitBytes() / shareDivisor / 1024;
     assertThat(responses.stream().filter(response -> !isOverloaded(response)).count())
         .isBetween(maxCount * 8 / 10, maxCount);
+  }
 
+  private void checkRecovery(Request write) {
     bucket.world.getStore().heal();
     bucket.world.waitUntil(() -> replica.getMetric("pending_requests") == 0, GoldenBucket.TIMEOUT);
     assertThat(bucket.submitRequest(replica, write).getStatus())

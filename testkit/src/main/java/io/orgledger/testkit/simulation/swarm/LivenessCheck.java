@@ -45,6 +45,15 @@ final class LivenessCheck {
   /** Ends the wait for a key that saves writes forever without finishing its jobs. */
   private static final int MAX_JOB_COUNT = 1_000;
 
+  /** Each is 0 on an idle replica. */
+  private static final List<String> WORK_GAUGES =
+      List.of(
+          "pending_requests",
+          "takeover_slots_used",
+          "checkpoint_slots_used",
+          "id_merges_running",
+          "store_queued_requests");
+
   private final SimulatedCluster cluster;
   private final SimulatedWorld world;
   private final StoreAudit audit;
@@ -102,6 +111,7 @@ final class LivenessCheck {
     waitUntilResolved(garbage::findLogGarbage, CLEANUP_TIMEOUT);
     waitUntilResolved(() -> garbage.findPageGarbage(keys), CLEANUP_TIMEOUT);
     waitUntilResolved(this::findLeakedReservation, CLEANUP_TIMEOUT);
+    waitUntilResolved(this::findLeakedSlot, CLEANUP_TIMEOUT);
     // Last, since a checkpoint during such a read may fail it, and the caller then reads the store.
     checkReads(key -> cluster.submitNoTakeoverRead(sampleReplica(), key, WRITE_TIMEOUT));
   }
@@ -137,6 +147,18 @@ final class LivenessCheck {
         if (account.getHeldBytes() != 0) {
           return "memory: idle %s reserves %d bytes in account %s"
               .formatted(replica.getAddress(), account.getHeldBytes(), account.getName());
+        }
+      }
+    }
+    return null;
+  }
+
+  private @Nullable String findLeakedSlot() {
+    for (SimulatedReplica replica : cluster.getLiveReplicas()) {
+      for (String gauge : WORK_GAUGES) {
+        if (replica.getMetric(gauge) != 0) {
+          return "slots: idle %s has %s=%d"
+              .formatted(replica.getAddress(), gauge, replica.getMetric(gauge));
         }
       }
     }

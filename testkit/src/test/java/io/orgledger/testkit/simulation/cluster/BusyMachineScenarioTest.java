@@ -3,10 +3,13 @@ package io.orgledger.testkit.simulation.cluster;
 import static io.orgledger.testkit.simulation.cluster.Scenario.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.testkit.simulation.model.Action;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The successor's CPU is above the target load, so paced moves have their lowest rate. */
 class BusyMachineScenarioTest {
@@ -15,9 +18,20 @@ class BusyMachineScenarioTest {
 
   private final Scenario scenario = new Scenario(ClusterSettings.DEFAULT);
 
-  @Test
-  void completesErasureInStatedTimeAfterCrashOfReplicaWithManyKeys() {
+  /** With 6 MB the survivor gets the offers in several parts, as it does those of a large log. */
+  @ParameterizedTest
+  @ValueSource(longs = {320 << 20, 6 << 20})
+  void completesErasureInStatedTimeAfterCrashOfReplicaWithManyKeys(long survivorMemoryBytes) {
     SimulatedReplica crashed = scenario.startReplica("b");
+    scenario.cluster.setReplicaSettings(
+        settings -> {
+          EngineSettings engine = settings.engine();
+          return new ClusterSettings(
+              new EngineSettings(
+                  engine.log(), engine.ownership(), engine.state(), survivorMemoryBytes),
+              settings.listInterval(),
+              settings.maxViewDelay());
+        });
     SimulatedReplica survivor = startBusyReplica("a");
     scenario.saveWrites(survivor, 1);
     writeKeys(crashed, Scenario.findKeys("b", "a").limit(8_000).toList());

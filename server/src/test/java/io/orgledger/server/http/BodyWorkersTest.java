@@ -1,0 +1,64 @@
+package io.orgledger.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.orgledger.internal.base.MemoryBudget;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class BodyWorkersTest {
+  private static final int BODY_BYTES = 10_000_000;
+
+  private final MemoryBudget budget = new MemoryBudget(MemoryBudget.getLimitForHeap(512 << 20));
+  private final HttpMemory memory = new HttpMemory(budget);
+  private final BodyWorkers workers = new BodyWorkers(memory, 1);
+
+  @AfterEach
+  void closeWorkers() {
+    workers.close();
+  }
+
+  @Test
+  void leavesMemoryForParsingHoweverManyBodiesArrive() {
+    int bufferedCount = 0;
+    while (tryBufferBody()) {
+      bufferedCount++;
+    }
+
+    assertThat(bufferedCount).isGreaterThan(1);
+    assertThat(tryRunHandler(BODY_BYTES)).isTrue();
+  }
+
+  @Test
+  void parsesSmallerBodyAfterWaitForMemoryHasTimedOut() {
+    budget
+        .getAccount("other", MemoryBudget.Priority.REQUEST)
+        .createReservation()
+        .resize(budget.getWorkLimitBytes() / 2);
+
+    assertThat(tryRunHandler(BODY_BYTES)).isFalse();
+    assertThat(tryRunHandler(BODY_BYTES / 10)).isTrue();
+  }
+
+  private boolean tryBufferBody() {
+    var body = new RequestBody(memory.createBufferReservation(), /* headBytes= */ 1000);
+    try {
+      body.beginBody(BODY_BYTES);
+      body.appendChunk(Unpooled.wrappedBuffer(new byte[BODY_BYTES]));
+      return true;
+    } catch (Problem refusal) {
+      body.releaseMemory();
+      return false;
+    }
+  }
+
+  private boolean tryRunHandler(int bodyBytes) {
+    CompletableFuture<Boolean> hasRun = new CompletableFuture<>();
+    workers.runHandler(bodyBytes, () -> hasRun.complete(true), () -> hasRun.complete(false));
+    return hasRun.join();
+  }
+}
