@@ -62,6 +62,36 @@ class ReusedIdImportTest {
     }
   }
 
+  @Test
+  void returnsNoValueForIdThatWasImportedWithoutResult() {
+    Write<Long> write = Write.of("acme", RequestId.of("order"), Counters.ADD, 1L);
+    cluster
+        .getStoreWriter()
+        .importKey("acme", content -> content.addRequestId(write.requestId()))
+        .join();
+
+    WriteResult<Long> result = cluster.getReplica(0).submit(write, Counters.TIMEOUT).join();
+
+    assertThat(result.status()).isEqualTo(WriteResult.Status.DUPLICATE);
+    assertThat(result.errorCode()).isEqualTo(ErrorCodes.RESULT_NOT_STORED);
+    assertThat(result.value()).isNull();
+  }
+
+  @Test
+  void recognizesRestoredIdAfterItsTimestampLeavesTheWindow() {
+    Instant timestamp = Instant.now().minus(Duration.ofDays(35).minusHours(1));
+    Write<Long> write = Write.of("acme", RequestId.of("late", timestamp), Counters.ADD, 1L);
+    importRequests(
+        "acme",
+        List.of(
+            new SavedRequest(write.requestId(), write.requestHash(), 1, Codec.LONG.encode(1L))));
+
+    cluster.advanceClock(Duration.ofHours(23));
+
+    assertThat(cluster.getReplica(0).submit(write, Counters.TIMEOUT).join().status())
+        .isEqualTo(WriteResult.Status.DUPLICATE);
+  }
+
   private void importRequests(String key, List<SavedRequest> requests) {
     cluster
         .getStoreWriter()

@@ -16,8 +16,8 @@ import io.orgledger.internal.state.PagePins;
 import io.orgledger.internal.state.RequestLookup;
 import io.orgledger.internal.state.WriteRefusedException;
 import io.orgledger.internal.state.WriteTooLargeException;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongFunction;
 
 /**
  * Runs a query, or a write whose request id is new. Any other write is answered from what its id
@@ -59,14 +59,21 @@ final class RequestRunner {
       return Outcomes.PAGE_MISS;
     }
     if (lookup instanceof RequestLookup.Conflict) {
-      lookup = findUnderOtherHash(state, request, nowMillis, pins);
+      lookup = findUnderOtherName(state, request, nowMillis, pins).orElse(lookup);
+    }
+    boolean matchesAnyHash = lookup instanceof RequestLookup.Conflict;
+    if (matchesAnyHash) {
+      Request anyContent = request.toBuilder().setRequestHash(SavedRequest.ANY_HASH).build();
+      lookup = state.findRequest(anyContent, nowMillis, pins);
     }
     if (lookup instanceof RequestLookup.Duplicate duplicate) {
       long version = duplicate.version();
       Response.Builder response =
           Outcomes.newResponse(Status.STATUS_DUPLICATE, round, version)
               .setSameSubmission(submissions.contains(request.getSubmissionId(), round, version));
-      if (request.getDiscardsResult() && !duplicate.rejected()) {
+      boolean hasNoResult =
+          request.getDiscardsResult() || (matchesAnyHash && duplicate.result().isEmpty());
+      if (hasNoResult && !duplicate.rejected()) {
         response
             .setErrorCode(ErrorCodes.RESULT_NOT_STORED)
             .setErrorMessage("the write of version " + version + " did not store its result");
@@ -98,19 +105,18 @@ final class RequestRunner {
             pins);
   }
 
-  /** Matches an id that was imported without its content, or saved under another command name. */
-  private RequestLookup findUnderOtherHash(
+  /** Matches an id that was saved under another command name. */
+  private Optional<RequestLookup> findUnderOtherName(
       KeyState state, Request request, long nowMillis, PagePins pins) {
-    LongFunction<RequestLookup> findWithHash =
-        hash ->
-            state.findRequest(request.toBuilder().setRequestHash(hash).build(), nowMillis, pins);
     for (long hash : renamedCommands.listRequestHashes(request)) {
       long storedHash = Messages.toStoredHash(hash, !request.getDiscardsResult());
-      if (findWithHash.apply(storedHash) instanceof RequestLookup.Duplicate duplicate) {
-        return duplicate;
+      Request renamed = request.toBuilder().setRequestHash(storedHash).build();
+      if (state.findRequest(renamed, nowMillis, pins)
+          instanceof RequestLookup.Duplicate duplicate) {
+        return Optional.of(duplicate);
       }
     }
-    return findWithHash.apply(SavedRequest.ANY_HASH);
+    return Optional.empty();
   }
 
   /** Runs the command for a new request id, and saves its result or rejection under that id. */

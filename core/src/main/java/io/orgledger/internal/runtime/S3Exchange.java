@@ -53,8 +53,11 @@ final class S3Exchange {
   private @Nullable ScheduledFuture<?> timer;
   private long receivedProgressBytes;
 
-  /** A complete HTTP response. */
-  record Reply(int status, @Nullable String etag, @Nullable String date, ByteString body) {}
+  /**
+   * An HTTP response. Unless {@code framed}, its body ended with the connection, possibly early.
+   */
+  record Reply(
+      int status, @Nullable String etag, @Nullable String date, boolean framed, ByteString body) {}
 
   S3Exchange(ContextInternal context, HttpClient client, HostAddresses addresses) {
     this.context = context;
@@ -137,7 +140,7 @@ final class S3Exchange {
           .pipeline()
           .remove(InterimResponseFilter.class);
       opened.continueHandler(
-          unused -> promise.tryComplete(new Reply(100, null, null, ByteString.EMPTY)));
+          unused -> promise.tryComplete(new Reply(100, null, null, true, ByteString.EMPTY)));
       promise.future().onComplete(unused -> abortConnection());
       opened.writeHead();
     } else {
@@ -192,6 +195,10 @@ final class S3Exchange {
                         response.statusCode(),
                         getStrongEtag(response),
                         response.getHeader(HttpHeaders.DATE),
+                        lengthHeader != null
+                            || response
+                                .headers()
+                                .contains(HttpHeaders.TRANSFER_ENCODING, HttpHeaders.CHUNKED, true),
                         UnsafeByteOperations.unsafeWrap(body.array(), 0, body.writerIndex()))));
   }
 

@@ -151,7 +151,40 @@ final class S3ObjectStore implements ObjectStore {
           return builder;
         },
         ByteString.EMPTY,
-        reply -> S3Replies.parseGetReply(request, reply),
+        reply -> {
+          GetResult result = S3Replies.parseGetReply(request, reply);
+          return result == null ? null : new GetOutcome(result, reply.framed());
+        },
+        failure -> new GetOutcome(failure, true),
+        outcome -> {
+          if (outcome.result() instanceof Found found
+              && !outcome.framed()
+              && !S3Replies.isVerifiablyComplete(request, found)) {
+            confirmEndOfObject(request, found, callback);
+          } else {
+            callback.accept(outcome.result());
+          }
+        });
+  }
+
+  /** Passes on {@code found} only if that version of the object has no byte after its body. */
+  private void confirmEndOfObject(GetRequest request, Found found, Consumer<GetResult> callback) {
+    long endOffset = request.offset() + found.body().size();
+    sendRequest(
+        getCounter,
+        request,
+        OBJECT_TIMEOUT_MILLIS,
+        loop,
+        () ->
+            newObjectRequest(request.name())
+                .putHeader("Range", "bytes=" + endOffset + "-" + endOffset)
+                .putHeader("If-Match", found.etag()),
+        ByteString.EMPTY,
+        reply ->
+            reply.status() == 416
+                ? found
+                : new Failed(
+                    FailureKind.TRANSIENT, "a response without Content-Length may be truncated"),
         failure -> failure,
         callback);
   }
@@ -332,6 +365,8 @@ final class S3ObjectStore implements ObjectStore {
     }
     return new Outcome<>(failureMapper.apply(failure), 0, isStoreFailure);
   }
+
+  private record GetOutcome(GetResult result, boolean framed) {}
 
   private record PutKey(String name, PutCondition condition) {}
 

@@ -17,8 +17,10 @@ import io.orgledger.internal.store.ObjectStore.NotModified;
 import io.orgledger.internal.store.ObjectStore.PutCondition;
 import io.orgledger.internal.store.ObjectStore.PutResult;
 import io.orgledger.internal.store.ObjectStore.Rejected;
+import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** Interprets S3 responses. A parser returns null for a reply that is not a documented outcome. */
 final class S3Replies {
@@ -44,6 +46,15 @@ final class S3Replies {
       return new NotModified();
     }
     return isNoSuchKey(reply) ? new Absent() : null;
+  }
+
+  /** Returns whether the body fills the requested range, or has its ETag as its MD5 hash. */
+  static boolean isVerifiablyComplete(GetRequest request, Found found) {
+    return (request.length() > 0 && found.body().size() == request.length())
+        || found
+            .etag()
+            .contains(
+                HexFormat.of().formatHex(Md5Utils.computeMD5Hash(found.body().toByteArray())));
   }
 
   static @Nullable PutResult parsePutReply(PutCondition condition, Reply reply) {

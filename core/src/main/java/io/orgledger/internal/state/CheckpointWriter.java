@@ -29,6 +29,10 @@ final class CheckpointWriter {
   private final IdCompactor compactor;
   private final Capture capture;
   private final List<IdRun> runs;
+
+  /** Whether ids have expired that may hide a reuse, so that all later ids must be searched. */
+  private final boolean marksExpiry;
+
   private final List<PageAddress> droppedPages = new ArrayList<>();
   private final Consumer<Result> onWritten;
   private final Consumer<PageFailure> onFailure;
@@ -85,6 +89,7 @@ final class CheckpointWriter {
     this.onFailure = onFailure;
     this.root = capture.layout().root();
     this.runs = new ArrayList<>(capture.layout().idRuns());
+    this.marksExpiry = capture.layout().needsExpiryMark(capture.time());
     this.idFloorMillis = capture.layout().idFloorMillis();
   }
 
@@ -107,7 +112,10 @@ final class CheckpointWriter {
       scheduler.execute(this::finishFlush);
     }
     scheduler.execute(
-        (overflows && capture.idBytes() > limitBytes / 2) || hasErasedResults() || hasStaleIds()
+        (overflows && capture.idBytes() > limitBytes / 2)
+                || hasErasedResults()
+                || hasStaleIds()
+                || marksExpiry
             ? this::flushIds
             : this::finishFlush);
   }
@@ -273,13 +281,20 @@ final class CheckpointWriter {
             settings,
             runs,
             capture.time().getEarliestSeconds(),
-            capture.layout().collisions(),
+            marksExpiry ? markExpiry() : capture.layout().collisions(),
             this::finish)
         .searchRanges(rangeCount);
   }
 
+  private CollisionSearch markExpiry() {
+    return capture.layout().collisions().toBuilder()
+        .setExpiredVersion(runs.stream().mapToLong(IdRun::getLastVersion).max().orElse(0))
+        .setExpiredTimestampMillis(IdWindows.getOldestTimestampMillis(capture.time()))
+        .build();
+  }
+
   private void finish(CollisionSearch collisions) {
-    dropExpiredRuns();
+    dropExpiredRuns(collisions);
     onWritten.accept(
         new Result(
             new Layout(
@@ -308,10 +323,17 @@ final class CheckpointWriter {
     return startSeconds != 0 ? startSeconds : capture.time().getLatestSeconds();
   }
 
-  private void dropExpiredRuns() {
+  private void dropExpiredRuns(CollisionSearch collisions) {
+    long unneededMillis = CollisionFinder.getUnneededTimestampMillis(collisions);
     for (Iterator<IdRun> iterator = runs.iterator(); iterator.hasNext(); ) {
       IdRun run = iterator.next();
-      if (IdWindows.getExpiryDelayMillis(run, capture.time()) < 0 && !compactor.isInput(run)) {
+      boolean isSearched =
+          run.hasMaxTimestampMillis()
+              ? run.getMaxTimestampMillis() < unneededMillis
+              : run.getLastVersion() <= collisions.getSearchedVersion();
+      if (isSearched
+          && IdWindows.getExpiryDelayMillis(run, capture.time()) < 0
+          && !compactor.isInput(run)) {
         iterator.remove();
         dropRun(run);
         if (run.hasMaxTimestampMillis()) {

@@ -67,6 +67,13 @@ final class CollisionFinder {
     this.onDone = onDone;
   }
 
+  /** Returns the timestamp below which {@code search} needs no id, or 0. */
+  static long getUnneededTimestampMillis(CollisionSearch search) {
+    return search.getSearchedVersion() >= search.getExpiredVersion()
+        ? search.getExpiredTimestampMillis()
+        : 0;
+  }
+
   /** Searches up to {@code rangeCount} ranges, each with at most one page of new ids. */
   void searchRanges(int rangeCount) {
     for (int index = 0; index < runs.size(); index++) {
@@ -94,11 +101,15 @@ final class CollisionFinder {
     search.setSearchedVersion(version).clearPartialVersion().clearNextSortKey();
   }
 
-  /** A search reads all older filters, so a small run waits until it has stopped growing. */
+  /**
+   * A search reads all older filters, so a small run waits until it has stopped growing, or until
+   * expired ids wait for it.
+   */
   private boolean isDue(IdRun run, List<IdRun> olderRuns) {
     long olderBytes = olderRuns.stream().mapToLong(IdRun::getSizeBytes).sum();
     long pageBytes = (long) settings.idPageCount() * IdRecords.RECORD_BYTES;
-    return olderBytes <= CHEAP_SIZE_RATIO * run.getSizeBytes() + pageBytes
+    return search.getSearchedVersion() < search.getExpiredVersion()
+        || olderBytes <= CHEAP_SIZE_RATIO * run.getSizeBytes() + pageBytes
         || !IdWindows.canShareRun(run.getFirstFlushSeconds(), nowSeconds);
   }
 
@@ -230,7 +241,8 @@ final class CollisionFinder {
           "key \"{}\": cannot search for reused request ids: {}",
           Text.escapeForLog(key),
           failure.reason());
-      onDone.accept(search.build());
+      // Otherwise a damaged page would keep all runs from expiring, including its own.
+      onDone.accept(search.clearExpiredVersion().build());
       return;
     }
     search.setCount(search.getCount() + collisions.size());

@@ -1,6 +1,7 @@
 package io.orgledger.internal.state;
 
 import static io.orgledger.internal.base.Invariants.checkInvariant;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.MemoryBudget.Reservation;
 import io.orgledger.internal.base.Scheduler;
@@ -23,6 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 final class IdCompactor {
   private static final Logger LOGGER = LoggerFactory.getLogger(IdCompactor.class);
+  private static final long FAILURE_PAUSE_NANOS = SECONDS.toNanos(10);
   private static final int MIN_INPUT_COUNT = 4;
   private static final int MAX_INPUT_COUNT = 8;
 
@@ -36,6 +38,7 @@ final class IdCompactor {
   private final MergePermits permits;
   private final List<IdMerge> merges = new ArrayList<>(0);
   private @Nullable Runnable onIdle;
+  private @Nullable Long failureNanos;
   private boolean stopped;
 
   IdCompactor(
@@ -69,20 +72,24 @@ final class IdCompactor {
     for (int end = recentRuns.size(); end >= MIN_INPUT_COUNT; end--) {
       tryStartMerge(round, erasedVersion, selectInputs(recentRuns, end), IdMerge::writeSingleRun);
     }
+    long fromMillis =
+        Math.min(
+            IdWindows.getOldestTimestampMillis(now),
+            CollisionFinder.getUnneededTimestampMillis(layout.collisions()));
     tryStartMerge(
         round,
         erasedVersion,
         selectOverlappingRuns(oldRuns, layout.collisions().getSearchedVersion()),
-        merge ->
-            merge.writePartitions(
-                IdWindows.getOldestTimestampMillis(now), settings.getSmallRunBytes()));
+        merge -> merge.writePartitions(fromMillis, settings.getSmallRunBytes()));
   }
 
   private void tryStartMerge(
       long round, long erasedVersion, List<IdRun> inputs, Consumer<IdMerge> starter) {
     long pageBytes = (long) settings.idPageCount() * IdRecords.RECORD_BYTES;
     Reservation memory =
-        stopped || inputs.isEmpty() ? null : permits.tryAcquire(key, inputs, pageBytes);
+        stopped || inputs.isEmpty() || isPaused()
+            ? null
+            : permits.tryAcquire(key, inputs, pageBytes);
     if (memory != null) {
       IdMerge.WriterFactory writerFactory =
           (onWritten, onFailure) ->
@@ -92,6 +99,10 @@ final class IdCompactor {
       merges.add(merge);
       starter.accept(merge);
     }
+  }
+
+  private boolean isPaused() {
+    return failureNanos != null && scheduler.getNanos() - failureNanos < FAILURE_PAUSE_NANOS;
   }
 
   /** The search for collisions needs the runs that it has not passed in the order of versions. */
@@ -186,10 +197,10 @@ final class IdCompactor {
 
   private void finishMerge(@Nullable PageFailure failure) {
     if (failure != null) {
-      // A newer holder may have dropped an input. A retry would fail on the same page either way.
+      // A newer holder may have dropped an input. Otherwise a later read may succeed.
       LOGGER.warn(
-          "key \"{}\": stopped merging request ids: {}", Text.escapeForLog(key), failure.reason());
-      stopped = true;
+          "key \"{}\": cannot merge request ids: {}", Text.escapeForLog(key), failure.reason());
+      failureNanos = scheduler.getNanos();
       merges.removeIf(merge -> merge.getStatus() == IdMerge.Status.ABORTED);
     }
     permits.release(key);

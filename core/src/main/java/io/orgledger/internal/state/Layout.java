@@ -1,5 +1,6 @@
 package io.orgledger.internal.state;
 
+import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.proto.CollisionSearch;
@@ -25,6 +26,7 @@ record Layout(
   /** Covers the requests that are in flight when a floor is lowered. */
   private static final long LOWERED_FLOOR_MARGIN_MILLIS = 60_000;
 
+  private static final long DAY_MILLIS = DAYS.toMillis(1);
   private static final int RUN_HEAP_BYTES = 150;
   private static final int ID_PAGE_HEAP_BYTES = 72;
   private static final int COLLISION_HEAP_BYTES = 88;
@@ -116,17 +118,42 @@ record Layout(
   }
 
   /**
-   * Returns the time until a checkpoint first drops a run or flushes stale ids, or else the largest
-   * value.
+   * Returns whether a run has expired since the search for collisions last marked the expired
+   * timestamps, or a day of a run's timestamps has. A mark that the search has not reached stays.
+   */
+  boolean needsExpiryMark(TimeBounds now) {
+    long oldestMillis = IdWindows.getOldestTimestampMillis(now);
+    long markedMillis = collisions.getExpiredTimestampMillis();
+    return collisions.getSearchedVersion() >= collisions.getExpiredVersion()
+        && idRuns.stream()
+            .filter(
+                run -> run.hasMinTimestampMillis() && run.getMinTimestampMillis() < oldestMillis)
+            .anyMatch(
+                run ->
+                    oldestMillis - markedMillis > DAY_MILLIS
+                        || (run.getMaxTimestampMillis() >= markedMillis
+                            && run.getMaxTimestampMillis() < oldestMillis));
+  }
+
+  /**
+   * Returns the time until a checkpoint first drops a run, searches one or flushes stale ids, or
+   * else the largest value. Work that a checkpoint may leave unfinished is at most a day overdue.
    */
   long findExpiryDelayMillis(TimeBounds now) {
-    long flushMillis =
+    long delayMillis =
         idBufferStartSeconds == 0
             ? Long.MAX_VALUE
             : IdWindows.getRecentUntilMillis(idBufferStartSeconds) - now.earliestMillis();
-    return idRuns.stream()
-        .mapToLong(run -> IdWindows.getExpiryDelayMillis(run, now))
-        .reduce(flushMillis, Math::min);
+    long minDelayMillis = Long.MIN_VALUE;
+    for (IdRun run : idRuns) {
+      delayMillis = Math.min(delayMillis, IdWindows.getExpiryDelayMillis(run, now));
+      if (run.getLastVersion() > collisions.getSearchedVersion()) {
+        long searchMillis = IdWindows.getRecentUntilMillis(run.getFirstFlushSeconds() + 1);
+        delayMillis = Math.min(delayMillis, searchMillis - now.earliestMillis());
+        minDelayMillis = -DAY_MILLIS;
+      }
+    }
+    return Math.max(minDelayMillis, delayMillis);
   }
 
   private static boolean isValid(IdRun run) {

@@ -395,8 +395,11 @@ final class PagedKeyState implements KeyState {
   }
 
   /** Adds an id with its own version, for a state that no head references yet. */
-  void importRequest(StoredRequest request) {
-    ids.add(request, Math.min(request.version(), version), false);
+  void importRequest(StoredRequest request, long nowMillis) {
+    ids.add(
+        request,
+        Math.min(request.version(), version),
+        IdWindows.isLate(request.timestampMillis(), nowMillis));
   }
 
   @Override

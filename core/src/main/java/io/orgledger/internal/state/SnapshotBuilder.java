@@ -130,10 +130,11 @@ final class SnapshotBuilder {
       entryBytes += 2 + entry.name().length() + entry.value().size();
     }
     long idBytes = 0;
+    long nowMillis = pages.readTime().latestMillis();
     while (idBytes < (long) settings.idPageCount() * IdRecords.RECORD_BYTES
         && image.requests().hasNext()) {
       StoredRequest request = image.requests().next();
-      state.importRequest(request);
+      state.importRequest(request, nowMillis);
       idBytes += IdRecords.RECORD_BYTES + request.result().size();
     }
     state.prepareCheckpoint(round, result -> finishBatch(state, result));

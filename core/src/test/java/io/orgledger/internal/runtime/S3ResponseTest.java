@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.google.protobuf.ByteString;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.epoll.Epoll;
 import io.netty.util.NetUtil;
 import io.orgledger.api.StoreLocation;
@@ -27,6 +29,7 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.NetSocket;
 import io.vertx.core.net.PemKeyCertOptions;
+import io.vertx.core.net.impl.ConnectionBase;
 import io.vertx.core.parsetools.RecordParser;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -85,6 +88,31 @@ class S3ResponseTest {
     setResponse(404, NO_SUCH_KEY);
     assertThat(getObject(store)).isEqualTo(new Absent());
     assertThat(replaceObject(store)).isEqualTo(new ObjectStore.Rejected());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "bo", "body"})
+  void acceptsBodyWithoutContentLengthOnlyIfItIsComplete(String sentBody) throws Exception {
+    ObjectStore store =
+        createStore(newLocation("http://127.0.0.1:" + startServer(new HttpServerOptions())));
+    handler =
+        request -> {
+          String range = request.getHeader("Range");
+          if (range != null) {
+            request.response().setStatusCode(range.equals("bytes=4-4") ? 416 : 206).end("x");
+            return;
+          }
+          String response = "HTTP/1.0 200 OK\r\nETag: 1\r\n\r\n" + sentBody;
+          ((ConnectionBase) request.connection())
+              .channel()
+              .pipeline()
+              .firstContext()
+              .writeAndFlush(Unpooled.copiedBuffer(response, UTF_8))
+              .addListener(ChannelFutureListener.CLOSE);
+        };
+
+    assertThat(getObject(store))
+        .isInstanceOf(sentBody.equals("body") ? ObjectStore.Found.class : Failed.class);
   }
 
   @Test

@@ -11,8 +11,10 @@ import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Erases snapshots that lack the fields which format 2 added. */
@@ -82,6 +84,21 @@ class Format1ErasureTest {
       assertThat(fixture.findRequest(state, requests.get(index)))
           .isEqualTo(new RequestLookup.Duplicate(index + 1, ByteString.EMPTY, false));
     }
+  }
+
+  @Test
+  void retriesRewriteOfRunsAfterFailedRead() {
+    KeyState state = fixture.openCold(createSnapshot().build());
+    state.applyWrite(List.of(Mutation.CLEAR), List.of(), fixture.wallMillis, 0);
+    Map<String, Found> intactObjects = Map.copyOf(fixture.objects);
+    fixture.objects.replaceAll((name, object) -> new Found(object.body().substring(1), "damaged"));
+    fixture.saveCheckpoint(state, ROUND);
+    fixture.objects.putAll(intactObjects);
+
+    fixture.advanceClocks(Duration.ofSeconds(10));
+    completeErasure(state);
+
+    assertThat(isStored(RESULT)).isFalse();
   }
 
   @Test

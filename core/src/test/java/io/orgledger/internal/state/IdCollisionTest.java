@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class IdCollisionTest {
@@ -53,6 +54,31 @@ class IdCollisionTest {
   private void assertDuplicate(Request request, long version) {
     assertThat(fixture.findRequest(state, request))
         .isEqualTo(new RequestLookup.Duplicate(version, ByteString.EMPTY, false));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"828, true", "839, true", "828, false", "240, false"})
+  void listsReuseWithinFiveDays(int reuseHours, boolean hasLaterWrites) {
+    Request original = writeEvent();
+    for (int count = 0; count < 50; count++) {
+      flushAfter(Duration.ZERO);
+    }
+    fixture.advanceClocks(Duration.ofHours(reuseHours));
+    saveAndReopen();
+    fixture.write(state, changeTimestamp(original));
+    saveAndReopen();
+
+    for (int step = 0; step < 20; step++) {
+      fixture.advanceClocks(Duration.ofHours(6));
+      if (hasLaterWrites) {
+        writeEvent();
+      }
+      if (hasLaterWrites || state.findIdExpiryDelayMillis().orElseThrow() < 0) {
+        saveAndReopen();
+      }
+    }
+
+    assertThat(state.getCollisions().getCount()).isEqualTo(1);
   }
 
   @Test
