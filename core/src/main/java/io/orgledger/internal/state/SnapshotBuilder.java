@@ -9,6 +9,7 @@ import io.orgledger.internal.state.KeyState.PageFailure;
 import io.orgledger.internal.store.CorruptObjectException;
 import java.time.Duration;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Streams a {@link StateImage} into pages: first its old request ids, as runs with disjoint ranges
@@ -29,6 +30,7 @@ final class SnapshotBuilder {
   private final Consumer<Snapshot> onBuilt;
   private final Consumer<PageFailure> onFailure;
   private final Snapshot.Builder initial = Snapshot.newBuilder();
+  private @Nullable StoredRequest nextOldRequest;
 
   SnapshotBuilder(
       String key,
@@ -73,7 +75,16 @@ final class SnapshotBuilder {
   }
 
   void start() {
-    if (image.oldRequests().hasNext()) {
+    readOldRequest();
+    writeNextPart();
+  }
+
+  private void readOldRequest() {
+    nextOldRequest = image.oldRequests().hasNext() ? image.oldRequests().next() : null;
+  }
+
+  private void writeNextPart() {
+    if (nextOldRequest != null) {
       writeOldRun();
       return;
     }
@@ -90,22 +101,31 @@ final class SnapshotBuilder {
     }
   }
 
-  /** A run expires as a whole, so it ends after a day of timestamps unless it is small. */
+  /**
+   * A run expires as a whole, so it ends after a day of timestamps unless it is small. A nearly
+   * full one also ends between two timestamps, so that a lookup reads one run.
+   */
+  private boolean startsNextRun(IdRecords records, long timestampMillis, long maxBytes) {
+    return records.getCount() > 0
+        && records.getSizeBytes() >= settings.getSmallRunBytes()
+        && (timestampMillis - records.getTimestampMillis(0) >= OLD_RUN_SPAN_MILLIS
+            || records.getSizeBytes() >= maxBytes / 4 * 3)
+        && timestampMillis != records.getTimestampMillis(records.getCount() - 1);
+  }
+
   private void writeOldRun() {
     long maxBytes = (long) MAX_OLD_RUN_PAGE_COUNT * settings.idPageCount() * IdRecords.RECORD_BYTES;
     IdRecords records = new IdRecords(0);
-    long spanMillis = 0;
-    while (image.oldRequests().hasNext()
-        && records.getSizeBytes()
-            < (spanMillis < OLD_RUN_SPAN_MILLIS ? maxBytes : settings.getSmallRunBytes())) {
-      StoredRequest request = image.oldRequests().next();
-      records.append(request, request.version(), /* late= */ false);
-      spanMillis = request.timestampMillis() - records.getTimestampMillis(0);
+    while (nextOldRequest != null
+        && records.getSizeBytes() < maxBytes
+        && !startsNextRun(records, nextOldRequest.timestampMillis(), maxBytes)) {
+      records.append(nextOldRequest, nextOldRequest.version(), /* late= */ false);
+      readOldRequest();
     }
     Consumer<IdRun> onWritten =
         run -> {
           initial.addIdRuns(run);
-          start();
+          writeNextPart();
         };
     IdRunWriter writer =
         new IdRunWriter(
