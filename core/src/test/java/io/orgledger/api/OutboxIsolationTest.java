@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** No attempt times out in these tests, so whatever waits for the stuck outbox waits forever. */
 @Timeout(60)
@@ -35,8 +35,9 @@ class OutboxIsolationTest {
   private final Semaphore startedAttempts = new Semaphore(0);
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 1000})
-  void deliversAnotherOutboxWhileAReceiverIsSilent(int keyCount) throws Exception {
+  @CsvSource({"1, 128", "1000, 256"})
+  void deliversAnotherOutboxWhileAReceiverIsSilent(int keyCount, int expectedSlotCount)
+      throws Exception {
     var answer = new CompletableFuture<Empty>();
     Set<String> attemptedIds = ConcurrentHashMap.newKeySet();
     Outbox.Handler<Empty, Empty> handler =
@@ -47,14 +48,35 @@ class OutboxIsolationTest {
         };
     try (InMemoryCluster cluster = startCluster(handler)) {
       enqueueStuckEntries(cluster.getReplica(0), 1000, keyCount);
-      assertThat(startedAttempts.tryAcquire(256, 20, SECONDS)).isTrue();
+      assertThat(startedAttempts.tryAcquire(expectedSlotCount, 20, SECONDS)).isTrue();
 
       deliverHealthyEntry(cluster.getReplica(0));
 
-      assertThat(attemptedIds).hasSize(256);
+      assertThat(attemptedIds).hasSize(expectedSlotCount);
       answer.complete(Empty.INSTANCE);
-      assertThat(startedAttempts.tryAcquire(1000 - 256, 20, SECONDS)).isTrue();
+      assertThat(startedAttempts.tryAcquire(1000 - expectedSlotCount, 20, SECONDS)).isTrue();
       assertThat(attemptedIds).hasSize(1000);
+    }
+  }
+
+  @Test
+  void deliversAnotherKeyWhileOneKeyGetsNoAnswers() throws Exception {
+    var otherKeyDelivery = new CompletableFuture<Empty>();
+    Outbox.Handler<Empty, Empty> handler =
+        delivery -> {
+          if (delivery.key().equals("other")) {
+            otherKeyDelivery.complete(Empty.INSTANCE);
+          }
+          return new CompletableFuture<>();
+        };
+    try (InMemoryCluster cluster = startCluster(handler)) {
+      enqueueStuckEntries(cluster.getReplica(0), 1000, 1);
+      // This entry is due last, so the key has taken all the slots that it can get.
+      deliverHealthyEntry(cluster.getReplica(0));
+
+      cluster.getReplica(0).submit("other", RequestId.random(), ENQUEUE, "e").join().requireValue();
+
+      assertThat(otherKeyDelivery).succeedsWithin(20, SECONDS);
     }
   }
 

@@ -9,11 +9,14 @@ import io.orgledger.ledger.proto.CollectionAnswer;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.Webhook;
 import io.orgledger.server.webhook.WebhookSender;
+import io.vertx.core.Future;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -25,10 +28,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The sender against a receiver that writes raw HTTP responses. */
 class WebhookResponseTest {
   private final ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+  private final List<InetAddress> addresses = new ArrayList<>(List.of(listener.getInetAddress()));
   private final WebhookSender sender =
       new WebhookSender(
-          URI.create("http://127.0.0.1:" + listener.getLocalPort() + "/hook"),
-          List.of(MockProvider.SECRET));
+          URI.create("http://receiver.test:" + listener.getLocalPort() + "/hook"),
+          List.of(MockProvider.SECRET),
+          (vertx, host) -> Future.succeededFuture(addresses));
 
   WebhookResponseTest() throws IOException {
     listener.setSoTimeout(30_000);
@@ -61,6 +66,16 @@ class WebhookResponseTest {
             () ->
                 exchangeOnce("HTTP/1.1 101 Switching\r\n\r\n" + formatResponse("", "\"amount\":1")))
         .hasMessageContaining("did not answer");
+  }
+
+  @Test
+  void connectsToTheNextAddressIfTheFirstRefuses() throws Exception {
+    // A socket that is bound, but does not listen, refuses connections.
+    try (var refusingSocket = new Socket()) {
+      refusingSocket.bind(new InetSocketAddress("127.0.0.2", listener.getLocalPort()));
+      addresses.add(0, refusingSocket.getLocalAddress());
+      assertThat(exchangeOnce(formatResponse("", "\"amount\":7"))).isEqualTo(7);
+    }
   }
 
   @Test
@@ -117,6 +132,7 @@ class WebhookResponseTest {
       assertThat(character).as("the byte after %s", request).isNotNegative();
       request.append((char) character);
     }
+    assertThat(request).containsIgnoringCase("host: receiver.test:");
     socket.getOutputStream().write(response.getBytes(ISO_8859_1));
   }
 }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Scheduler;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the attempts of one outbox, in number and in memory. A key is granted a slot before it
- * loads the message. Keys that get none wait in order.
+ * loads the message. Keys that get none wait in order. A key gets a further slot only while it has
+ * less than what is free, so that its unanswered attempts do not delay other keys.
  */
 final class DeliverySlots {
   /** The stored message, its decoded form, and a handler's request body and socket buffer. */
@@ -27,6 +29,7 @@ final class DeliverySlots {
   private final int maxCount;
   private final Map<String, Grant> grantsByKey = new HashMap<>();
   private final Map<String, Integer> messageBytesByWaitingKey = new LinkedHashMap<>();
+  private final Map<String, Integer> usedCountsByKey = new HashMap<>();
   private int usedCount;
 
   private record Grant(MemoryBudget.Reservation memory, Scheduler.Cancellable timeout) {}
@@ -45,17 +48,29 @@ final class DeliverySlots {
     }
     cancelGrant(key);
     messageBytesByWaitingKey.put(key, messageBytes);
-    return getFirstWaitingKey().equals(key) && tryGrant(key);
+    for (String waitingKey : messageBytesByWaitingKey.keySet()) {
+      if (waitingKey.equals(key)) {
+        break;
+      }
+      if (!usedCountsByKey.containsKey(waitingKey)) {
+        return false;
+      }
+    }
+    return tryGrant(key);
   }
 
   /** Returns the waiting key that gets a grant, or null. Drops those that no longer wait. */
   @Nullable String grantNext(Predicate<String> isWaiting) {
-    while (!messageBytesByWaitingKey.isEmpty()) {
-      String key = getFirstWaitingKey();
-      if (isWaiting.test(key)) {
-        return tryGrant(key) ? key : null;
+    Iterator<String> waitingKeys = messageBytesByWaitingKey.keySet().iterator();
+    while (usedCount < maxCount && waitingKeys.hasNext()) {
+      String key = waitingKeys.next();
+      if (!isWaiting.test(key)) {
+        waitingKeys.remove();
+      } else if (tryGrant(key)) {
+        return key;
+      } else if (!usedCountsByKey.containsKey(key)) {
+        break;
       }
-      messageBytesByWaitingKey.remove(key);
     }
     return null;
   }
@@ -66,6 +81,7 @@ final class DeliverySlots {
     grant.timeout.cancel();
     return () -> {
       usedCount--;
+      usedCountsByKey.computeIfPresent(key, (unused, count) -> count > 1 ? count - 1 : null);
       grant.memory.release();
     };
   }
@@ -78,19 +94,22 @@ final class DeliverySlots {
 
   private boolean tryGrant(String key) {
     long heapBytes = toHeapBytes(requireNonNull(messageBytesByWaitingKey.get(key)));
-    MemoryBudget.Reservation memory = usedCount < maxCount ? account.tryReserve(heapBytes) : null;
+    int keySlotCount = usedCountsByKey.getOrDefault(key, 0);
+    MemoryBudget.Reservation memory =
+        keySlotCount < maxCount - usedCount
+            ? account.tryReserve(heapBytes * (keySlotCount + 1))
+            : null;
     if (memory == null) {
       return false;
     }
+    // The surplus only showed that as much memory is free as the key uses.
+    var unused = memory.tryResize(heapBytes);
     usedCount++;
+    usedCountsByKey.put(key, keySlotCount + 1);
     messageBytesByWaitingKey.remove(key);
     grantsByKey.put(
         key, new Grant(memory, scheduler.schedule(GRANT_TIMEOUT_NANOS, () -> cancelGrant(key))));
     return true;
-  }
-
-  private String getFirstWaitingKey() {
-    return messageBytesByWaitingKey.keySet().iterator().next();
   }
 
   private static long toHeapBytes(int messageBytes) {

@@ -192,6 +192,9 @@ final class OutboxTransitions {
   private Empty applyReport(Transaction publicTransaction, AttemptReport report) {
     var transaction = (StateTransaction) publicTransaction;
     StoredOutboxEntry entry = findEntry(transaction, report);
+    if (entry == null || report.hasError()) {
+      transaction.exemptFromStateLimit();
+    }
     if (entry == null) {
       applyLateAnswer(transaction, report);
       return Empty.INSTANCE;

@@ -33,6 +33,7 @@ class StateTransaction extends StateReader implements Transaction {
   private final BooleanSupplier isRestored;
   private @Nullable Timer firedTimer;
   private boolean dueTimeChanged;
+  private boolean mayExceedStateLimit;
   private long earliestSetTimerMillis = Long.MAX_VALUE;
 
   StateTransaction(
@@ -285,6 +286,11 @@ class StateTransaction extends StateReader implements Transaction {
     dueTimeChanged = true;
   }
 
+  /** For the record of something that has already happened, which a rejection would lose. */
+  final void exemptFromStateLimit() {
+    mayExceedStateLimit = true;
+  }
+
   /** Returns a transaction on the same state and time, without the changes of this one. */
   final StateTransaction restartTransaction(PagePins pins) {
     return new StateTransaction(getKey(), state, pins, nowMillis, isRestored);
@@ -299,7 +305,7 @@ class StateTransaction extends StateReader implements Transaction {
     long delayStartMillis = computeDelayStartMillis();
     List<Mutation> mutations = overlay.getMutations();
     checkWriteSize();
-    String violation = state.findLimitViolation(mutations, result, pins);
+    String violation = state.findLimitViolation(mutations, result, pins, mayExceedStateLimit);
     if (violation != null) {
       throw new RejectedException(ErrorCodes.LIMIT_EXCEEDED, violation);
     }

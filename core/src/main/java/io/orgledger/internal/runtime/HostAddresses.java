@@ -2,8 +2,15 @@ package io.orgledger.internal.runtime;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.util.NetUtil;
 import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.RequestOptions;
+import io.vertx.core.internal.VertxInternal;
+import io.vertx.core.net.SocketAddress;
+import java.net.Inet6Address;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,14 +20,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects the IP address of a store's host for each request. Store thread only.
+ * Selects the IP address of a host for each request. Confined to one event loop.
  *
  * <p>Vert.x would use the first address for 5 minutes, whatever its TTL and even if it is dead.
  * Here a request goes to the working address with the fewest pending requests, and to the first of
  * equals, so that spreading needs hardly more connections than one address would. Only the first
  * lookup delays requests, and a failed lookup keeps the known addresses.
  */
-final class HostAddresses {
+public final class HostAddresses {
   private static final long REFRESH_INTERVAL_NANOS = SECONDS.toNanos(60);
   private static final long MIN_LOOKUP_INTERVAL_NANOS = SECONDS.toNanos(1);
   private static final long SUSPENSION_NANOS = SECONDS.toNanos(60);
@@ -33,6 +40,7 @@ final class HostAddresses {
 
   private final Supplier<Future<List<InetAddress>>> resolver;
   private final LongSupplier clockNanos;
+  private final long refreshIntervalNanos;
 
   /** The address that failed last is at the end. */
   private final List<AddressState> states = new ArrayList<>();
@@ -42,8 +50,23 @@ final class HostAddresses {
 
   /** {@code resolver} must fail instead of returning no address. */
   HostAddresses(Supplier<Future<List<InetAddress>>> resolver, LongSupplier clockNanos) {
+    this(resolver, clockNanos, REFRESH_INTERVAL_NANOS);
+  }
+
+  public HostAddresses(
+      Supplier<Future<List<InetAddress>>> resolver,
+      LongSupplier clockNanos,
+      long refreshIntervalNanos) {
     this.resolver = resolver;
     this.clockNanos = clockNanos;
+    this.refreshIntervalNanos = refreshIntervalNanos;
+  }
+
+  public static Future<List<InetAddress>> resolveHost(Vertx vertx, String host) {
+    return ((VertxInternal) vertx)
+        .nameResolver()
+        .resolveAll(host)
+        .map(resolved -> resolved.stream().map(InetSocketAddress::getAddress).toList());
   }
 
   /**
@@ -51,12 +74,16 @@ final class HostAddresses {
    *
    * @param requestKey is equal for the attempts of one request, which go to different addresses
    */
-  Future<Attempt> startAttempt(Object requestKey) {
+  public Future<Attempt> startAttempt(Object requestKey) {
     if (states.isEmpty()) {
       return refreshAddresses(0).map(unused -> new Attempt(selectAddress(requestKey), requestKey));
     }
-    refreshAddresses(REFRESH_INTERVAL_NANOS);
+    refreshAddresses(refreshIntervalNanos);
     return Future.succeededFuture(new Attempt(selectAddress(requestKey), requestKey));
+  }
+
+  public int getAddressCount() {
+    return states.size();
   }
 
   private AddressState selectAddress(Object requestKey) {
@@ -98,7 +125,7 @@ final class HostAddresses {
   }
 
   /** One request in flight to one address. */
-  final class Attempt {
+  public final class Attempt {
     private final AddressState state;
     private final Object requestKey;
 
@@ -113,15 +140,22 @@ final class HostAddresses {
       return state.address;
     }
 
+    /** Directs {@code options} to this address. Their host remains the name for TLS. */
+    public RequestOptions setServer(RequestOptions options) {
+      String literal = NetUtil.toAddressString(getAddress());
+      String host = getAddress() instanceof Inet6Address ? "[" + literal + "]" : literal;
+      return options.setServer(SocketAddress.inetSocketAddress(options.getPort(), host));
+    }
+
     /** Ends this attempt without an outcome. */
-    void cancel() {
+    public void cancel() {
       state.pendingCount--;
       state.attemptCounts.computeIfPresent(
           requestKey, (key, count) -> count > 1 ? count - 1 : null);
     }
 
     /** Ends this attempt. A failure suspends the address, so that the retry goes to another. */
-    void finish(boolean failed) {
+    public void finish(boolean failed) {
       cancel();
       state.isWorking = !failed;
       if (failed) {

@@ -8,7 +8,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.util.NetUtil;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -23,9 +22,6 @@ import io.vertx.core.http.RequestOptions;
 import io.vertx.core.http.impl.HttpClientConnection;
 import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.internal.buffer.BufferInternal;
-import io.vertx.core.net.SocketAddress;
-import java.net.Inet6Address;
-import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -112,12 +108,7 @@ final class S3Exchange {
       return Future.failedFuture("the deadline passed during the DNS lookup");
     }
     attempt = started;
-    InetAddress address = started.getAddress();
-    String literal = NetUtil.toAddressString(address);
-    String host = address instanceof Inet6Address ? "[" + literal + "]" : literal;
-    // The host of the options remains the name for TLS.
-    return client.request(
-        options.setServer(SocketAddress.inetSocketAddress(options.getPort(), host)));
+    return client.request(started.setServer(options));
   }
 
   private void writeRequest(HttpClientRequest opened, ByteString body, long baseTimeoutMillis) {

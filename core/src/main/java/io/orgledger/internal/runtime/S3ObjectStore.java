@@ -17,7 +17,6 @@ import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemTrustOptions;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -292,11 +291,7 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   private Future<List<InetAddress>> resolveHost() {
-    return loop.getStoreContext()
-        .owner()
-        .nameResolver()
-        .resolveAll(bucketRequest.host())
-        .map(resolved -> resolved.stream().map(InetSocketAddress::getAddress).toList());
+    return HostAddresses.resolveHost(loop.getStoreContext().owner(), bucketRequest.host());
   }
 
   private SdkHttpRequest.Builder newObjectRequest(String name) {

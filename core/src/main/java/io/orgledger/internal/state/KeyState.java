@@ -143,7 +143,13 @@ public interface KeyState {
    * Returns a message that names the size limit that a write of {@code mutations} with {@code
    * result} would exceed, or null. A write that does not grow the state passes the state's limit.
    */
-  @Nullable String findLimitViolation(List<Mutation> mutations, ByteString result, PagePins pins);
+  default @Nullable String findLimitViolation(
+      List<Mutation> mutations, ByteString result, PagePins pins) {
+    return findLimitViolation(mutations, result, pins, /* mayExceedStateLimit= */ false);
+  }
+
+  @Nullable String findLimitViolation(
+      List<Mutation> mutations, ByteString result, PagePins pins, boolean mayExceedStateLimit);
 
   /**
    * Applies one write, which gets version {@code getVersion() + 1}. Reads no page and checks no

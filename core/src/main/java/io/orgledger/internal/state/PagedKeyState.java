@@ -366,9 +366,14 @@ final class PagedKeyState implements KeyState {
 
   @Override
   public @Nullable String findLimitViolation(
-      List<Mutation> mutations, ByteString result, PagePins pins) {
+      List<Mutation> mutations, ByteString result, PagePins pins, boolean mayExceedStateLimit) {
     return limits.findViolation(
-        getVisibleRoot(beginRead(pins)), mutations, result, pins, pages.getMaxWriteBytes());
+        getVisibleRoot(beginRead(pins)),
+        mutations,
+        result,
+        pins,
+        pages.getMaxWriteBytes(),
+        mayExceedStateLimit);
   }
 
   @Override

@@ -26,7 +26,12 @@ final class SizeLimits {
   }
 
   @Nullable String findViolation(
-      Node root, List<Mutation> mutations, ByteString result, PagePins pins, long maxWriteBytes) {
+      Node root,
+      List<Mutation> mutations,
+      ByteString result,
+      PagePins pins,
+      long maxWriteBytes,
+      boolean mayExceedStateLimit) {
     if (result.size() > StateSettings.MAX_RESULT_BYTES) {
       return describe("the result", result.size(), StateSettings.MAX_RESULT_BYTES);
     }
@@ -56,7 +61,9 @@ final class SizeLimits {
     if (!mutations.isEmpty() && mutations.get(0) == Mutation.CLEAR) {
       return findTotalViolation(addedBytes);
     }
-    if (addedBytes == 0 || estimateStateBytes(root) + addedBytes <= maxStateBytes) {
+    if (mayExceedStateLimit
+        || addedBytes == 0
+        || estimateStateBytes(root) + addedBytes <= maxStateBytes) {
       return null;
     }
     return findStateViolation(root, mutations, pins);

@@ -130,7 +130,8 @@ class OutboxExecutionTest {
 
   @Test
   void boundsConcurrentAttemptsWithoutBlockingTimers() {
-    fixture.deploy(createApplication(), new ExecutionSettings(Long.MAX_VALUE, 2));
+    // One key gets half of the slots.
+    fixture.deploy(createApplication(), new ExecutionSettings(Long.MAX_VALUE, 4));
     List.of("a", "b", "c").forEach(this::enqueue);
     fixture.write(tx -> tx.setTimer("timer", fixture.getTime().plusSeconds(1), ADD, 1L));
     fixture.advance(Duration.ofSeconds(1));
@@ -195,15 +196,23 @@ class OutboxExecutionTest {
   }
 
   @Test
+  void savesLateAnswerOnFullKey() {
+    fixture.maxStateBytes = 1000;
+    fixture.reopenCold();
+    CompletableFuture<Long> answer = startAndCancelAttempt();
+    fixture.write(transaction -> transaction.put("x", new byte[999]));
+    assertThat(fixture.tryWrite(transaction -> transaction.add("paid", 1)).errorCode())
+        .isEqualTo(ErrorCodes.LIMIT_EXCEEDED);
+
+    answer.complete(500L);
+    fixture.advance(Duration.ZERO);
+
+    assertThat(readPaid()).isEqualTo(500);
+  }
+
+  @Test
   void resubmitsLateAnswerUntilItIsSaved() {
-    var answer = new CompletableFuture<Long>();
-    fixture.deploy(
-        Application.newBuilder()
-            .addOutbox(PAYMENTS.withLateCompletion(PAYMENTS.completion()), delivery -> answer),
-        ExecutionSettings.DEFAULT);
-    enqueue("a");
-    fixture.fireDueTimers();
-    fixture.write(transaction -> transaction.cancelOutboxEntry("a"));
+    CompletableFuture<Long> answer = startAndCancelAttempt();
 
     fixture.isCutOff = true;
     answer.complete(500L);
@@ -240,6 +249,19 @@ class OutboxExecutionTest {
               answers.add(new CompletableFuture<>());
               return answers.get(answers.size() - 1);
             });
+  }
+
+  /** Returns the attempt's answer, which goes to a late completion. */
+  private CompletableFuture<Long> startAndCancelAttempt() {
+    var answer = new CompletableFuture<Long>();
+    fixture.deploy(
+        Application.newBuilder()
+            .addOutbox(PAYMENTS.withLateCompletion(PAYMENTS.completion()), delivery -> answer),
+        ExecutionSettings.DEFAULT);
+    enqueue("a");
+    fixture.fireDueTimers();
+    fixture.write(transaction -> transaction.cancelOutboxEntry("a"));
+    return answer;
   }
 
   private void enqueue(String id) {

@@ -69,6 +69,9 @@ final class RunnerFixture implements Scheduler {
   long storeClockMillis;
   int pageMissCount;
 
+  /** Applies from the next {@link #reopenCold}. */
+  long maxStateBytes = StateSettings.TINY.maxStateBytes();
+
   /** Makes the writes that the runner itself submits unavailable. */
   boolean isCutOff;
 
@@ -203,10 +206,18 @@ final class RunnerFixture implements Scheduler {
   }
 
   private void open(Snapshot snapshot) {
+    StateSettings tiny = StateSettings.TINY;
+    var settings =
+        new StateSettings(
+            tiny.cacheBytes(),
+            tiny.headBufferBytes(),
+            tiny.pageBytes(),
+            tiny.idBlockCount(),
+            tiny.idPageCount(),
+            maxStateBytes,
+            tiny.collectionPeriod());
     try {
-      state =
-          new PagedStateStore(this, client, client, metrics, StateSettings.TINY)
-              .openState(KEY, snapshot);
+      state = new PagedStateStore(this, client, client, metrics, settings).openState(KEY, snapshot);
     } catch (CorruptObjectException e) {
       throw new AssertionError(e);
     }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.orgledger.api.Empty;
 import io.orgledger.api.Outbox.Delivery;
 import io.orgledger.internal.base.HttpOrigin;
+import io.orgledger.internal.runtime.HostAddresses;
 import io.orgledger.internal.runtime.InterimResponseFilter;
 import io.orgledger.json.InvoiceJson;
 import io.orgledger.json.JsonLimitException;
@@ -19,15 +20,15 @@ import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.ClientResolverConfig;
 import io.vertx.core.http.HttpClient;
-import io.vertx.core.http.HttpClientConfig;
 import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
@@ -35,6 +36,7 @@ import java.util.List;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiFunction;
 import javax.net.ssl.SSLException;
 
 /**
@@ -62,7 +64,6 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
   /** Of the status line, and of all headers together. */
   private static final int MAX_HEADER_BYTES = 256 << 10;
 
-  /** Vert.x would use a resolved address for 5 minutes, whatever its TTL. */
   private static final Duration ADDRESS_LIFETIME = Duration.ofSeconds(5);
 
   private final URI url;
@@ -70,14 +71,31 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
   private final Vertx vertx;
   private final Context context;
   private final HttpClient client;
+  private final HostAddresses addresses;
   private final Semaphore lateConnectionPermits = new Semaphore(MAX_LATE_CONNECTION_COUNT);
   private final AnswerReader answerReader = new AnswerReader();
 
   /** The status, and the body of a 2xx response to a collection. */
   private record Answer(int status, Buffer body) {}
 
+  /** One attempt's request, which began at {@code startNanos}. */
+  private record Post(
+      String id, RequestOptions options, Buffer body, boolean isCollection, long startNanos) {
+    boolean isOverdue() {
+      return NANOSECONDS.toMillis(System.nanoTime() - startNanos) > CONNECT_TIMEOUT_MILLIS;
+    }
+  }
+
   /** Validates the settings. Messages omit the URL, which may contain a secret. */
   public WebhookSender(URI url, List<String> secrets) {
+    this(url, secrets, HostAddresses::resolveHost);
+  }
+
+  /** {@code resolver} returns all addresses of a host name. */
+  public WebhookSender(
+      URI url,
+      List<String> secrets,
+      BiFunction<Vertx, String, Future<List<InetAddress>>> resolver) {
     if (!HttpOrigin.isHttpUrl(url.toString())) {
       throw new IllegalArgumentException(
           "--webhook-url must be http[s]://HOST[:PORT]/PATH, without a user name or password");
@@ -93,14 +111,15 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
     client =
         vertx
             .httpClientBuilder()
-            .with(
-                new HttpClientConfig(options)
-                    .setResolverConfig(
-                        new ClientResolverConfig().setMaxKeepAlive(ADDRESS_LIFETIME)))
+            .with(options)
             .with(
                 new PoolOptions().setHttp1MaxSize(MAX_CONNECTION_COUNT + MAX_LATE_CONNECTION_COUNT))
             .withConnectHandler(InterimResponseFilter::addToConnection)
             .build();
+    String host = new RequestOptions().setAbsoluteURI(url.toASCIIString()).getHost();
+    addresses =
+        new HostAddresses(
+            () -> resolver.apply(vertx, host), System::nanoTime, ADDRESS_LIFETIME.toNanos());
   }
 
   @Override
@@ -176,37 +195,54 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
             .putHeader("orgledger-attempt", Integer.toString(delivery.attempt()));
     Promise<Answer> answer = Promise.promise();
     // On the client's own context, the body handler is set before any of the body arrives.
-    context.runOnContext(
-        unused ->
-            sendRequest(options, body, delivery.message().hasInvoice(), startNanos)
-                .onComplete(answer));
-    return answer.future();
+    var post =
+        new Post(
+            delivery.id(),
+            options,
+            Buffer.buffer(body),
+            delivery.message().hasInvoice(),
+            startNanos);
+    context.runOnContext(unused -> connectAndSend(post, 1).onComplete(answer));
+    return answer
+        .future()
+        .recover(failure -> failAttempt("did not answer: " + describeFailure(failure)));
   }
 
-  private Future<Answer> sendRequest(
-      RequestOptions options, byte[] body, boolean isCollection, long startNanos) {
-    return client
-        .request(options)
+  /** Tries the host's next address after a failed connection, within the one connect timeout. */
+  private Future<Answer> connectAndSend(Post post, int connectCount) {
+    return addresses
+        .startAttempt(post.id())
         .compose(
-            request -> {
-              Runnable abort = () -> request.reset(0, new TimeoutException());
-              // After a pause of the process, this runs before the connect timeout's timer.
-              if (NANOSECONDS.toMillis(System.nanoTime() - startNanos) > CONNECT_TIMEOUT_MILLIS) {
-                request.exceptionHandler(unused -> {});
-                abort.run();
-                return Future.<Answer>failedFuture(new TimeoutException());
-              }
-              Future<Answer> answer =
-                  request
-                      .send(Buffer.buffer(body))
-                      .compose(response -> readAnswer(response, isCollection));
-              setTimeout(
-                  answer,
-                  ANSWER_TIMEOUT_MILLIS,
-                  isCollection ? () -> awaitLateAnswer(answer, abort) : abort);
-              return answer;
-            })
-        .recover(failure -> failAttempt("did not answer: " + describeFailure(failure)));
+            attempt ->
+                client
+                    .request(attempt.setServer(post.options()))
+                    .compose(
+                        request ->
+                            sendRequest(request, post)
+                                .andThen(result -> attempt.finish(result.failed())),
+                        failure -> {
+                          attempt.finish(/* failed= */ true);
+                          return connectCount < addresses.getAddressCount() && !post.isOverdue()
+                              ? connectAndSend(post, connectCount + 1)
+                              : Future.failedFuture(failure);
+                        }));
+  }
+
+  private Future<Answer> sendRequest(HttpClientRequest request, Post post) {
+    Runnable abort = () -> request.reset(0, new TimeoutException());
+    // After a pause of the process, this runs before the connect timeout's timer.
+    if (post.isOverdue()) {
+      request.exceptionHandler(unused -> {});
+      abort.run();
+      return Future.failedFuture(new TimeoutException());
+    }
+    Future<Answer> answer =
+        request.send(post.body()).compose(response -> readAnswer(response, post.isCollection()));
+    setTimeout(
+        answer,
+        ANSWER_TIMEOUT_MILLIS,
+        post.isCollection() ? () -> awaitLateAnswer(answer, abort) : abort);
+    return answer;
   }
 
   private void awaitLateAnswer(Future<Answer> answer, Runnable abort) {
