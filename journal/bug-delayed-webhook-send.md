@@ -18,4 +18,5 @@ A pause just after the last check still sends late. Only [keeping the id](bug-se
 Cost: one more write for an attempt whose save takes 2 to 4 s, and two up to 8 s. A renewal that reaches an older holder is refused, and the
 entry is attempted again after its timeout.
 
-Tests: `countsTimeoutFromHandlerCallAfterSlowSave` and `skipsDelayedAttemptThatHasEndedMeanwhile` in `OutboxExecutionTest`.
+Tests: `countsTimeoutFromHandlerCallAfterSlowSave` and `skipsDelayedAttemptThatHasEndedMeanwhile` in `OutboxExecutionTest`, and
+`WebhookResponseTest.sendsNothingAfterTheConnectTimeout`.

@@ -39,4 +39,5 @@ old holder. A request through an old replica to an old holder still gets a new i
 ## Tests
 
 `UnansweredCollectionTest`, `CollectionUpgradeTest`, `RestoredCollectionTest`, and the simulator's `SettlementCheck` with the mutant
-`settled-collection-gets-new-id`.
+`settled-collection-gets-new-id`. The acceptance test's settlement scenario checks it from the provider's side: 33 violations in 30 s at
+0ae465f, and none in 150 s with the fix, over 81 settlements.

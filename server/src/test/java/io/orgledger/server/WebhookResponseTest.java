@@ -9,7 +9,6 @@ import io.orgledger.ledger.proto.CollectionAnswer;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.Webhook;
 import io.orgledger.server.webhook.WebhookSender;
-import io.vertx.core.Future;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -29,11 +28,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WebhookResponseTest {
   private final ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
   private final List<InetAddress> addresses = new ArrayList<>(List.of(listener.getInetAddress()));
+  private long lookupDelayMillis = 1;
   private final WebhookSender sender =
       new WebhookSender(
           URI.create("http://receiver.test:" + listener.getLocalPort() + "/hook"),
           List.of(MockProvider.SECRET),
-          (vertx, host) -> Future.succeededFuture(addresses));
+          (vertx, host) -> vertx.timer(lookupDelayMillis).map(addresses));
 
   WebhookResponseTest() throws IOException {
     listener.setSoTimeout(30_000);
@@ -75,6 +75,16 @@ class WebhookResponseTest {
       refusingSocket.bind(new InetSocketAddress("127.0.0.2", listener.getLocalPort()));
       addresses.add(0, refusingSocket.getLocalAddress());
       assertThat(exchangeOnce(formatResponse("", "\"amount\":7"))).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void sendsNothingAfterTheConnectTimeout() throws Exception {
+    lookupDelayMillis = 5_100;
+    CompletableFuture<CollectionAnswer> answer = sendCollection();
+    try (Socket socket = listener.accept()) {
+      assertThatThrownBy(() -> awaitAmount(answer)).hasMessageContaining("did not answer: timeout");
+      assertThat(socket.getInputStream().available()).isZero();
     }
   }
 
