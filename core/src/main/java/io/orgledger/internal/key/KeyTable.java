@@ -6,6 +6,7 @@ import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.base.ScopedScheduler;
 import io.orgledger.internal.execution.OperationRunner;
 import io.orgledger.internal.head.HeadMetadata;
 import io.orgledger.internal.head.HeadStore;
@@ -54,6 +55,7 @@ public final class KeyTable {
   private final PausedKeys pausedKeys;
   private final FleetPurger purger;
   private final Eraser eraser;
+  private final Format1ErasureQueue format1Erasures;
   private final RequestExecutor executor;
   private final NoTakeoverReads noTakeoverReads;
 
@@ -135,6 +137,14 @@ public final class KeyTable {
             metrics);
     purger = new FleetPurger(scheduler, log, backgroundStore, router.getOutbox());
     eraser = new Eraser(lifetime, checkpointer, purger, metrics);
+    format1Erasures =
+        new Format1ErasureQueue(
+            new ScopedScheduler(scheduler, lifetime),
+            loader,
+            held -> {
+              eraser.updateKey(held);
+              checkpointer.forceCheckpoint(held);
+            });
     var committer = new OutcomeCommitter(scheduler, log, router, this::onWrite);
     timers =
         new TimerQueue(
@@ -202,6 +212,7 @@ public final class KeyTable {
     timers.updateKey(held);
     pausedKeys.addKey(held, /* imported= */ event.getCause().equals("imported"));
     checkpointer.addKey(held);
+    format1Erasures.addKey(held, state);
     eraser.updateKey(held);
     history.recordTakeover(event);
     return held;

@@ -50,7 +50,9 @@ public final class UploadGate implements ObjectStore, Uploader.LogConfirmation {
         condition.ifMatch() != null
             && (name.startsWith(ObjectNames.PAGE_PREFIX)
                 || ObjectNames.parseRunId(name).isPresent());
-    if (isContentUpload || (condition.ifAbsent() && ObjectNames.isSlotName(name))) {
+    if (isContentUpload && isInEarlierLog(name)) {
+      scheduler.execute(() -> callback.accept(LOG_CLOSED));
+    } else if (isContentUpload || (condition.ifAbsent() && ObjectNames.isSlotName(name))) {
       waitForLog(
           LogWriter::runWhenRecentlyOpen,
           () -> store.put(name, body, condition, callback),
@@ -58,6 +60,13 @@ public final class UploadGate implements ObjectStore, Uploader.LogConfirmation {
     } else {
       store.put(name, body, condition, callback);
     }
+  }
+
+  /** A put can wait in a queue until its log has been replaced. */
+  private boolean isInEarlierLog(String name) {
+    return log != null
+        && name.startsWith(ObjectNames.LOG_PREFIX)
+        && !name.startsWith(ObjectNames.getLogPrefix(log.getLogId()));
   }
 
   private void waitForLog(

@@ -254,6 +254,10 @@ final class IdRecords implements Page {
     return (int) INT.get(bytes, index * RECORD_BYTES + ID_LOW_OFFSET);
   }
 
+  long getRequestHash(int index) {
+    return (long) LONG.get(bytes, index * RECORD_BYTES + HASH_OFFSET);
+  }
+
   long getSortKey(int index) {
     return computeSortKey(getIdHigh(index), getIdLow(index));
   }
@@ -300,7 +304,7 @@ final class IdRecords implements Page {
         new StoredRequest(
             getIdHigh(index),
             getIdLow(index),
-            (long) LONG.get(bytes, index * RECORD_BYTES + HASH_OFFSET),
+            getRequestHash(index),
             getTimestampMillis(index),
             getVersion(index),
             getResult(index),

@@ -99,6 +99,12 @@ public interface KeyState {
   /** Returns the latest clear before which the bucket has no content, or version 0. */
   ErasureMark getCompletedErasure();
 
+  /** Returns whether the holder must call {@link #searchFormat1Erasure}, and then checkpoint. */
+  boolean needsFormat1ErasureSearch();
+
+  /** Searches the request ids for an erasure of format 1, which then is {@link #getErasure}. */
+  void searchFormat1Erasure(PagePins pins);
+
   /** Returns whether the holder must call {@link #advanceErasure}. */
   boolean isErasurePending();
 

@@ -143,6 +143,12 @@ public final class PagePins {
     pages.put(address, page);
   }
 
+  void unpin(PageAddress address) {
+    if (pages != null) {
+      pages.remove(address);
+    }
+  }
+
   void addMiss(PageAddress address) {
     if (misses == null) {
       misses = new LinkedHashSet<>();

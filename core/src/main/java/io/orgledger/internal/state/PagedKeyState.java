@@ -8,6 +8,7 @@ import io.orgledger.internal.base.WireBuffer;
 import io.orgledger.internal.proto.CollisionSearch;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.ErasureMark;
+import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.proto.WarmHint;
@@ -43,6 +44,9 @@ final class PagedKeyState implements KeyState {
 
   private @Nullable ErasureProgress erasure;
 
+  /** Null once no stored result can precede an unknown erasure of format 1. */
+  private @Nullable Format1ErasureSearch format1Search;
+
   PagedKeyState(
       String key,
       SnapshotReplay.Result replayed,
@@ -73,6 +77,13 @@ final class PagedKeyState implements KeyState {
     advanceTo(buffer);
     idReader.setErasedVersion(buffer.getErasure().getVersion());
     idReader.setRuns(layout.idRuns(), layout.getEarliestSeconds(now));
+    if (!buffer.getFormat1ErasureSearched()) {
+      var search = new Format1ErasureSearch(key, pages, this::addFormat1Erasure);
+      search.searchRecords(ids.getRecords());
+      if (Format1ErasureSearch.findFirstResultVersion(layout.idRuns()) < version) {
+        format1Search = search;
+      }
+    }
   }
 
   private void advanceTo(Delta delta) {
@@ -167,6 +178,7 @@ final class PagedKeyState implements KeyState {
     Delta.Builder header =
         Delta.newBuilder()
             .setLastVersion(version)
+            .setFormat1ErasureSearched(format1Search == null)
             .setNextDueMillis(nextDueMillis)
             .setDelayStartMillis(delayStartMillis);
     return erasure == null ? header : header.setErasure(erasure.getLatest());
@@ -187,6 +199,8 @@ final class PagedKeyState implements KeyState {
     advanceTo(delta);
     if (delta.hasErasure()) {
       startErasure(delta.getErasure());
+    } else if (delta.getCleared()) {
+      new Format1ErasureSearch(key, pages, this::addFormat1Erasure).searchRecords(ids.getRecords());
     }
   }
 
@@ -196,6 +210,30 @@ final class PagedKeyState implements KeyState {
     }
     erasure.start(mark);
     idReader.setErasedVersion(mark.getVersion());
+  }
+
+  private void addFormat1Erasure(long erasedVersion) {
+    if (erasedVersion > getErasure().getVersion()) {
+      startErasure(
+          ErasureMark.newBuilder()
+              .setVersion(erasedVersion)
+              .setTimeMillis(pages.readTime().earliestMillis())
+              .build());
+    }
+  }
+
+  @Override
+  public boolean needsFormat1ErasureSearch() {
+    return format1Search != null;
+  }
+
+  @Override
+  public void searchFormat1Erasure(PagePins pins) {
+    if (format1Search != null) {
+      List<IdRun> runs = beginRead(pins).idRuns();
+      format1Search.searchRuns(runs, Format1ErasureSearch.findFirstResultVersion(runs), pins);
+      format1Search = null;
+    }
   }
 
   @Override
@@ -361,7 +399,18 @@ final class PagedKeyState implements KeyState {
 
   @Override
   public RequestLookup findRequest(Request request, long nowMillis, PagePins pins) {
-    return idReader.findRequest(beginRead(pins).idFloorMillis(), request, nowMillis, pins);
+    RequestLookup lookup =
+        idReader.findRequest(beginRead(pins).idFloorMillis(), request, nowMillis, pins);
+    if (format1Search != null
+        && lookup instanceof RequestLookup.Duplicate duplicate
+        && !duplicate.result().isEmpty()) {
+      format1Search.searchRuns(layout.idRuns(), duplicate.version(), pins);
+      if (duplicate.version() < getErasure().getVersion()) {
+        return new RequestLookup.Duplicate(
+            duplicate.version(), ByteString.EMPTY, duplicate.rejected());
+      }
+    }
+    return lookup;
   }
 
   @Override
@@ -401,15 +450,17 @@ final class PagedKeyState implements KeyState {
 
   /** Adds an id with its own version, for a state that no head references yet. */
   void importRequest(StoredRequest request, long nowMillis) {
-    ids.add(
-        request,
-        Math.min(request.version(), version),
-        IdWindows.isLate(request.timestampMillis(), nowMillis));
+    long requestVersion = Math.min(request.version(), version);
+    ids.add(request, requestVersion, IdWindows.isLate(request.timestampMillis(), nowMillis));
+    if (request.requestHash() == Format1ErasureSearch.ERASE_REQUEST_HASH && !request.rejected()) {
+      addFormat1Erasure(requestVersion);
+    }
   }
 
   @Override
   public RequestBatch scanRequests(long cursor, PagePins pins) {
     beginRead(pins);
+    searchFormat1Erasure(pins);
     return idReader.scan(cursor, pins);
   }
 

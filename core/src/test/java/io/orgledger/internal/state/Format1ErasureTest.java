@@ -27,9 +27,18 @@ class Format1ErasureTest {
   private final List<Request> requests = new ArrayList<>();
 
   private Snapshot.Builder createSnapshot() {
+    return createSnapshot(/* eraseVersion= */ 0);
+  }
+
+  /** The request of {@code eraseVersion} has the hash of the ledger's erase command. */
+  private Snapshot.Builder createSnapshot(int eraseVersion) {
     KeyState state = fixture.open(Snapshot.getDefaultInstance());
     for (int index = 0; index < 100; index++) {
-      Request request = fixture.createRequest().build();
+      Request.Builder builder = fixture.createRequest();
+      if (index + 1 == eraseVersion) {
+        builder.setRequestHash(Format1ErasureSearch.ERASE_REQUEST_HASH);
+      }
+      Request request = builder.build();
       requests.add(request);
       state.applyWrite(
           List.of(new Mutation("name-" + index, ENTRY)),
@@ -38,6 +47,7 @@ class Format1ErasureTest {
           0);
     }
     Snapshot.Builder snapshot = fixture.saveCheckpoint(state, 1).toBuilder().clearCollisions();
+    snapshot.getBufferBuilder().clearFormat1ErasureSearched();
     state.discard();
     fixture.runUntilIdle();
     for (IdRun.Builder run : snapshot.getIdRunsBuilderList()) {
@@ -99,6 +109,38 @@ class Format1ErasureTest {
     completeErasure(state);
 
     assertThat(isStored(RESULT)).isFalse();
+  }
+
+  @Test
+  void hidesResultsBeforeEraseRequestFromTheFirstRetryOn() {
+    assertResultsStartAt(fixture.openCold(createSnapshot(60).build()), 60);
+  }
+
+  @Test
+  void removesOnlyResultsBeforeEraseRequestAndSearchesOnce() {
+    KeyState state = fixture.openCold(createSnapshot(60).build());
+    assertThat(state.needsFormat1ErasureSearch()).isTrue();
+
+    assertThat(fixture.read(state, pins -> state.scanRequests(0, pins)).requests())
+        .allMatch(request -> request.result().isEmpty() == (request.version() < 60));
+    completeErasure(state);
+
+    Snapshot snapshot = state.encodeSnapshot();
+    assertThat(snapshot.getCompletedErasure().getVersion()).isEqualTo(60);
+    assertThat(Format1ErasureSearch.findFirstResultVersion(snapshot.getIdRunsList())).isEqualTo(60);
+    KeyState reopened = fixture.openCold(snapshot);
+    assertThat(reopened.needsFormat1ErasureSearch()).isFalse();
+    assertResultsStartAt(reopened, 60);
+    assertThat(fixture.<ByteString>read(reopened, pins -> reopened.get("name-99", pins)))
+        .isEqualTo(ENTRY);
+  }
+
+  private void assertResultsStartAt(KeyState state, int firstVersion) {
+    for (int version = 1; version <= requests.size(); version++) {
+      ByteString expected = version < firstVersion ? ByteString.EMPTY : RESULT;
+      assertThat(fixture.findRequest(state, requests.get(version - 1)))
+          .isEqualTo(new RequestLookup.Duplicate(version, expected, false));
+    }
   }
 
   @Test

@@ -1,0 +1,146 @@
+package io.orgledger.cli;
+
+import static io.orgledger.cli.FleetRecording.getJson;
+import static io.orgledger.cli.TestDeployment.waitUntil;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.cli.FleetRecording.Exchange;
+import io.orgledger.testkit.cluster.LocalCluster;
+import io.orgledger.testkit.cluster.LocalStore;
+import io.orgledger.testkit.cluster.ProcessSettings;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Erases with processes of c3e1efa, and in a fleet that mixes 0ae465f with this release. */
+@Timeout(180)
+@EnabledIfSystemProperty(named = "format1.distribution", matches = ".+")
+@EnabledIfSystemProperty(named = "format2.distribution", matches = ".+")
+class ErasureUpgradeTest {
+  private static final String MARKER = "personal-data";
+  private static final String INVOICE =
+      "{'id':'i','currency':'USD','metadata':{'name':'" + MARKER + "'}}";
+
+  /** The erase request of the first ends up in an id page, and that of the second in its head. */
+  private static final List<String> FORMAT1_ORGS = List.of("paged", "buffered");
+
+  @TempDir Path directory;
+  @AutoClose RecordingReceiver receiver;
+  @AutoClose LocalStore store;
+
+  @Test
+  void removesErasedContentAndKeepsLaterWrites() throws Exception {
+    List<String> launcher = ProcessSettings.getCurrentLauncher();
+    receiver = new RecordingReceiver();
+    store =
+        new LocalStore(
+            directory,
+            1,
+            new ProcessSettings(
+                launcher, List.of("-XX:TieredStopAtLevel=1"), List.of(), List.of()));
+    store.start();
+    try (LocalCluster format1Fleet = createReleasedFleet("format1")) {
+      format1Fleet.addReplicas(1);
+      eraseInFormat1(format1Fleet.getUrls().get(0));
+      format1Fleet.getReplicas().get(0).terminate();
+    }
+    try (LocalCluster format2Fleet = createReleasedFleet("format2");
+        LocalCluster newFleet =
+            GoldenFleet.createCluster(launcher, directory.resolve("new"), store, receiver)) {
+      format2Fleet.addReplicas(1);
+      writeIdPages(format2Fleet.getUrls().get(0), "paged", "format2");
+      var upgraded = newFleet.startReplica("upgraded");
+      newFleet.waitUntilReady(upgraded);
+      URI url = upgraded.getUrl();
+      eraseOnBothReplicas(url);
+      format2Fleet.getReplicas().get(0).terminate();
+
+      waitUntil(() -> listObjectsWithMarker().isEmpty());
+
+      for (String org : FORMAT1_ORGS) {
+        waitForCompletion(url, org);
+        assertThat(send(url, "POST", org + "/invoices", "create", INVOICE).status()).isEqualTo(410);
+        assertThat(send(url, "GET", org + "/invoices/later", "", "").status()).isEqualTo(200);
+        assertThat(createLaterInvoice(url, org).answer().path("number").asInt()).isEqualTo(2);
+      }
+    }
+  }
+
+  private LocalCluster createReleasedFleet(String release) throws Exception {
+    List<String> launcher = List.of(System.getProperty(release + ".distribution") + "/orgledger");
+    return GoldenFleet.createCluster(launcher, directory.resolve(release), store, receiver);
+  }
+
+  private void eraseInFormat1(URI url) throws Exception {
+    for (String org : FORMAT1_ORGS) {
+      send(url, "POST", org + "/invoices", "create", INVOICE);
+      assertThat(send(url, "DELETE", org, "erase", "").status()).isEqualTo(200);
+      createLaterInvoice(url, org);
+    }
+    writeIdPages(url, "paged", "format1");
+    waitUntil(() -> listObjectsWithMarker().stream().anyMatch(name -> name.startsWith("pages/")));
+  }
+
+  /** Erases new organizations until each replica has been the holder of one. */
+  private static void eraseOnBothReplicas(URI url) throws Exception {
+    waitUntil(() -> !getJson(url, "/v1/members").findValuesAsText("state").contains("standby"));
+    Set<String> holderNames = new HashSet<>();
+    for (int index = 0; holderNames.size() < 2; index++) {
+      String org = "mixed" + index;
+      writeIdPages(url, org, MARKER);
+      holderNames.add(getJson(url, "/v1/orgs/" + org + "/owner").path("replica").asText());
+      send(url, "DELETE", org, "erase", "");
+      waitForCompletion(url, org);
+    }
+  }
+
+  private static void waitForCompletion(URI url, String org) throws Exception {
+    waitUntil(() -> send(url, "GET", org + "/erasure", "", "").answer().hasNonNull("completed_at"));
+  }
+
+  private static Exchange createLaterInvoice(URI url, String org) throws Exception {
+    return send(url, "POST", org + "/invoices", "later", "{'id':'later','currency':'USD'}");
+  }
+
+  /** Stores enough results for a checkpoint that flushes the request ids. */
+  private static void writeIdPages(URI url, String org, String text) throws Exception {
+    String job =
+        "{'run_at':'2099-01-01T00:00:00Z','action':{'type':'webhook','payload':'%s'}}"
+            .formatted(text.repeat(60_000 / text.length()));
+    for (int index = 0; index < 6; index++) {
+      assertThat(send(url, "PUT", org + "/jobs/" + text + index, text + index, job).status())
+          .isBetween(200, 201);
+    }
+  }
+
+  /** Resends a request whose key is moving. */
+  private static Exchange send(
+      URI url, String method, String path, String idempotencyKey, String singleQuoted)
+      throws Exception {
+    String body = singleQuoted.replace('\'', '"');
+    AtomicReference<Exchange> exchange = new AtomicReference<>();
+    waitUntil(
+        () -> {
+          exchange.set(Exchange.send(url, method, "/v1/orgs/" + path, idempotencyKey, body));
+          return exchange.get().status() < 429;
+        });
+    return exchange.get();
+  }
+
+  private List<String> listObjectsWithMarker() {
+    return GoldenFleet.readBucket(store.getAddress().location()).entrySet().stream()
+        .filter(object -> object.getValue().toString(ISO_8859_1).contains(MARKER))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+}

@@ -1,0 +1,81 @@
+package io.orgledger.internal.state;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.orgledger.internal.proto.IdRun;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the erasures of format 1 in one key. They have no mark, and kept the stored results. What
+ * remains of each is its request id, which has its version and the hash of the erase command. See
+ * journal/bug-format1-erasure.md.
+ */
+final class Format1ErasureSearch {
+  /** The request hash of {@code org.erase} in format 1. That command has no input. */
+  static final long ERASE_REQUEST_HASH =
+      Hashing.xxh3_64()
+          .hashLongLongToLong(
+              "org.erase".hashCode(), Hashing.xxh3_64().hashBytesToLong(new byte[0]));
+
+  private final String key;
+  private final PageStore pages;
+  private final LongConsumer onErasure;
+  private final Set<Long> searchedPageIds = new HashSet<>();
+  private @Nullable PageAddress missedPage;
+
+  /** Creates a search that passes the version of each erase request to {@code onErasure}. */
+  Format1ErasureSearch(String key, PageStore pages, LongConsumer onErasure) {
+    this.key = key;
+    this.pages = pages;
+    this.onErasure = onErasure;
+  }
+
+  /** Returns a version below which {@code runs} have no result, or {@link Long#MAX_VALUE}. */
+  static long findFirstResultVersion(List<IdRun> runs) {
+    return runs.stream()
+        .filter(run -> !run.hasFirstResultVersion() || run.getFirstResultVersion() > 0)
+        .mapToLong(IdRun::getFirstResultVersion)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  void searchRecords(IdRecords records) {
+    for (int index = records.getCount() - 1; index >= 0; index--) {
+      if (records.getRequestHash(index) == ERASE_REQUEST_HASH && !records.isRejected(index)) {
+        onErasure.accept(records.getVersion(index));
+      }
+    }
+  }
+
+  /**
+   * Searches the runs that may have a version above {@code afterVersion}. A call after a page miss
+   * continues at that page, so the search adds one page at a time to {@code pins}.
+   */
+  void searchRuns(List<IdRun> runs, long afterVersion, PagePins pins) {
+    for (IdRun run : runs) {
+      if (run.getLastVersion() == 0 || run.getLastVersion() > afterVersion) {
+        for (PageAddress filter : PageAddress.listFilters(key, run)) {
+          searchPage(filter.toIdPage(), pins);
+        }
+      }
+    }
+  }
+
+  private void searchPage(PageAddress address, PagePins pins) {
+    if (searchedPageIds.contains(address.pageId())) {
+      return;
+    }
+    if (!(pages.find(address, pins, /* protect= */ false) instanceof IdRecords records)) {
+      missedPage = address;
+      throw new PageMissException();
+    }
+    searchRecords(records);
+    searchedPageIds.add(address.pageId());
+    if (address.equals(missedPage)) {
+      pins.unpin(address);
+    }
+  }
+}
