@@ -21,6 +21,7 @@ record EnvironmentDefaults(Map<String, String> environment, List<String> argumen
     }
     String suffix = option.longestName().substring(2).replace('-', '_').toUpperCase(Locale.ROOT);
     String value = environment.get("ORGLEDGER_" + suffix);
-    return value == null || value.isEmpty() ? null : value;
+    // picocli interpolates ${...} in a default, and reads $$ as $.
+    return value == null || value.isEmpty() ? null : value.replace("$", "$$");
   }
 }

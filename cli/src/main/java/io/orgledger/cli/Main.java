@@ -132,28 +132,46 @@ public final class Main implements Callable<Integer> {
       subcommands.keySet().retainAll(List.of(arguments.get(0)));
     }
     subcommands.forEach(commandLine::addSubcommand);
-    return commandLine
-        .setOut(out)
-        .setErr(err)
-        .setUsageHelpWidth(HELP_WIDTH)
-        .setUsageHelpLongOptionsMaxWidth(30)
-        // An organization's name may start with @.
-        .setExpandAtFiles(false)
-        .setCaseInsensitiveEnumValuesAllowed(true)
-        .setDefaultValueProvider(new EnvironmentDefaults(environment, arguments))
-        .setParameterExceptionHandler(Main::reportUsageError)
-        .setExecutionExceptionHandler(main::reportFailure)
-        .execute(arguments.toArray(String[]::new));
+    int exitCode =
+        commandLine
+            .setOut(out)
+            .setErr(err)
+            .setUsageHelpWidth(HELP_WIDTH)
+            .setUsageHelpLongOptionsMaxWidth(30)
+            // An organization's name may start with @.
+            .setExpandAtFiles(false)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setDefaultValueProvider(new EnvironmentDefaults(environment, arguments))
+            .setParameterExceptionHandler(Main::reportUsageError)
+            .setExecutionExceptionHandler(main::reportFailure)
+            .execute(arguments.toArray(String[]::new));
+    // A replica's output is not its result.
+    if (exitCode == ExitCode.OK && out.checkError() && arguments.indexOf("replica") != 0) {
+      err.println("orgledger: cannot write to standard output");
+      return ExitCode.SOFTWARE;
+    }
+    return exitCode;
   }
 
   private static int reportUsageError(ParameterException exception, String[] arguments) {
     CommandLine command = exception.getCommandLine();
     String name = command.getCommandSpec().qualifiedName();
     PrintWriter err = command.getErr();
-    err.println(name + ": " + exception.getMessage());
+    err.println(name + ": " + describeUsageError(exception));
     UnmatchedArgumentException.printSuggestions(exception, err);
     err.println("Run '" + name + " --help' for the flags and an example.");
     return ExitCode.USAGE;
+  }
+
+  /** Omits what follows an unknown flag, which may be a secret. */
+  private static String describeUsageError(ParameterException exception) {
+    List<String> unmatched =
+        exception instanceof UnmatchedArgumentException e ? e.getUnmatched() : List.of();
+    return unmatched.stream()
+        .filter(argument -> argument.startsWith("-"))
+        .findFirst()
+        .map(flag -> "Unknown option: '" + flag.split("=")[0] + "'")
+        .orElse(String.valueOf(exception.getMessage()));
   }
 
   private int reportFailure(Exception exception, CommandLine command, ParseResult unused) {

@@ -68,6 +68,12 @@ final class ReplicaOptions {
   @Nullable String adminToken;
 
   @Option(
+      names = "--metrics-token",
+      paramLabel = "TOKEN",
+      description = "A bearer token that can only read /metrics.")
+  @Nullable String metricsToken;
+
+  @Option(
       names = "--tls-cert",
       paramLabel = "PEM",
       description = "A certificate chain. Turns on TLS on both ports.")
@@ -171,6 +177,7 @@ final class ReplicaOptions {
         certificateChain,
         privateKey,
         httpThreadCount,
-        Duration.ofSeconds(httpIdleTimeoutSeconds));
+        Duration.ofSeconds(httpIdleTimeoutSeconds),
+        metricsToken);
   }
 }

@@ -3,6 +3,8 @@ package io.orgledger.cli;
 import static io.orgledger.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,6 +42,30 @@ final class MainTest {
     CommandResult result = runCommand(arguments, Map.of("ORGLEDGER_STACK_TRACE", "true"));
 
     assertThat(result.err()).contains("\tat ");
+  }
+
+  @Test
+  void interpolatesNothingInEnvironmentValue() {
+    Map<String, String> environment = Map.of("ORGLEDGER_DURATION", "a$$b${c}$${d}$");
+
+    assertThat(runCommand(List.of("bench"), environment).err()).contains("a$$b${c}$${d}$");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"orgs --api-tokn s3cr3t", "orgs --api-tokn=s3cr3t"})
+  void omitsValueOfUnknownFlagFromUsageError(String commandLine) {
+    assertThat(runCommand(commandLine).err()).contains("--api-tokn").doesNotContain("s3cr3t");
+  }
+
+  @Test
+  void failsIfOutputCannotBeWritten() {
+    var closedOutput = new PrintWriter(new StringWriter());
+    closedOutput.close();
+    var errors = new StringWriter();
+
+    assertThat(Main.execute(List.of("--help"), Map.of(), closedOutput, new PrintWriter(errors)))
+        .isEqualTo(1);
+    assertThat(errors.toString()).contains("standard output");
   }
 
   @Test

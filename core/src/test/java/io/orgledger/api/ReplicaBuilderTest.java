@@ -28,6 +28,13 @@ class ReplicaBuilderTest {
   }
 
   @Test
+  void refusesGuessableTokenOffLoopback() {
+    assertRefused(
+        newBuilder().setListenAddress("192.0.2.1:7000").setApiToken("x")::build,
+        "at least 16 characters");
+  }
+
+  @Test
   void answersUnavailableBeforeStart() {
     Replica replica = newBuilder().setSingleHost(true).build();
 

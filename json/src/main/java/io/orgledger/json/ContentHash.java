@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.orgledger.ledger.value.Decimals;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.regex.Pattern;
 
 /**
@@ -20,20 +21,36 @@ public final class ContentHash {
 
   private ContentHash() {}
 
-  /** Consumes the value at the current token. Null and an empty object hash to 0. */
-  public static long hashValue(JsonParser parser) throws IOException {
+  /**
+   * Consumes the value at the current token. Null and an empty object hash to 0. {@code
+   * onRepeatedMember} runs if an object has two members of one name.
+   */
+  public static long hashValue(JsonParser parser, Runnable onRepeatedMember) throws IOException {
     JsonToken token = parser.currentToken();
     long hash = 0;
     if (token == JsonToken.START_OBJECT) {
-      for (String name; (name = parser.nextFieldName()) != null; ) {
+      // Hashes need a tenth of the memory of a set of names.
+      long[] nameHashes = new long[8];
+      int count = 0;
+      for (String name; (name = parser.nextFieldName()) != null; count++) {
+        if (count == nameHashes.length) {
+          nameHashes = Arrays.copyOf(nameHashes, 2 * count);
+        }
+        nameHashes[count] = HASHER.hashCharsToLong(name);
         if (parser.nextToken() != JsonToken.VALUE_NULL) {
-          hash += HASHER.hashLongLongToLong(HASHER.hashCharsToLong(name), hashValue(parser));
+          hash += HASHER.hashLongLongToLong(nameHashes[count], hashValue(parser, onRepeatedMember));
+        }
+      }
+      Arrays.sort(nameHashes, 0, count);
+      for (int index = 1; index < count; index++) {
+        if (nameHashes[index] == nameHashes[index - 1]) {
+          onRepeatedMember.run();
         }
       }
     } else if (token == JsonToken.START_ARRAY) {
       hash = 1;
       while (parser.nextToken() != JsonToken.END_ARRAY) {
-        hash = HASHER.hashLongLongToLong(hash, hashValue(parser));
+        hash = HASHER.hashLongLongToLong(hash, hashValue(parser, onRepeatedMember));
       }
     } else if (token.isBoolean()) {
       hash = token == JsonToken.VALUE_TRUE ? 2 : 3;

@@ -79,7 +79,7 @@ public final class JsonFields {
     try (JsonParser parser =
         HASH_PARSERS.createParser(CanonicalJson.formatForHash(document, object))) {
       parser.nextToken();
-      return ContentHash.hashValue(parser);
+      return ContentHash.hashValue(parser, /* onRepeatedMember= */ () -> {});
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -53,7 +53,7 @@ public final class LedgerServer implements AutoCloseable {
     RequestDispatcher dispatcher =
         new RequestDispatcher(
             Endpoints.newRouter(replica, memory, isOverloaded, settings.threadCount()),
-            new AccessControl(settings.apiToken(), settings.adminToken()),
+            new AccessControl(settings.apiToken(), settings.adminToken(), settings.metricsToken()),
             memory,
             workers,
             replicaStart);

@@ -1,5 +1,6 @@
 package io.orgledger.server;
 
+import io.orgledger.internal.runtime.ClientAccess;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param privateKey the PEM file of the first certificate's key
  * @param threadCount the number of event loops
  * @param idleTimeout how long a connection may be silent while it awaits no answer
+ * @param metricsToken a bearer token that can only read {@code /metrics}
  */
 public record ServerSettings(
     InetSocketAddress address,
@@ -23,7 +25,8 @@ public record ServerSettings(
     @Nullable Path certificateChain,
     @Nullable Path privateKey,
     int threadCount,
-    Duration idleTimeout) {
+    Duration idleTimeout,
+    @Nullable String metricsToken) {
   /** Above the 60 s of common load balancers, which must close an idle connection first. */
   public static final Duration DEFAULT_IDLE_TIMEOUT = Duration.ofMinutes(3);
 
@@ -45,11 +48,32 @@ public record ServerSettings(
         DEFAULT_IDLE_TIMEOUT);
   }
 
+  /** Creates settings without a metrics token. */
+  public ServerSettings(
+      InetSocketAddress address,
+      @Nullable String apiToken,
+      @Nullable String adminToken,
+      @Nullable Path certificateChain,
+      @Nullable Path privateKey,
+      int threadCount,
+      Duration idleTimeout) {
+    this(
+        address,
+        apiToken,
+        adminToken,
+        certificateChain,
+        privateKey,
+        threadCount,
+        idleTimeout,
+        null);
+  }
+
   /** Refuses settings that would expose the API without authentication. */
   public ServerSettings {
     // No header can carry the line feed at the end of a token's file.
     apiToken = apiToken == null ? null : apiToken.strip();
     adminToken = adminToken == null ? null : adminToken.strip();
+    metricsToken = metricsToken == null ? null : metricsToken.strip();
     if (address.isUnresolved()) {
       throw new IllegalArgumentException("--http host " + address.getHostString() + " is unknown");
     }
@@ -64,6 +88,18 @@ public record ServerSettings(
     }
     if (adminToken != null && adminToken.equals(apiToken)) {
       throw new IllegalArgumentException("--admin-token must differ from --api-token");
+    }
+    if (metricsToken != null
+        && (metricsToken.isEmpty()
+            || metricsToken.equals(apiToken)
+            || metricsToken.equals(adminToken))) {
+      throw new IllegalArgumentException(
+          "--metrics-token must not be blank or equal another token");
+    }
+    if (!address.getAddress().isLoopbackAddress()) {
+      ClientAccess.checkTokenStrength("--api-token", apiToken);
+      ClientAccess.checkTokenStrength("--admin-token", adminToken);
+      ClientAccess.checkTokenStrength("--metrics-token", metricsToken);
     }
     if (threadCount < 1) {
       throw new IllegalArgumentException("--http-threads must be positive, got " + threadCount);

@@ -22,8 +22,10 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** The content of an answer agrees with its round and version. */
+/** Answers after a call of the replica was resent, stuck or blocked. */
 @Timeout(60)
 class AnswerPositionTest {
   private static final String JOB =
@@ -76,6 +78,22 @@ class AnswerPositionTest {
                 (proxy, method, arguments) -> CompletableFuture.completedFuture(result)))
         .contains("\"problems\":[\"stuck\"]")
         .doesNotContain("\"round\"", "\"version\"");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/v1/orgs/a/owner,getHolder",
+    "/v1/orgs/a/explain,explain",
+    "/v1/orgs,getMembers",
+    "/v1/jobs,getMembers"
+  })
+  void endsReadAtItsTimeout(String path, String blockedMethod) throws IOException {
+    assertThat(
+            sendRequest(
+                RawConnection.formatRequest("GET", path + "?timeout_ms=50", ""),
+                blockedMethod,
+                (proxy, method, arguments) -> new CompletableFuture<>()))
+        .startsWith("HTTP/1.1 503");
   }
 
   private String sendRequest(String request, String replacedMethod, InvocationHandler replacement)

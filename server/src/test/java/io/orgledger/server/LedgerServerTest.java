@@ -29,6 +29,8 @@ import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LedgerServerTest {
   private static final String[] API_TOKEN = {"Authorization", "Bearer api"};
@@ -57,6 +59,52 @@ class LedgerServerTest {
                   .get("version")
                   .asInt())
           .isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"x", "15-characters-x", "xxxxxxxxxxxxxxxxxxxx"})
+  void refusesGuessableTokenOffLoopback(String token) {
+    var address = new InetSocketAddress("0.0.0.0", 0);
+    assertThatThrownBy(() -> new ServerSettings(address, token, null, null, null, 1))
+        .hasMessageContaining("--api-token must have");
+    assertThatThrownBy(() -> new ServerSettings(address, "0123456789abcdef", token, null, null, 1))
+        .hasMessageContaining("--admin-token must have");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'quantity':null",
+        "'properties':{},'properties':{}",
+        "'properties':[{'a':1,'b':1,'a':null}]"
+      })
+  void rejectsEventWithRepeatedMember(String members) {
+    try (LedgerServer server =
+        startServer(new ServerSettings(FREE_PORT, null, null, null, null, 1))) {
+      assertThat(
+              new ApiClient(server)
+                  .sendRequest("POST", "/v1/events", events.replace("[{", "[{" + members + ","))
+                  .expectStatus(200)
+                  .toString())
+          .contains("rejected", "once");
+    }
+  }
+
+  @Test
+  void letsMetricsTokenReadOnlyMetrics() {
+    var settings =
+        new ServerSettings(
+            FREE_PORT, "api", null, null, null, 1, ServerSettings.DEFAULT_IDLE_TIMEOUT, "scraper");
+    try (LedgerServer server = startServer(settings)) {
+      ApiClient api = new ApiClient(server);
+      assertThat(
+              api.sendRequest("GET", "/metrics", "", "Authorization", "Bearer scraper")
+                  .response()
+                  .statusCode())
+          .isEqualTo(200);
+      api.sendRequest("POST", "/v1/events", events, "Authorization", "Bearer scraper")
+          .expectProblem(401, "unauthorized");
     }
   }
 

@@ -16,6 +16,7 @@ import io.orgledger.internal.runtime.TcpNetwork;
 import io.orgledger.internal.runtime.Transport;
 import io.vertx.core.net.SocketAddress;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.HashMap;
 import java.util.Map;
@@ -55,6 +56,10 @@ public final class NetworkedEnvironment implements Environment {
             ? listening
             : Transport.parseAddress("advertised address", advertisedAddress);
     checkReachable(singleHost || location.isLoopback());
+    InetAddress listenIpAddress = new InetSocketAddress(listening.host(), 0).getAddress();
+    if (listenIpAddress == null || !listenIpAddress.isLoopbackAddress()) {
+      clientAccess.checkStrength();
+    }
   }
 
   /** Returns the access rules in which only registered, unrestricted operations are open to all. */

@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The tokens that Java clients authenticate with, and what each token permits. */
 public final class ClientAccess {
+  private static final int MIN_TOKEN_LENGTH = 16;
+  private static final int MIN_DISTINCT_CHARACTER_COUNT = 5;
+
   final @Nullable String apiToken;
   final @Nullable String adminToken;
   final Function<Request, Level> requiredLevel;
@@ -40,5 +43,24 @@ public final class ClientAccess {
       throw new IllegalArgumentException("adminToken must differ from apiToken");
     }
     this.requiredLevel = requiredLevel;
+  }
+
+  /** Refuses tokens that are too weak for a port that is not on loopback. */
+  public void checkStrength() {
+    checkTokenStrength("the API token", apiToken);
+    checkTokenStrength("the admin token", adminToken);
+  }
+
+  /**
+   * Like {@link #checkStrength}, for the optional {@code token} with the name {@code parameter}.
+   */
+  public static void checkTokenStrength(String parameter, @Nullable String token) {
+    if (token != null
+        && (token.length() < MIN_TOKEN_LENGTH
+            || token.chars().distinct().count() < MIN_DISTINCT_CHARACTER_COUNT)) {
+      throw new IllegalArgumentException(
+          "off loopback, %s must have at least %d characters, and %d distinct ones; create one with 'openssl rand -hex 32'"
+              .formatted(parameter, MIN_TOKEN_LENGTH, MIN_DISTINCT_CHARACTER_COUNT));
+    }
   }
 }

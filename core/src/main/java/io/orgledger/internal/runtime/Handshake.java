@@ -96,14 +96,16 @@ final class Handshake {
       FrameSocket socket,
       PeerKeys keys,
       Consumer<FrameSocket> onPeer,
-      Supplier<@Nullable Policy> getClientPolicy) {
+      Supplier<@Nullable Policy> getClientPolicy,
+      Runnable onClientRefused) {
     ByteString nonce = createNonce();
     socket.setFrameHandler(
         proofFrame -> {
           rejectFrames(socket);
           HandshakeProof proof = HandshakeProof.parseFrom(proofFrame);
           Consumer<Policy> answer =
-              policy -> answerProof(socket, nonce, proof, policy, keys.getClusterId());
+              policy ->
+                  answerProof(socket, nonce, proof, policy, keys.getClusterId(), onClientRefused);
           if (proof.getIsClient()) {
             Policy policy = getClientPolicy.get();
             if (policy == null) {
@@ -181,7 +183,12 @@ final class Handshake {
   }
 
   private static void answerProof(
-      FrameSocket socket, ByteString nonce, HandshakeProof proof, Policy policy, long clusterId) {
+      FrameSocket socket,
+      ByteString nonce,
+      HandshakeProof proof,
+      Policy policy,
+      long clusterId,
+      Runnable onClientRefused) {
     if (socket.getCloseReason().isComplete()) {
       return;
     }
@@ -195,6 +202,9 @@ final class Handshake {
         grant.onAuthenticated().accept(socket);
         return;
       }
+    }
+    if (proof.getIsClient()) {
+      onClientRefused.run();
     }
     socket
         .writeFrames(List.of(result.setError(policy.error()).build()))

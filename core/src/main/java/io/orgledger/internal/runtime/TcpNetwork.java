@@ -59,6 +59,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
   private final Map<String, PeerListener> acceptedByAddress = new HashMap<>();
 
   private final WarningLog warningLog = new WarningLog(TcpNetwork.class);
+  private final WarningLog refusalLog = new WarningLog(Handshake.class);
   private final Metrics.Counter sentCounter;
   private final Metrics.Counter sentByteCounter;
   private final Metrics.Counter droppedCounter;
@@ -226,7 +227,15 @@ public final class TcpNetwork implements Network, AutoCloseable {
               });
       channel.pipeline().addFirst(tlsHandler);
     }
-    Handshake.acceptHandshake(socket, peerKeys, this::acceptPeer, () -> clientPolicy);
+    Handshake.acceptHandshake(
+        socket,
+        peerKeys,
+        this::acceptPeer,
+        () -> clientPolicy,
+        () ->
+            refusalLog.logWarning(
+                "refused a client at {} with a wrong or missing token",
+                socket.getRemoteIpAddress()));
     ConnectionLimiter.Permit permit = handshakeLimiter.addConnection(channel, HANDSHAKE_BYTES);
     socket.setAuthenticationListener(
         () -> {

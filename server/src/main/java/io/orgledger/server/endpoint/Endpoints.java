@@ -26,6 +26,7 @@ public final class Endpoints {
     router.addRoute(
         "GET",
         "/metrics",
+        HttpRouter.Access.METRICS_TOKEN,
         new MetricsPage(replica, router, memory, events.getResultCounts())::sendMetrics);
     return router;
   }

@@ -154,11 +154,12 @@ final class FleetEndpoints {
                         .start(cursor, limit),
                 eventLoop);
     exchange.awaitResult(
-        scan.whenComplete(
-            (page, failure) -> {
-              scanCount.decrementAndGet();
-              reservation.release();
-            }),
+        exchange.limitRead(
+            scan.whenComplete(
+                (page, failure) -> {
+                  scanCount.decrementAndGet();
+                  reservation.release();
+                })),
         page ->
             exchange.renderJson(
                 200,

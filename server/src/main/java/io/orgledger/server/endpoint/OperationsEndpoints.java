@@ -50,14 +50,14 @@ final class OperationsEndpoints {
         exchange ->
             OwnerCalls.sendQueryResult(
                 exchange,
-                replica.getHolder(exchange.getPathParameter("org")),
+                exchange.limitRead(replica.getHolder(exchange.getPathParameter("org"))),
                 (json, holder) -> json.putText("replica", holder)));
     router.addRoute(
         "GET",
         "/v1/orgs/{org}/explain",
         exchange ->
             exchange.awaitResult(
-                replica.explain(exchange.getPathParameter("org")),
+                exchange.limitRead(replica.explain(exchange.getPathParameter("org"))),
                 result -> sendExplanation(exchange, result)));
   }
 

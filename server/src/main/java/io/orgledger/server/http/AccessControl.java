@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.orgledger.internal.runtime.WarningLog;
 import io.orgledger.server.http.HttpRouter.Access;
 import java.security.MessageDigest;
 import org.jspecify.annotations.Nullable;
@@ -16,15 +17,20 @@ public final class AccessControl {
 
   private final byte @Nullable [] apiToken;
   private final byte @Nullable [] adminToken;
+  private final byte @Nullable [] metricsToken;
+  private final WarningLog warningLog = new WarningLog(AccessControl.class);
 
-  public AccessControl(@Nullable String apiToken, @Nullable String adminToken) {
+  public AccessControl(
+      @Nullable String apiToken, @Nullable String adminToken, @Nullable String metricsToken) {
+    this.metricsToken = metricsToken == null ? null : metricsToken.getBytes(UTF_8);
     this.apiToken = apiToken == null ? null : apiToken.getBytes(UTF_8);
     this.adminToken = adminToken == null ? null : adminToken.getBytes(UTF_8);
   }
 
   /** Throws a {@link Problem} unless {@code request} has the credential for {@code access}. */
   void checkAccess(HttpRequest request, Access access) {
-    if (access == Access.API_TOKEN) {
+    if (access == Access.API_TOKEN
+        || (access == Access.METRICS_TOKEN && !hasToken(request, metricsToken))) {
       checkApiAccess(request);
     } else if (access == Access.ADMIN_TOKEN) {
       checkAdminAccess(request);
@@ -44,6 +50,7 @@ public final class AccessControl {
         throw new Problem(403, "forbidden", "a write with an Origin header requires --api-token");
       }
     } else if (!isAuthenticated(request)) {
+      warningLog.logWarning("refused an HTTP request with a wrong or missing API token");
       throw new Problem(401, "unauthorized", "send the API token as 'Authorization: Bearer TOKEN'");
     }
   }
@@ -51,6 +58,7 @@ public final class AccessControl {
   private void checkAdminAccess(HttpRequest request) {
     if (!hasToken(request, adminToken)) {
       checkApiAccess(request);
+      warningLog.logWarning("refused an HTTP request that needs the admin token");
       throw new Problem(
           403,
           "forbidden",

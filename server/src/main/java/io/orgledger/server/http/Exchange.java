@@ -25,9 +25,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -101,6 +103,25 @@ public final class Exchange {
   /** Returns how long the client waits for the owner. */
   public Duration getTimeout() {
     return timeout;
+  }
+
+  /**
+   * Returns {@code read}, which has a timeout of its own, limited to a given {@code timeout_ms}.
+   */
+  public <T> CompletableFuture<T> limitRead(CompletableFuture<T> read) {
+    if (getQueryParameter(Route.TIMEOUT_PARAMETER) == null) {
+      return read;
+    }
+    CompletableFuture<T> limited = read.copy();
+    var problem =
+        new Problem(503, "unavailable", "no answer within timeout_ms " + timeout.toMillis());
+    var timer =
+        getEventLoop()
+            .schedule(
+                () -> limited.completeExceptionally(problem),
+                timeout.toMillis(),
+                TimeUnit.MILLISECONDS);
+    return limited.whenComplete((value, failure) -> timer.cancel(false));
   }
 
   /** Returns whether the client would rather have the media type {@code type} than JSON. */

@@ -21,6 +21,7 @@ public final class HttpRouter {
   /** The credential that a route needs. */
   public enum Access {
     PUBLIC,
+    METRICS_TOKEN,
     API_TOKEN,
     ADMIN_TOKEN
   }

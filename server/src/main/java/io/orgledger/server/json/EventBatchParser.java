@@ -27,6 +27,9 @@ public final class EventBatchParser {
 
   // Numbers are read as text, so that a long one rejects only its own event.
   private static final JsonParsers PARSERS = new JsonParsers(Integer.MAX_VALUE);
+  private static final List<String> MEMBER_NAMES =
+      List.of("id", "org", "meter", "quantity", "timestamp", "properties");
+
   private static final String BODY_SHAPE = "the body must be one object {\"events\": [...]}";
 
   /** One element of the batch. {@code id} and {@code org} are echoed in its result. */
@@ -111,15 +114,26 @@ public final class EventBatchParser {
     String quantity = null;
     String timestamp = null;
     long propertiesHash = 0;
+    int memberBits = 0;
     for (String name; (name = parser.nextFieldName()) != null; ) {
       parser.nextToken();
+      int memberIndex = MEMBER_NAMES.indexOf(name);
+      if (memberIndex >= 0) {
+        if ((memberBits & (1 << memberIndex)) != 0) {
+          recordError(name + " must occur once in an event");
+        }
+        memberBits |= 1 << memberIndex;
+      }
       switch (name) {
-        case "id" -> id = readIdentifier(name, id);
-        case "org" -> org = readIdentifier(name, org);
-        case "meter" -> meter = readIdentifier(name, meter);
-        case "quantity" -> quantity = readScalar(name, quantity);
-        case "timestamp" -> timestamp = readScalar(name, timestamp);
-        case "properties" -> propertiesHash += ContentHash.hashValue(parser);
+        case "id" -> id = readIdentifier(name);
+        case "org" -> org = readIdentifier(name);
+        case "meter" -> meter = readIdentifier(name);
+        case "quantity" -> quantity = readScalar(name);
+        case "timestamp" -> timestamp = readScalar(name);
+        case "properties" ->
+            propertiesHash =
+                ContentHash.hashValue(
+                    parser, () -> recordError("each member of properties must occur once"));
         default -> parser.skipChildren();
       }
     }
@@ -145,21 +159,17 @@ public final class EventBatchParser {
   }
 
   /** Accepts an integer as its digits. {@code 1.0} could stand for several identifiers. */
-  private @Nullable String readIdentifier(String name, @Nullable String earlierValue)
-      throws IOException {
+  private @Nullable String readIdentifier(String name) throws IOException {
     if (parser.currentToken() == JsonToken.VALUE_NUMBER_FLOAT) {
       recordError(name + " must be a string or an integer");
       return null;
     }
-    return readScalar(name, earlierValue);
+    return readScalar(name);
   }
 
-  private @Nullable String readScalar(String name, @Nullable String earlierValue)
-      throws IOException {
+  private @Nullable String readScalar(String name) throws IOException {
     JsonToken token = parser.currentToken();
-    if (earlierValue != null) {
-      recordError(name + " must occur once in an event");
-    }
+
     if (token == JsonToken.VALUE_STRING || token.isNumeric()) {
       return parser.getText();
     }
