@@ -56,7 +56,12 @@ final class RequestRunner {
     } catch (PageMissException e) {
       recordCommandMisses(
           new StateTransaction(key, state, pins, nowMillis, isRestored), request, pins);
-      return Outcomes.PAGE_MISS;
+      if (pins.getRequiredBytes() <= pins.getLimitBytes()) {
+        return Outcomes.PAGE_MISS;
+      }
+      // Only a new id may be rejected, so this records the misses of its lookup alone.
+      pins.discardMisses();
+      lookup = state.findRequest(request, nowMillis, pins);
     }
     if (lookup instanceof RequestLookup.Conflict) {
       lookup = findUnderOtherName(state, request, nowMillis, pins).orElse(lookup);
@@ -180,6 +185,7 @@ final class RequestRunner {
     try {
       ByteString result = query.run(view, request.getInput(), pins);
       if (result == null) {
+        ReadLimit.checkPages(pins);
         return Outcomes.PAGE_MISS;
       }
       StateTransaction.checkSize("the result", result.size(), Limits.MAX_QUERY_RESULT_BYTES);

@@ -32,6 +32,7 @@ final class Writes {
     try {
       ByteString result = command.run(transaction, input, pins);
       if (result == null) {
+        ReadLimit.checkPages(pins);
         return null;
       }
       List<StoredRequest> requests =
@@ -42,10 +43,10 @@ final class Writes {
                       request, request.getDiscardsResult() ? ByteString.EMPTY : result));
       try {
         transaction.applyWithinLimits(result, requests, pins);
-      } catch (RejectedException
-          | PageMissException
-          | WriteRefusedException
-          | WriteTooLargeException e) {
+      } catch (PageMissException e) {
+        ReadLimit.checkPages(pins);
+        throw e;
+      } catch (RejectedException | WriteRefusedException | WriteTooLargeException e) {
         throw e;
       } catch (RuntimeException e) {
         command.reportFatalError(e);

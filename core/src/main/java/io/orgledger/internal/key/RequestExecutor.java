@@ -23,9 +23,6 @@ final class RequestExecutor {
   /** A checkpoint of this replica may delete a page during its load, but not again and again. */
   private static final int MAX_ABSENT_PAGE_RETRIES = 3;
 
-  /** A request may read a few of the largest values, however small the heap is. */
-  private static final long MIN_PINNED_LIMIT_BYTES = 40 << 20;
-
   private final Scheduler scheduler;
   private final OperationRunner runner;
   private final Router router;
@@ -33,7 +30,7 @@ final class RequestExecutor {
   private final StateLoader loader;
   private final FairScheduler fairScheduler;
   private final Checkpointer checkpointer;
-  private final long maxPinnedBytes;
+  private final MemoryBudget memory;
   private final KeyExplainer explainer;
   private final CorruptionReporter corruption;
 
@@ -55,7 +52,7 @@ final class RequestExecutor {
     this.loader = loader;
     this.fairScheduler = fairScheduler;
     this.checkpointer = checkpointer;
-    maxPinnedBytes = Math.max(MIN_PINNED_LIMIT_BYTES, memory.getWorkLimitBytes() / 2);
+    this.memory = memory;
     this.explainer = explainer;
     this.corruption = corruption;
   }
@@ -88,6 +85,7 @@ final class RequestExecutor {
         call.pins != null
             ? call.pins
             : new PagePins(
+                memory,
                 (writeBytes, overheadBytes) ->
                     checkpointer.admitsWrite(held, writeBytes, overheadBytes));
     Outcome outcome = runner.runRequest(held.getKey(), held.getRound(), state, call.request, pins);
@@ -99,8 +97,6 @@ final class RequestExecutor {
       committer.commitOutcome(held, completed, call, endNanos);
       call.pins = null;
 
-    } else if (pins.getRequiredBytes() > maxPinnedBytes) {
-      router.refuseCall(call, Refusals.createReadTooLarge(maxPinnedBytes));
     } else {
       call.pins = pins;
       pins.abandonLoadsWhen(call::isAnswered);

@@ -75,6 +75,7 @@ final class TimerQueue {
   private final StateLoader loader;
   private final Checkpointer checkpointer;
   private final CorruptionReporter corruption;
+  private final MemoryBudget budget;
   private final MemoryBudget.Account queueMemory;
 
   /** Separate, so that a backlog never takes the memory of the keys that become due later. */
@@ -129,6 +130,7 @@ final class TimerQueue {
     this.loader = loader;
     this.checkpointer = checkpointer;
     this.corruption = corruption;
+    budget = memory;
     queueMemory = memory.getAccount("due_work", MemoryBudget.Priority.BACKGROUND, lifetime);
     backlogMemory =
         memory.getAccount("due_work_backlog", MemoryBudget.Priority.BACKGROUND, lifetime);
@@ -298,6 +300,7 @@ final class TimerQueue {
     }
     PagePins pins =
         new PagePins(
+            budget,
             (writeBytes, overheadBytes) ->
                 checkpointer.admitsFiring(held, writeBytes, overheadBytes));
     pins.abandonLoadsWhen(isFailing);

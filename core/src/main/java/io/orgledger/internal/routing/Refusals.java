@@ -42,14 +42,6 @@ public final class Refusals {
         && response.getErrorCode().equals(ErrorCodes.OVERLOADED);
   }
 
-  public static Response createReadTooLarge(long maxBytes) {
-    return createUnavailable(
-        ErrorCodes.OVERLOADED,
-        "the request reads more than "
-            + maxBytes
-            + " bytes of its key; read less at a time, or raise -Xmx");
-  }
-
   static Response createTooLarge(String reason) {
     return createUnavailable(ErrorCodes.LIMIT_EXCEEDED, reason);
   }

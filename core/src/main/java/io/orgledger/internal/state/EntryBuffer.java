@@ -28,6 +28,10 @@ final class EntryBuffer {
   private final TreeMap<String, Change> changes = new TreeMap<>(EntryNames.ORDER);
   private ChunkedItems base;
   private @Nullable Change newest;
+
+  /** Null unless the key has come near its size limit since its last checkpoint. */
+  private @Nullable ReplacedBytes replacedBytes;
+
   private long changePackedBytes;
   private long changeStateBytes;
   private long changeOverheadBytes;
@@ -105,6 +109,7 @@ final class EntryBuffer {
   void clear(long version) {
     clearVersion = version;
     base = ChunkedItems.EMPTY;
+    replacedBytes = null;
     changes.clear();
     newest = null;
     changePackedBytes = 0;
@@ -125,6 +130,9 @@ final class EntryBuffer {
     if (change == null) {
       change = new Change(item.name(), item.nameBytes());
       changes.put(item.name(), change);
+      if (replacedBytes != null) {
+        replacedBytes.onNameChanged(item.name());
+      }
       changeOverheadBytes += computeOverheadBytes(item.name());
       linkAsNewest(change);
     } else if (change != newest) {
@@ -232,6 +240,7 @@ final class EntryBuffer {
     }
     clearVersion = NOT_CLEARED;
     base = ChunkedItems.of(newBase);
+    replacedBytes = null;
     for (Iterator<Change> iterator = changes.values().iterator(); iterator.hasNext(); ) {
       Change change = iterator.next();
       if (change.version <= version) {
@@ -260,6 +269,13 @@ final class EntryBuffer {
 
   long getChangeOverheadBytes() {
     return changeOverheadBytes;
+  }
+
+  ReplacedBytes getReplacedBytes() {
+    if (replacedBytes == null) {
+      replacedBytes = new ReplacedBytes(base, changes.navigableKeySet());
+    }
+    return replacedBytes;
   }
 
   long getBaseBytes() {

@@ -1,6 +1,10 @@
 package io.orgledger.internal.state;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.MemoryBudget;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,9 +23,13 @@ public final class PagePins {
   /** Bounds the concurrent loads of one request; a further miss recurs in the next run. */
   private static final int MAX_MISS_COUNT = 64;
 
+  /** A run may read a few of the largest values, however small the heap is. */
+  private static final long MIN_LIMIT_BYTES = 40 << 20;
+
   // Null until needed, since most requests miss nothing.
   private @Nullable Map<PageAddress, Page> pages;
   private @Nullable Set<PageAddress> misses;
+  private @Nullable List<PageAddress> measuredLeaves;
 
   /** How many pages the next scan miss reads ahead, beyond those that the scan's limit needs. */
   int readaheadCount;
@@ -40,6 +48,7 @@ public final class PagePins {
   BooleanSupplier isAbandoned = () -> false;
 
   private final WriteAdmission writeAdmission;
+  private final long limitBytes;
 
   /** Decides whether a write may be applied. */
   public interface WriteAdmission {
@@ -48,11 +57,15 @@ public final class PagePins {
   }
 
   public PagePins() {
-    this((writeBytes, overheadBytes) -> true);
+    writeAdmission = (writeBytes, overheadBytes) -> true;
+    limitBytes = Long.MAX_VALUE;
   }
 
-  /** Creates the pins of a request whose write may be refused. */
-  public PagePins(WriteAdmission writeAdmission) {
+  /**
+   * Creates the pins of a run whose pages must fit {@code memory}, and whose write may be refused.
+   */
+  public PagePins(MemoryBudget memory, WriteAdmission writeAdmission) {
+    limitBytes = Math.max(MIN_LIMIT_BYTES, memory.getWorkLimitBytes() / 2);
     this.writeAdmission = writeAdmission;
   }
 
@@ -105,6 +118,32 @@ public final class PagePins {
         pages == null ? 0 : pages.values().stream().mapToLong(Page::getHeapBytes).sum();
     return pinnedBytes
         + (misses == null ? 0 : misses.stream().mapToLong(PageAddress::length).sum());
+  }
+
+  /** Returns the bound of {@link #getRequiredBytes}, above which the misses must not be loaded. */
+  public long getLimitBytes() {
+    return limitBytes;
+  }
+
+  public void discardMisses() {
+    misses = null;
+  }
+
+  /** Notes that only {@link ReplacedBytes} needs the missed leaves, and only once. */
+  void markMissedLeavesAsMeasured() {
+    if (measuredLeaves == null) {
+      measuredLeaves = new ArrayList<>();
+    }
+    requireNonNull(misses).stream()
+        .filter(address -> address.height() == 0)
+        .forEach(measuredLeaves::add);
+  }
+
+  void unpinMeasuredLeaves() {
+    if (pages != null && measuredLeaves != null) {
+      measuredLeaves.forEach(pages::remove);
+      measuredLeaves = null;
+    }
   }
 
   List<PageAddress> getPinnedAddresses() {

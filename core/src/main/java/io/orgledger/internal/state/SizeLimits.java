@@ -75,22 +75,15 @@ final class SizeLimits {
     for (Mutation mutation : mutations) {
       written.put(mutation.name(), Item.ofValue(mutation.name(), mutation.value()));
     }
-    long growthBytes =
-        sumGrowth(
-            ItemCursor.of(written.values().iterator()), name -> reader.find(root, name, pins));
+    long growthBytes = sumGrowth(written.values(), name -> reader.find(root, name, pins));
     if (growthBytes <= 0) {
       return null;
     }
-    if (buffer.getBaseBytes() > StateSettings.MAX_CARRIED_BYTES) {
-      // The exact size needs a lookup for each item, and a checkpoint is about to flush them.
-      throw new WriteRefusedException();
-    }
-    long stateBytes =
-        root.items().getStateBytes()
-            + sumGrowth(
-                buffer.openCursor(ScanRange.ALL), name -> reader.findInTree(root, name, pins))
-            + growthBytes;
-    return findTotalViolation(stateBytes);
+    long upperBytes = estimateStateBytes(root) + growthBytes;
+    ReplacedBytes replaced = buffer.getReplacedBytes();
+    replaced.measureUpTo(
+        upperBytes - maxStateBytes, name -> reader.findInTree(root, name, pins), pins);
+    return findTotalViolation(upperBytes - replaced.getByteCount());
   }
 
   private @Nullable String findTotalViolation(long stateBytes) {
@@ -99,10 +92,11 @@ final class SizeLimits {
         : describe("the key's state after this write", stateBytes, maxStateBytes);
   }
 
-  private static long sumGrowth(ItemCursor items, Function<String, @Nullable Item> findReplaced) {
+  private static long sumGrowth(
+      Iterable<Item> items, Function<String, @Nullable Item> findReplaced) {
     long sum = 0;
     boolean missed = false;
-    for (Item item = items.readNext(); item != null; item = items.readNext()) {
+    for (Item item : items) {
       try {
         Item replaced = findReplaced.apply(item.name());
         sum += item.getStateBytes() - (replaced == null ? 0 : replaced.getStateBytes());

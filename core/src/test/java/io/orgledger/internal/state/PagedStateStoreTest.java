@@ -304,6 +304,44 @@ class PagedStateStoreTest {
   }
 
   @Test
+  void measuresScatteredChangesOfAFullKeyOnceWithoutPinningTheirLeaves() {
+    int entryCount = 2000;
+    fixture =
+        new StateFixture(1, new StateSettings(0, 16 << 10, 1024, 256, 1024, entryCount * 213L, 16));
+    KeyState state = fixture.openCold(buildState(entryCount, 200, 0));
+    for (int index = 0; index < entryCount; index += 2) {
+      // Only the last of these changes frees space.
+      ByteString value = index < entryCount - 2 ? createValue(200) : null;
+      state.applyWrite(
+          List.of(new Mutation(formatName(index), value)), List.of(), fixture.wallMillis, 0);
+    }
+
+    String violation =
+        fixture.read(
+            state,
+            pins -> {
+              assertThat(pins.getRequiredBytes()).isLessThan(100_000);
+              return state.findLimitViolation(
+                  List.of(new Mutation("a", createValue(212))), ByteString.EMPTY, pins);
+            });
+
+    assertThat(violation).isNull();
+    long readCount = fixture.getCounter(READS);
+    fixture.write(state, fixture.createRequest().build(), new Mutation(formatName(1), null));
+    assertThat(findViolation(state, new Mutation("a", createValue(425)))).isNull();
+    assertThat(findViolation(state, new Mutation("a", createValue(426)))).contains("426001 bytes");
+    assertThat(fixture.getCounter(READS) - readCount).isLessThan(10);
+
+    KeyState successor = fixture.openCold(state.encodeSnapshot());
+    fixture.write(successor, fixture.createRequest().build(), new Mutation(formatName(2), null));
+    assertThat(findViolation(successor, new Mutation("a", createValue(639))))
+        .contains("426001 bytes");
+    fixture.write(successor, fixture.createRequest().build(), new Mutation(formatName(4), null));
+    assertThat(findViolation(successor, new Mutation("a", createValue(852))))
+        .contains("426001 bytes");
+  }
+
+  @Test
   void enforcesStateLimitExactlyAndAllowsWritesThatDoNotGrow() {
     useMaxStateBytes(100 * 20);
     KeyState state = fixture.open(buildState(100, 7, 0));

@@ -63,7 +63,10 @@ class HeapAccountingTest {
           "set_timer",
           (transaction, dueMillis) ->
               transaction.setTimer(
-                  "timer", Instant.ofEpochMilli(dueMillis), READ_VALUES, (long) READ_VALUE_COUNT));
+                  "timer",
+                  Instant.ofEpochMilli(dueMillis),
+                  READ_VALUES,
+                  transaction.add("count", 0)));
   private static final Application APPLICATION =
       Application.newBuilder()
           .addCommand(PUT_BATCH)
@@ -296,6 +299,29 @@ class HeapAccountingTest {
 
     assertThat(account.getHeldBytes()).isPositive();
     bucket.world.waitUntil(() -> account.getHeldBytes() == 0, GoldenBucket.TIMEOUT);
+  }
+
+  @Test
+  void rejectsARequestAndFailsATimerThatReadMoreThanTheHeapAllows() {
+    SimulatedReplica replica = startReplica("a", 64 * MEGABYTE);
+    for (int index = 0; index < 15; index++) {
+      assertThat(trySave(replica, "org", PUT_VALUE, 4_000_000)).isTrue();
+      bucket.world.runFor(Duration.ofSeconds(2));
+    }
+    Request write = createWrite("org", READ_VALUES, 15);
+
+    Response first = bucket.submitRequest(replica, write);
+    Response retry = bucket.submitRequest(replica, write);
+
+    assertThat(List.of(first, retry))
+        .allSatisfy(
+            response -> {
+              assertThat(response.getErrorCode()).isEqualTo("limit_exceeded");
+              assertThat(response.getVersion()).isEqualTo(16);
+            });
+    assertThat(trySave(replica, "org", SET_TIMER, bucket.world.getWallMillis())).isTrue();
+    bucket.world.waitUntil(
+        () -> replica.getMetric("timer_failures_total") > 0, GoldenBucket.TIMEOUT);
   }
 
   private static Command<Long, Long> createCommand(String name, ObjLongConsumer<Transaction> body) {
