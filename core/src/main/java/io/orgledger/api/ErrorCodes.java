@@ -41,8 +41,8 @@ public final class ErrorCodes {
   public static final String OVERLOADED = "overloaded";
 
   /**
-   * Unavailable: the key has never had a holder, and its owner holds one key per 4 KB of heap.
-   * Retries fail until replicas or heap are added.
+   * Unavailable: the key has never had a holder, and its owner holds one key per 4 KB of heap. Or
+   * the owner's heap fits no further key. Retries fail until replicas or heap are added.
    */
   public static final String TOO_MANY_KEYS = "too_many_keys";
 
