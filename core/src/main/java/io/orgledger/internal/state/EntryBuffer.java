@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * which takes a sixth of the heap; later ones are indexed by name and by version.
  */
 final class EntryBuffer {
-  /** Heap of a change with its item, name, value and map entry, besides their bytes. */
-  private static final int CHANGE_OVERHEAD_BYTES = 200;
-
   private static final long NOT_CLEARED = -1;
 
   /** Values up to this size are overwritten in place. */
@@ -133,7 +130,7 @@ final class EntryBuffer {
       if (replacedBytes != null) {
         replacedBytes.onNameChanged(item.name());
       }
-      changeOverheadBytes += computeOverheadBytes(item.name());
+      changeOverheadBytes += Item.computeOverheadBytes(item.name());
       linkAsNewest(change);
     } else if (change != newest) {
       unlink(change);
@@ -246,7 +243,7 @@ final class EntryBuffer {
       if (change.version <= version) {
         unlink(change);
         addSizes(change, -1);
-        changeOverheadBytes -= computeOverheadBytes(change.name);
+        changeOverheadBytes -= Item.computeOverheadBytes(change.name);
         iterator.remove();
       }
     }
@@ -260,11 +257,6 @@ final class EntryBuffer {
   /** Returns an upper bound, since a change may replace an item of the base. */
   long getStateBytes() {
     return base.getStateBytes() + changeStateBytes;
-  }
-
-  /** Returns the heap of a change of {@code name}, besides its packed item. */
-  static long computeOverheadBytes(String name) {
-    return CHANGE_OVERHEAD_BYTES + (long) Character.BYTES * name.length();
   }
 
   long getChangeOverheadBytes() {

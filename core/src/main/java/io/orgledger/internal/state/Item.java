@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 record Item(String name, int nameBytes, Kind kind, ByteString payload) {
   static final Comparator<Item> NAME_ORDER = Comparator.comparing(Item::name, EntryNames.ORDER);
 
+  /** Heap of a buffered change with its item, name, value and map entry, besides their bytes. */
+  private static final int CHANGE_OVERHEAD_BYTES = 200;
+
   private static final int KIND_BITS = 2;
 
   /** The meaning of the payload. */
@@ -92,6 +95,11 @@ record Item(String name, int nameBytes, Kind kind, ByteString payload) {
 
   private int getDescriptor() {
     return payload.size() << KIND_BITS | kind.code;
+  }
+
+  /** Returns the heap of a buffered change of {@code name}, besides its packed item. */
+  static long computeOverheadBytes(String name) {
+    return CHANGE_OVERHEAD_BYTES + (long) Character.BYTES * name.length();
   }
 
   static long sumPackedBytes(List<Item> items) {

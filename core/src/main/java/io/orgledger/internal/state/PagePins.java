@@ -76,7 +76,7 @@ public final class PagePins {
     for (Mutation mutation : mutations) {
       ByteString value = mutation.value();
       writeBytes += mutation.name().length() + (value == null ? 0L : value.size());
-      overheadBytes += EntryBuffer.computeOverheadBytes(mutation.name());
+      overheadBytes += Item.computeOverheadBytes(mutation.name());
     }
     if (!writeAdmission.admitsWrite(writeBytes, overheadBytes)) {
       throw new WriteRefusedException();

@@ -4,6 +4,7 @@ import io.orgledger.internal.proto.PageFrame;
 import io.orgledger.internal.proto.PageReference;
 import io.orgledger.internal.store.CorruptObjectException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -139,16 +140,17 @@ final class TreeRewrite {
   }
 
   private List<Item> rewriteLeaf(Node leaf, List<Item> changes) {
-    for (Item change : changes) {
-      Item replaced = leaf.items().find(change.name());
-      if (replaced != null && replaced.kind() == Item.Kind.REFERENCE) {
-        droppedPages.add(leaf.getAddress(key, replaced));
+    List<Item> storedItems = leaf.items().toList();
+    for (Item stored : storedItems) {
+      if (stored.kind() == Item.Kind.REFERENCE
+          && Collections.binarySearch(changes, stored, Item.NAME_ORDER) >= 0) {
+        droppedPages.add(leaf.getAddress(key, stored));
       }
     }
     ItemCursor merged =
         ItemCursor.merge(
             ItemCursor.of(changes.iterator()),
-            leaf.items().openCursor(ScanRange.ALL),
+            ItemCursor.of(storedItems.iterator()),
             Direction.ASCENDING);
     List<Item> items = new ArrayList<>();
     for (Item item : merged.readAll()) {

@@ -10,6 +10,7 @@ import io.orgledger.api.Command;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Transaction;
 import io.orgledger.api.Write;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.proto.Request;
@@ -117,7 +118,7 @@ class HeapAccountingTest {
     bucket.world.waitUntil(
         () -> {
           assertThat(threads.getCurrentThreadAllocatedBytes() - previousBytes[0])
-              .isLessThan(80 * MEGABYTE);
+              .isLessThan(48 * MEGABYTE);
           previousBytes[0] = threads.getCurrentThreadAllocatedBytes();
           return !responses.isEmpty() && successor.getMetric("checkpoints_total") > 0;
         },
@@ -196,6 +197,19 @@ class HeapAccountingTest {
     }
     assertThat(trySave(replica, "healthy", SET_TIMER, bucket.world.getWallMillis())).isTrue();
     bucket.world.waitUntil(() -> replica.getMetric("keys_with_timers") == 0, Duration.ofSeconds(5));
+  }
+
+  @Test
+  @ExpectedFailure(message = "the healthy key's write is saved")
+  void servesOtherKeysWhileTheCheckpointsOfManyNeverComplete() {
+    SimulatedReplica replica = startReplica("a", 64 * MEGABYTE);
+    List<String> keys = IntStream.range(0, 24).mapToObj(index -> "stalled-" + index).toList();
+    failPagePuts(keys.stream().map(ObjectNames::getPagePrefix).toArray(String[]::new));
+    keys.forEach(key -> trySave(replica, key, PUT_VALUE, 600_000));
+
+    assertThat(trySave(replica, "healthy", PUT_VALUE, 600_000))
+        .as("the healthy key's write is saved")
+        .isTrue();
   }
 
   @Test
