@@ -24,6 +24,9 @@ import java.util.concurrent.Executor;
  * failure is a status of the result. A replica never exits the JVM.
  */
 public interface Replica extends AutoCloseable {
+  /** The {@linkplain #getUnreadyReason reason} of a replica that still serves during its drain. */
+  String DRAINING_REASON = "it is draining";
+
   /** Returns a builder with default settings. */
   static ReplicaBuilder newBuilder() {
     return new ReplicaBuilder();

@@ -96,6 +96,14 @@ class AnswerPositionTest {
         .startsWith("HTTP/1.1 503");
   }
 
+  @Test
+  void listsFleetWhileDraining() throws IOException {
+    cluster.getReplica(0).handOffKeys(Duration.ofSeconds(1));
+
+    assertThat(sendRequest(RawConnection.formatRequest("GET", "/v1/orgs", ""), "", null))
+        .startsWith("HTTP/1.1 200");
+  }
+
   private String sendRequest(String request, String replacedMethod, InvocationHandler replacement)
       throws IOException {
     var replica =

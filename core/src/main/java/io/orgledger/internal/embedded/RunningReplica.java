@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.OrgledgerException.Reason;
 import io.orgledger.api.OwnershipListener;
+import io.orgledger.api.Replica;
 import io.orgledger.api.StoreAccessSettings;
 import io.orgledger.api.StoreReader;
 import io.orgledger.internal.base.MemoryBudget;
@@ -152,7 +153,7 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
     if (stallReason != null) {
       return stallReason;
     }
-    return draining ? "it is draining" : engineUnreadyReason;
+    return draining ? Replica.DRAINING_REASON : engineUnreadyReason;
   }
 
   boolean isStalled() {

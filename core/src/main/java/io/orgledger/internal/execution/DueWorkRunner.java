@@ -51,7 +51,10 @@ final class DueWorkRunner {
     boolean awaitsSlot = false;
     for (Front front : paused ? List.<Front>of() : OutboxQueues.listFronts(overlay)) {
       Position due = front.position();
-      if (due.millis() > nowMillis || due.millis() >= otherDueMillis) {
+      // An earlier timer gets only half of the turns, or a catch-up would send none of its
+      // messages.
+      if (due.millis() > nowMillis
+          || (due.millis() >= otherDueMillis && scheduler.getRandom().nextBoolean())) {
         otherDueMillis = Math.min(otherDueMillis, due.millis());
         break;
       }

@@ -55,6 +55,23 @@ class OutboxExecutionTest {
   }
 
   @Test
+  void startsAttemptWhileTimersCatchUp() {
+    fixture.write(
+        transaction -> {
+          for (int index = 0; index < 100; index++) {
+            transaction.setTimer("timer-" + index, transaction.getTime().minusSeconds(60), ADD, 1L);
+          }
+        });
+    enqueue("a");
+
+    for (int index = 0; index < 30; index++) {
+      fixture.fireTimer();
+    }
+
+    assertThat(findEntry("a").attemptCount()).isEqualTo(1);
+  }
+
+  @Test
   void keepsFirstMessageWhenIdIsEnqueuedTwice() {
     enqueue("a");
     fixture.write(transaction -> assertThat(transaction.enqueue(PAYMENTS, "a", "other")).isFalse());

@@ -3,6 +3,7 @@ package io.orgledger.ledger.job;
 import static io.orgledger.ledger.job.JobFixture.parseTime;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.proto.InvoiceLine;
 import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.JobDefinition;
@@ -208,6 +209,24 @@ class JobEditTest {
 
     assertThat(fixture.putJob(createCronJob("0 0 * * 0-6", 1)).getNextRunAtMillis())
         .isEqualTo(parseTime("03-01T00:00").toEpochMilli());
+  }
+
+  @Test
+  @ExpectedFailure(message = "limit is 8388608")
+  void keepsDueRunsOfHundredLargeDefinitions() {
+    fixture.advanceTo("01-20T00:00");
+    fixture.pauseJobs();
+    JobDefinition.Builder job = createJob(1).setWebhookPayloadJson('"' + "x".repeat(250_000) + '"');
+
+    for (int index = 0; index < 100; index++) {
+      assertThat(
+              fixture
+                  .submitWrite(
+                      Jobs.PUT,
+                      job.setRunAtMillis(parseTime("01-19T00:00").toEpochMilli() + index).build())
+                  .errorMessage())
+          .isEmpty();
+    }
   }
 
   /** Leaves the runs of January 21 and 22 due. */

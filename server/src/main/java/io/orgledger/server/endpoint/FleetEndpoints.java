@@ -133,7 +133,8 @@ final class FleetEndpoints {
       Exchange exchange,
       Function<String, CompletableFuture<OrgItems>> reader,
       BiConsumer<JsonWriter, List<OrgItems>> putMembers) {
-    OperationsEndpoints.requireReady(replica);
+    OperationsEndpoints.refuseIfPresent(
+        replica.getUnreadyReason().filter(reason -> !reason.equals(Replica.DRAINING_REASON)));
     String cursor = Paging.getCursor(exchange);
     int limit =
         exchange.getPositiveParameter("scan_limit", Paging.getLimit(exchange), MAX_SCAN_LIMIT);

@@ -77,7 +77,10 @@ final class OperationsEndpoints {
   }
 
   static void requireReady(Replica replica) {
-    Optional<String> reason = replica.getUnreadyReason();
+    refuseIfPresent(replica.getUnreadyReason());
+  }
+
+  static void refuseIfPresent(Optional<String> reason) {
     if (reason.isPresent()) {
       throw new Problem(503, ErrorCodes.UNAVAILABLE, "the replica is not ready: " + reason.get());
     }

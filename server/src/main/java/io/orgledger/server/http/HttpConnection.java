@@ -134,7 +134,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
 
   @Override
   public void onBytesSent(int byteCount) {
-    recordProgress(byteCount);
+    deadline.recordSentBytes(byteCount);
+    idleMillis = 0;
   }
 
   @Override

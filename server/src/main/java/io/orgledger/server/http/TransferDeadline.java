@@ -2,8 +2,8 @@ package io.orgledger.server.http;
 
 /**
  * Decides when a client is too slow to send its request or to read its answer: once it has fallen
- * 30 s behind a rate of 8 KB/s. Sending ahead earns nothing, so an upload that stalls after 7 MB
- * ends as soon as one that never starts.
+ * 30 s behind a rate of 8 KB/s. An upload earns no credit, so one that stalls after 7 MB ends as
+ * soon as one that never starts.
  */
 final class TransferDeadline {
   private static final int MAX_LAG_MILLIS = 30_000;
@@ -31,7 +31,17 @@ final class TransferDeadline {
    */
   void recordWait(long waitMillis, long contendedBytes) {
     long factor = Math.max(1, Math.min(MAX_CONTENTION_FACTOR, contendedBytes >> 10));
+    if (contendedBytes > 0) {
+      lagBytes = Math.max(0, lagBytes);
+    }
     lagBytes += waitMillis * factor * MIN_BYTES_PER_MILLI;
+  }
+
+  /**
+   * The client may take long to read these from its receive buffer, which shows no progress here.
+   */
+  void recordSentBytes(int byteCount) {
+    lagBytes -= byteCount;
   }
 
   boolean isExpired() {

@@ -2,6 +2,7 @@ package io.orgledger.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -28,5 +29,16 @@ class TransferDeadlineTest {
     }
 
     assertThat((quarterCount + 3) / 4).isEqualTo(expectedSeconds);
+  }
+
+  @Test
+  void creditsAnswerBytesThatClientHasBufferedUnlessMemoryIsContended() {
+    var answerDeadline = new TransferDeadline();
+    answerDeadline.recordSentBytes(1_000_000);
+    answerDeadline.recordWait(100_000, 0);
+    assertThat(answerDeadline.isExpired()).isFalse();
+
+    answerDeadline.recordWait(1_000, 1 << 20);
+    assertThat(answerDeadline.isExpired()).isTrue();
   }
 }
