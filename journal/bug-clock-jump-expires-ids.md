@@ -13,7 +13,7 @@ the previous read: at most 3 minutes, and never past the store's clock. The obje
 clock over a period. At the period's end it moves by the part of the offset that lasted throughout. It has one such time for each window, with that window as its period.
 
 Ids expire by the earliest of the three clocks. They are stamped with the latest, including the step that the current period may still apply. Any later step is a whole
-window away. A process that has not read the object, such as an export or import, drops nothing, and takes the time from the key's last checkpoint. The store's time is extrapolated by at most 10 s.
+window away. A process that has not read the object, such as an export or import, drops nothing, and takes the time from the key's last checkpoint. The store's time is unknown 10 s after its last response.
 
 The alternatives were compared on paper:
 

@@ -17,7 +17,10 @@ public interface ImportTransaction extends Transaction {
    */
   void setContentHash(long contentHash);
 
-  /** Marks {@code requestId} as used: any request with it is a duplicate without a result. */
+  /**
+   * Marks {@code requestId} as used: any request with it is a duplicate without a result, or a
+   * conflict if it has another timestamp.
+   */
   void addRequestId(RequestId requestId);
 
   /** Restores the floor of {@link KeyVisitor#onStart}: older timestamps are outside the window. */

@@ -4,6 +4,7 @@ import io.orgledger.internal.direct.DirectQuarantine;
 import io.orgledger.internal.direct.DirectStoreReader;
 import io.orgledger.internal.direct.DirectStoreWriter;
 import io.orgledger.internal.direct.StoreWorkers;
+import io.orgledger.internal.embedded.ClockAdvancer;
 import io.orgledger.internal.embedded.EmbeddedReplica;
 import io.orgledger.internal.embedded.InMemoryEnvironment;
 import java.time.Duration;
@@ -81,11 +82,17 @@ public final class InMemoryCluster implements AutoCloseable {
   }
 
   /**
-   * Moves the wall clock of all replicas and the bucket forward, so that timers and outbox retries
-   * become due, and request ids expire. Timeouts are not affected.
+   * Moves the wall clock of all replicas and the bucket forward. Returns once the due timers have
+   * fired and the due outbox attempts have started, or once they have made no progress for 5 s, as
+   * in a quarantine. Request ids expire 24 hours and 15 minutes after their write, or up to a day
+   * later on a key that is written meanwhile. Timeouts are not affected.
    */
   public void advanceClock(Duration duration) {
-    environment.advanceClock(Arguments.checkNotNegative("duration", duration).toMillis());
+    createClockAdvancer().advanceClock(Arguments.checkNotNegative("duration", duration).toMillis());
+  }
+
+  private synchronized ClockAdvancer createClockAdvancer() {
+    return new ClockAdvancer(environment, storeWorkers, replicas);
   }
 
   /** Returns a reader of the bucket, which is closed with the cluster. */

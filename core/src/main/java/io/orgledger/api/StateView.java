@@ -20,7 +20,10 @@ public interface StateView {
   /** Returns the version being read; in a {@link Transaction}, the version being written. */
   long getVersion();
 
-  /** Returns the wall clock at the start of this run. It can move backward between runs. */
+  /**
+   * Returns the time at the start of this run: the wall clock, unless the store's contradicts it.
+   * It can move backward between runs.
+   */
   Instant getTime();
 
   /**

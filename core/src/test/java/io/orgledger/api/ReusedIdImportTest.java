@@ -92,6 +92,22 @@ class ReusedIdImportTest {
         .isEqualTo(WriteResult.Status.DUPLICATE);
   }
 
+  @Test
+  void refusesImportedIdWithAnotherTimestamp() {
+    RequestId imported = RequestId.of("e", Instant.now().minus(Duration.ofDays(20)));
+    cluster.getStoreWriter().importKey("acme", content -> content.addRequestId(imported)).join();
+    Replica replica = cluster.getReplica(0);
+
+    assertThat(
+            replica
+                .submit("acme", RequestId.of("e", Instant.now()), Counters.ADD, 1L)
+                .join()
+                .errorCode())
+        .isEqualTo(ErrorCodes.ID_CONFLICT);
+    assertThat(replica.submit("acme", imported, Counters.ADD, 1L).join().status())
+        .isEqualTo(WriteResult.Status.DUPLICATE);
+  }
+
   private void importRequests(String key, List<SavedRequest> requests) {
     cluster
         .getStoreWriter()

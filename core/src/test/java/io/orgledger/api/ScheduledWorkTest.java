@@ -53,6 +53,33 @@ class ScheduledWorkTest {
   }
 
   @Test
+  void advanceClockReturnsAfterDueTimersHaveFired() {
+    try (var cluster = InMemoryCluster.start(APPLICATION, 2)) {
+      saveToAllKeys(
+          cluster.getReplica(0), SCHEDULE, Instant.now().plusSeconds(3600).toEpochMilli());
+      cluster.kill(cluster.getReplica(1));
+
+      cluster.advanceClock(Duration.ofHours(1));
+
+      assertThat(KEYS).allMatch(key -> readStoredSum(cluster, key) == 1);
+    }
+  }
+
+  @Test
+  void advanceClockExpiresIdAfterItsWindow() {
+    try (var cluster = InMemoryCluster.start(APPLICATION, 1)) {
+      Write<Long> write = Write.of("acme", RequestId.of("order"), Counters.ADD, 1L);
+      Replica replica = cluster.getReplica(0);
+      replica.submit(write, Counters.TIMEOUT).join().requireValue();
+
+      cluster.advanceClock(Duration.ofHours(24));
+      assertThat(replica.submit(write, Counters.TIMEOUT).join().requireValue()).isEqualTo(1);
+      cluster.advanceClock(Duration.ofHours(1));
+      assertThat(replica.submit(write, Counters.TIMEOUT).join().requireValue()).isEqualTo(2);
+    }
+  }
+
+  @Test
   void redeliversWithSameIdAndHigherRoundAfterHolderCrashes() {
     List<Delivery<Long>> deliveries = new CopyOnWriteArrayList<>();
     Application application =

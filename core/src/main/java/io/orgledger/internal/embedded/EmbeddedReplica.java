@@ -329,7 +329,7 @@ public final class EmbeddedReplica implements Replica {
     }
   }
 
-  private <T> CompletableFuture<T> inspect(Function<RunningReplica, T> reader) {
+  <T> CompletableFuture<T> inspect(Function<RunningReplica, T> reader) {
     RunningReplica replica = running;
     return replica == null
         ? CompletableFuture.failedFuture(createNotStartedException())

@@ -8,6 +8,7 @@ import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.engine.LogEngine;
 import io.orgledger.internal.execution.ApplicationRunner;
 import io.orgledger.internal.execution.Containment;
+import io.orgledger.internal.execution.ExecutionClock;
 import io.orgledger.internal.execution.ExecutionSettings;
 import io.orgledger.internal.membership.GossipMembership;
 import io.orgledger.internal.membership.Membership;
@@ -25,6 +26,7 @@ public final class EngineFactory {
   private final Network network;
   private final Metrics metrics;
   private final Containment containment;
+  private final ExecutionClock clock;
 
   public EngineFactory(Scheduler scheduler, ObjectStore store, Network network, Metrics metrics) {
     this.scheduler = scheduler;
@@ -33,6 +35,11 @@ public final class EngineFactory {
     this.metrics = metrics;
     metrics.getProblems().setSource("store", this.store::listProblems);
     containment = Containment.create(scheduler, store, metrics);
+    clock = new ExecutionClock(scheduler, store::getClockMillis);
+  }
+
+  ExecutionClock getClock() {
+    return clock;
   }
 
   /** Returns that of the engine. The caller starts its quarantine. */
@@ -62,7 +69,7 @@ public final class EngineFactory {
             containment,
             metrics,
             handlerExecutors,
-            store::getClockMillis,
+            clock,
             memory,
             execution);
     var engine = new LogEngine(scheduler, store, membership, runner, metrics, settings, memory);

@@ -7,7 +7,9 @@ import io.orgledger.internal.network.Network;
 import io.orgledger.internal.proto.PeerMessage;
 import io.orgledger.internal.runtime.EventLoop;
 import io.orgledger.internal.store.InMemoryObjectStore;
+import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -29,8 +31,20 @@ public final class InMemoryEnvironment implements Environment {
   private final AtomicLong clockOffsetMillis = new AtomicLong();
 
   public ObjectStore openStore(EventLoop loop) {
-    return new InMemoryObjectStore(
-        objects, loop, LIST_PAGE_SIZE, () -> loop.getWallMillis() + clockOffsetMillis.get());
+    return new InMemoryObjectStore(objects, loop, LIST_PAGE_SIZE, this::getWallMillis);
+  }
+
+  long getWallMillis() {
+    return System.currentTimeMillis() + clockOffsetMillis.get();
+  }
+
+  List<String> listKeys() {
+    synchronized (objects) {
+      return objects.keySet().stream()
+          .filter(ObjectNames::isHeadName)
+          .map(ObjectNames::parseHeadName)
+          .toList();
+    }
   }
 
   public void advanceClock(long millis) {

@@ -17,11 +17,14 @@ import io.orgledger.internal.direct.StoreWorkers;
 import io.orgledger.internal.engine.Engine;
 import io.orgledger.internal.engine.LogEngine;
 import io.orgledger.internal.execution.Containment;
+import io.orgledger.internal.execution.ExecutionClock;
 import io.orgledger.internal.membership.MembershipSettings;
 import io.orgledger.internal.runtime.Callbacks;
 import io.orgledger.internal.runtime.EventLoop;
 import io.orgledger.internal.runtime.PendingFutures;
 import io.orgledger.internal.runtime.ResultCallbacks;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -66,6 +69,7 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
   private final StoreWorker storeWorker;
   private final QuarantineRecorder quarantine;
   private final Watchdog watchdog;
+  private final ExecutionClock clock;
   private final CompletableFuture<Void> started = new CompletableFuture<>();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -107,6 +111,7 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
               memory);
       engine.setFirstRound(firstRound);
       containment = factory.getContainment();
+      clock = factory.getClock();
       quarantine =
           new QuarantineRecorder(
               settings.name(), loop, containment.quarantine(), adapters.openSeparateStore());
@@ -133,6 +138,7 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
   /** Blocks until the engine serves. */
   void start(Duration timeout) {
     loop.execute(watchdog::start);
+    loop.execute(() -> clock.startPolling(engine::getClusterMillis, this::refreshStoreClock));
     loop.execute(() -> quarantine.loadTable(() -> engine.start(this)));
     if (!waitUntilDone(started, timeout)) {
       throw new OrgledgerException(
@@ -142,6 +148,10 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
     }
     adapters.serveClients().accept(engine);
     loop.execute(pausedImports::pollMarkers);
+  }
+
+  private void refreshStoreClock() {
+    adapters.store().get(GetRequest.of(ObjectNames.CLOCK), unused -> {});
   }
 
   /** Returns null if the replica is ready. Callable from any thread. */

@@ -25,6 +25,7 @@ import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.proto.StreamMessage;
 import io.orgledger.internal.quarantine.QuarantineTable;
 import io.orgledger.internal.routing.Router;
+import io.orgledger.internal.state.ClusterClock;
 import io.orgledger.internal.state.PagedStateStore;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
@@ -42,6 +43,7 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -188,6 +190,16 @@ public final class LogEngine implements Engine {
                 () -> firstRound.getAsLong(),
                 metrics,
                 memory);
+  }
+
+  /** See {@link ClusterClock#getSteadyMillis}. */
+  public long getClusterMillis() {
+    return stateStore.getClock().getSteadyMillis();
+  }
+
+  /** See {@link KeyTable#flushIds}. */
+  public Supplier<List<String>> flushIds() {
+    return current == null ? List::of : current.keys().flushIds();
   }
 
   /** Sets the source of the lowest round of a new key, before the start. */

@@ -17,7 +17,6 @@ import io.orgledger.internal.state.PagePins;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Assembles the runners of an {@link Application}, and turns what they throw into outcomes. */
@@ -27,13 +26,13 @@ public final class ApplicationRunner implements OperationRunner {
   private final DueWorkRunner dueWork;
   private final OutboxDispatcher dispatcher;
   private final Containment containment;
+  private final ExecutionClock clock;
 
   /**
    * Creates a runner. {@link Scheduler#execute} must be callable from the threads on which outbox
    * handlers complete.
    *
    * @param handlerExecutors returns the executor for the handlers of one outbox
-   * @param storeClock returns the store's time in epoch milliseconds, or 0 if it is unknown
    */
   public ApplicationRunner(
       Application application,
@@ -41,10 +40,11 @@ public final class ApplicationRunner implements OperationRunner {
       Containment containment,
       Metrics metrics,
       Supplier<Executor> handlerExecutors,
-      LongSupplier storeClock,
+      ExecutionClock clock,
       MemoryBudget memory,
       ExecutionSettings settings) {
     this.containment = containment;
+    this.clock = clock;
     var commands =
         new OperationTable<StateTransaction>(
             scheduler, containment, metrics, settings.slowCommandNanos());
@@ -55,7 +55,7 @@ public final class ApplicationRunner implements OperationRunner {
     var timers =
         new TimerRunner(
             commands,
-            new CatchUpLimiter(scheduler, storeClock, application.getCommands()),
+            new CatchUpLimiter(scheduler, clock::getStoreMillis, application.getCommands()),
             unsupportedWork,
             metrics);
     var outboxes =
@@ -79,7 +79,7 @@ public final class ApplicationRunner implements OperationRunner {
     addCommand(commands, outboxes.renewCommand);
     requests =
         new RequestRunner(
-            scheduler,
+            clock,
             settings.isRestored(),
             commands,
             queries,
@@ -87,6 +87,7 @@ public final class ApplicationRunner implements OperationRunner {
     dueWork =
         new DueWorkRunner(
             scheduler,
+            clock,
             settings.isRestored(),
             new TimerSelector(commands),
             timers,
@@ -97,6 +98,11 @@ public final class ApplicationRunner implements OperationRunner {
   /** Sets the path by which the answers of outbox handlers are saved, before any timer fires. */
   public void setSubmitter(Submitter submitter) {
     dispatcher.setSubmitter(submitter);
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return clock.getMillis();
   }
 
   @Override

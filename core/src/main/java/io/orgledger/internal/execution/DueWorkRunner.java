@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Selects what a key's due time stands for: a timer, an outbox attempt, or a delay to restart. */
 final class DueWorkRunner {
   private final Scheduler scheduler;
+  private final ExecutionClock clock;
   private final BooleanSupplier isRestored;
   private final TimerSelector selector;
   private final TimerRunner timers;
@@ -25,12 +26,14 @@ final class DueWorkRunner {
 
   DueWorkRunner(
       Scheduler scheduler,
+      ExecutionClock clock,
       BooleanSupplier isRestored,
       TimerSelector selector,
       TimerRunner timers,
       OutboxTransitions outboxes,
       OutboxDispatcher dispatcher) {
     this.scheduler = scheduler;
+    this.clock = clock;
     this.isRestored = isRestored;
     this.selector = selector;
     this.timers = timers;
@@ -39,7 +42,10 @@ final class DueWorkRunner {
   }
 
   Outcome fireEarliest(String key, long round, KeyState state, PagePins pins) {
-    long nowMillis = scheduler.getWallMillis();
+    if (!clock.isConfirmed()) {
+      return createIdleOutcome(round, state);
+    }
+    long nowMillis = clock.getMillis();
     var transaction = new StateTransaction(key, state, pins, nowMillis, isRestored);
 
     boolean paused = transaction.isPaused();
@@ -85,18 +91,19 @@ final class DueWorkRunner {
     }
     return awaitsSlot && otherDueMillis > nowMillis
         ? new OperationRunner.AwaitsSlot(otherDueMillis == Long.MAX_VALUE ? 0 : otherDueMillis)
-        : Outcomes.createError(
-            Status.STATUS_UNAVAILABLE,
-            round,
-            state,
-            ErrorCodes.UNAVAILABLE,
-            "no timer can fire now");
+        : createIdleOutcome(round, state);
+  }
+
+  private static Outcome createIdleOutcome(long round, KeyState state) {
+    return Outcomes.createError(
+        Status.STATUS_UNAVAILABLE, round, state, ErrorCodes.UNAVAILABLE, "no timer can fire now");
   }
 
   /** Returns the action that calls the handler, or null if the write starts no attempt. */
   private @Nullable Runnable startAttempt(
       StateTransaction transaction, String id, StoredOutboxEntry entry, long round) {
-    OutboxTransitions.Attempt attempt = outboxes.startAttempt(transaction, id, entry, round);
+    OutboxTransitions.Attempt attempt =
+        outboxes.startAttempt(transaction, id, entry, round, clock.getLatestMillis());
     if (attempt == null) {
       dispatcher.cancelGrant(transaction.getKey(), entry);
       return null;

@@ -22,6 +22,9 @@ public interface OperationRunner {
    */
   Outcome fireTimer(String key, long round, KeyState state, PagePins pins);
 
+  /** Returns the epoch time by which timers are due. It may jump in either direction. */
+  long getTimeMillis();
+
   Deliveries getDeliveries();
 
   QuarantineTable getQuarantine();

@@ -41,6 +41,7 @@ final class OutboxTransitions {
   static final String STALE_REPORT = "stale_report";
 
   private static final long UNSUPPORTED_DELAY_MILLIS = 10_000;
+  private static final long CLOCK_CONFLICT_DELAY_MILLIS = 2_000;
 
   private static final Codec<AttemptReport> REPORT_CODEC =
       Codec.of(AttemptReport::toByteArray, OutboxTransitions::parseReport);
@@ -102,9 +103,17 @@ final class OutboxTransitions {
     return adjusted.build();
   }
 
-  /** Applies one write for the due entry {@code stored}. Returns null if that starts no attempt. */
+  /**
+   * Applies one write for the due entry {@code stored}. Returns null if that starts no attempt.
+   *
+   * @param latestMillis the latest time that any clock shows
+   */
   @Nullable Attempt startAttempt(
-      StateTransaction transaction, String id, StoredOutboxEntry stored, long round) {
+      StateTransaction transaction,
+      String id,
+      StoredOutboxEntry stored,
+      long round,
+      long latestMillis) {
     long nowMillis = transaction.nowMillis;
     StoredOutboxEntry.Builder entry = Delays.adjustToClock(stored, nowMillis);
     OutboxBinding<?, ?> binding = bindings.get(new OutboxVersion(stored));
@@ -135,6 +144,10 @@ final class OutboxTransitions {
       entry.clearNextAttemptMillis().setDelayStartMillis(reversible ? nowMillis : 0);
       applyEntry(transaction, id, entry);
       parkedCount.increment();
+      return null;
+    } else if (Delays.getAgeMillis(entry, latestMillis) >= maxAgeMillis) {
+      entry.setLastError("not sent: the clock of the holder or the store is past the maximum age");
+      applyEntry(transaction, id, Delays.startDelay(entry, nowMillis, CLOCK_CONFLICT_DELAY_MILLIS));
       return null;
     }
     entry

@@ -5,7 +5,6 @@ import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Limits;
 import io.orgledger.api.RejectedException;
 import io.orgledger.api.SavedRequest;
-import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.execution.OperationRunner.Outcome;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
@@ -26,7 +25,7 @@ import java.util.function.BooleanSupplier;
 final class RequestRunner {
   private static final int SUBMISSIONS_HEAP_DIVISOR = 64;
 
-  private final Scheduler scheduler;
+  private final ExecutionClock clock;
   private final BooleanSupplier isRestored;
   private final OperationTable<StateTransaction> commands;
   private final OperationTable<StateReader> queries;
@@ -35,12 +34,12 @@ final class RequestRunner {
       new AppliedSubmissions(Runtime.getRuntime().maxMemory() / SUBMISSIONS_HEAP_DIVISOR);
 
   RequestRunner(
-      Scheduler scheduler,
+      ExecutionClock clock,
       BooleanSupplier isRestored,
       OperationTable<StateTransaction> commands,
       OperationTable<StateReader> queries,
       RenamedCommands renamedCommands) {
-    this.scheduler = scheduler;
+    this.clock = clock;
     this.isRestored = isRestored;
     this.commands = commands;
     this.queries = queries;
@@ -48,7 +47,7 @@ final class RequestRunner {
   }
 
   Outcome runWrite(String key, long round, KeyState state, Request request, PagePins pins) {
-    long nowMillis = scheduler.getWallMillis();
+    long nowMillis = clock.getMillis();
     // The id comes first, so that a holder without the command still recognizes a retry.
     RequestLookup lookup;
     try {
@@ -92,6 +91,15 @@ final class RequestRunner {
           ErrorCodes.ID_CONFLICT,
           "the id was used at version " + conflict.version() + " with different content");
     }
+    if (lookup instanceof RequestLookup.OutsideWindow outside
+        && isInWindowByOtherClock(state, request, pins)) {
+      return Outcomes.createError(
+          Status.STATUS_UNAVAILABLE,
+          round,
+          state,
+          ErrorCodes.UNAVAILABLE,
+          outside.reason() + ", but the clocks disagree or have just jumped");
+    }
     if (lookup instanceof RequestLookup.OutsideWindow outside) {
       throw new RejectedException(
           ErrorCodes.OUTSIDE_WINDOW,
@@ -108,6 +116,13 @@ final class RequestRunner {
             round,
             request,
             pins);
+  }
+
+  private boolean isInWindowByOtherClock(KeyState state, Request request, PagePins pins) {
+    return clock
+        .streamConflictingTimes()
+        .mapToObj(millis -> state.findRequest(request, millis, pins))
+        .anyMatch(lookup -> !(lookup instanceof RequestLookup.OutsideWindow));
   }
 
   /** Matches an id that was saved under another command name. */
@@ -181,7 +196,7 @@ final class RequestRunner {
     if (query == null) {
       return Outcomes.createUnsupported(round, state, request);
     }
-    var view = new StateReader(key, state, pins, scheduler.getWallMillis());
+    var view = new StateReader(key, state, pins, clock.getMillis());
     try {
       ByteString result = query.run(view, request.getInput(), pins);
       if (result == null) {

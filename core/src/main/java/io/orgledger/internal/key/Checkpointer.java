@@ -21,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Folds saved writes into heads (safety rule 6): by age, by size, for an erasure, and to drop
@@ -57,6 +58,7 @@ final class Checkpointer {
   private final ConcurrencyLimiter<HeldKey> limiter;
   private final CheckpointSlots slots;
   private final LogBacklog backlog;
+  private final Set<HeldKey> keysAwaitingIdFlush = new LinkedHashSet<>();
 
   private long lastScanNanos;
   private long lastLogScanNanos;
@@ -159,6 +161,18 @@ final class Checkpointer {
     startUrgentCheckpoint(held);
   }
 
+  Supplier<List<String>> flushIds() {
+    keysAwaitingIdFlush.addAll(keys);
+    return () -> {
+      keysAwaitingIdFlush.removeIf(HeldKey::isReleaseRequested);
+      List.copyOf(keysAwaitingIdFlush).forEach(this::forceCheckpoint);
+      return keys.stream()
+          .filter(held -> held.isCheckpointing() || keysAwaitingIdFlush.contains(held))
+          .map(HeldKey::getKey)
+          .toList();
+    };
+  }
+
   /** A large or erased key does not queue behind the many small ones. */
   private void startUrgentCheckpoint(HeldKey held) {
     limiter.submitUrgentTask(held, 2 * MAX_CONCURRENCY);
@@ -237,6 +251,9 @@ final class Checkpointer {
     }
     slots.addCheckpoint(held, state);
     held.checkpointForced = false;
+    if (keysAwaitingIdFlush.remove(held)) {
+      state.requestIdFlush();
+    }
     held.applyEvent(Event.START_CHECKPOINT);
     held.checkpointDueNanos = null;
     held.idExpiryDueMillis = Long.MAX_VALUE;

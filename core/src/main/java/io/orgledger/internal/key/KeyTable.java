@@ -326,4 +326,12 @@ public final class KeyTable {
     checkpointer.onWrite(held, nowNanos);
     eraser.updateKey(held);
   }
+
+  /**
+   * Checkpoints all keys with a flush of their ids. Returns a function that must be polled, and
+   * lists the keys that are not done.
+   */
+  public Supplier<List<String>> flushIds() {
+    return checkpointer.flushIds();
+  }
 }

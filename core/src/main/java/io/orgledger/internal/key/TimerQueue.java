@@ -455,6 +455,6 @@ final class TimerQueue {
   }
 
   private long getWallMillis() {
-    return scheduler.getWallMillis();
+    return runner.getTimeMillis();
   }
 }

@@ -317,13 +317,18 @@ final class S3ObjectStore implements ObjectStore {
     ContextInternal context = loop.getStoreContext();
     S3Exchange exchange = new S3Exchange(context, client, addresses);
     boolean isRootPut = requestKey instanceof PutKey put && ObjectNames.isRootName(put.name());
+    long sentNanos = loop.getNanos();
     // Inside compose and map, an exception becomes a failure, so the callback always runs.
     context.runOnContext(
         unused ->
             Future.succeededFuture(requestFactory)
                 .compose(factory -> signer.signRequestAsync(factory.get().build(), body, isRootPut))
                 .compose(signed -> exchange.sendRequest(signed, requestKey, body, timeoutMillis))
-                .map(reply -> parseOutcome(reply, replyParser, failureMapper))
+                .map(
+                    reply -> {
+                      clock.recordDate(reply.date(), sentNanos, loop.getNanos());
+                      return parseOutcome(reply, replyParser, failureMapper);
+                    })
                 .otherwise(
                     e ->
                         reportFailure(
@@ -347,7 +352,6 @@ final class S3ObjectStore implements ObjectStore {
   private <T> Outcome<T> parseOutcome(
       Reply reply, Function<Reply, @Nullable T> replyParser, Function<Failed, T> failureMapper) {
     T result = replyParser.apply(reply);
-    clock.recordDate(reply.date(), loop.getNanos());
     return result == null
         ? reportFailure(S3Replies.describeReply(reply), failureMapper)
         : new Outcome<>(result, reply.body().size(), false);

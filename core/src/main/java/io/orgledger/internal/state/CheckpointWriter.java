@@ -62,7 +62,8 @@ final class CheckpointWriter {
       Set<String> newestNames,
       IdRecords ids,
       int idCount,
-      long idBytes) {}
+      long idBytes,
+      boolean idFlushRequested) {}
 
   /** The new layout, whose pages are all stored, and what remains in the buffers. */
   record Result(
@@ -116,6 +117,7 @@ final class CheckpointWriter {
                 || hasErasedResults()
                 || hasStaleIds()
                 || marksExpiry
+                || capture.idFlushRequested()
             ? this::flushIds
             : this::finishFlush);
   }

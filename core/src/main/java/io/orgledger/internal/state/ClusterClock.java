@@ -73,12 +73,22 @@ public final class ClusterClock {
     return new TimeBounds(
         Math.min(earliestMillis, retentionMillis),
         earliestMillis,
-        Math.max(maxMillis, recentMillis + SteadyTime.getPendingStepMillis(record.getRecent())));
+        Math.max(maxMillis, getSteadyMillis()));
   }
 
   /** Returns the epoch time from which {@link KeyState#findIdExpiryDelayMillis} counts. */
   public long getExpiryMillis() {
     return readTime().earliestMillis();
+  }
+
+  /** Returns the object's time with its pending step, in epoch milliseconds; 0 until it is read. */
+  public long getSteadyMillis() {
+    if (latest == null) {
+      return 0;
+    }
+    ClockRecord.Time time = latest.record().getRecent();
+    return SteadyTime.getMillis(time, getElapsedMillis(latest), getStoreMillis())
+        + SteadyTime.getPendingStepMillis(time);
   }
 
   long getUptimeMillis() {

@@ -1,5 +1,6 @@
 package io.orgledger.internal.state;
 
+import io.orgledger.api.SavedRequest;
 import io.orgledger.internal.proto.Request;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,15 @@ final class IdMatcher {
   /** Returns whether no older record can be a better match. */
   static boolean isExact(Request request, IdRecords.@Nullable Match match) {
     return match != null && computeRank(request, match) == SAME_HASH_AND_TIMESTAMP;
+  }
+
+  /** Of an id that was imported without its content, only the timestamp can be compared. */
+  static boolean hasSameContent(Request request, StoredRequest stored) {
+    return stored.requestHash() == request.getRequestHash()
+        && (stored.requestHash() != SavedRequest.ANY_HASH
+            || stored.timestampMillis() == StoredRequest.NO_TIMESTAMP
+            || !request.hasIdTimestampMillis()
+            || stored.timestampMillis() == request.getIdTimestampMillis());
   }
 
   private static int computeRank(Request request, IdRecords.Match match) {

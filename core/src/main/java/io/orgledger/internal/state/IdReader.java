@@ -59,7 +59,7 @@ final class IdReader {
     }
     if (match != null && (match.late() || !IdWindows.isTooOld(timestampMillis, nowMillis))) {
       StoredRequest stored = match.request().hideErasedResult(erasedVersion);
-      return stored.requestHash() == request.getRequestHash()
+      return IdMatcher.hasSameContent(request, stored)
           ? new RequestLookup.Duplicate(stored.version(), stored.result(), stored.rejected())
           : new RequestLookup.Conflict(stored.version());
     }

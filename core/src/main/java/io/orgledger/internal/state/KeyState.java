@@ -119,6 +119,9 @@ public interface KeyState {
    */
   OptionalLong findIdExpiryDelayMillis();
 
+  /** Makes the next checkpoint move all buffered ids to a run. */
+  void requestIdFlush();
+
   /** Returns whether a merge of ids is running, or waits for a checkpoint to publish it. */
   boolean hasMerges();
 

@@ -39,6 +39,7 @@ final class PagedKeyState implements KeyState {
   private long baseVersion;
   private long version;
   private long vacantVersion;
+  private boolean idFlushRequested;
   private long nextDueMillis;
   private long delayStartMillis;
 
@@ -342,6 +343,11 @@ final class PagedKeyState implements KeyState {
   }
 
   @Override
+  public void requestIdFlush() {
+    idFlushRequested = true;
+  }
+
+  @Override
   public boolean hasMerges() {
     return lifecycle.getCompactor().hasMerges();
   }
@@ -516,7 +522,9 @@ final class PagedKeyState implements KeyState {
             entries.selectNewestValues(lifecycle.getRetainedLimitBytes()),
             records,
             records.getCount(),
-            records.getSizeBytes());
+            records.getSizeBytes(),
+            idFlushRequested);
+    idFlushRequested = false;
     Consumer<CheckpointWriter.Result> onWritten =
         result -> {
           buffer.setItems(result.items().encode());

@@ -228,6 +228,40 @@ class ClockStepTest {
     assertThat(readRunCount()).isEqualTo(500);
   }
 
+  @Test
+  void neitherSendsNorParksAnEntryThatOneClockShowsAsTooOld() {
+    fixture.storeClockMillis = fixture.getTime().toEpochMilli();
+    enqueueNotice();
+    fixture.fireDueTimers();
+
+    fixture.stepClock(DAY);
+    advanceBothClocksAndFire(Duration.ofMinutes(1));
+    assertThat(attemptCount).isEqualTo(1);
+    assertThat(findNotice().isParked()).isFalse();
+
+    fixture.stepClock(DAY.negated());
+    advanceBothClocksAndFire(Duration.ofSeconds(2));
+    assertThat(attemptCount).isEqualTo(2);
+  }
+
+  @Test
+  void retriesAnEntryThatWasFirstSentWhileTheWallClockWasBehind() {
+    fixture.storeClockMillis = fixture.getTime().toEpochMilli();
+    fixture.stepClock(DAY.negated());
+    enqueueNotice();
+    fixture.fireDueTimers();
+
+    fixture.stepClock(DAY);
+    advanceBothClocksAndFire(Duration.ofMinutes(1));
+
+    assertThat(attemptCount).isEqualTo(2);
+  }
+
+  private void advanceBothClocksAndFire(Duration duration) {
+    fixture.storeClockMillis += duration.toMillis();
+    advanceAndFire(duration);
+  }
+
   private void stepAndFire(Duration step) {
     fixture.stepClock(step);
     fixture.fireDueTimers();

@@ -116,7 +116,7 @@ final class RunnerFixture implements Scheduler {
             containment,
             metrics,
             () -> Runnable::run,
-            () -> storeClockMillis,
+            new ExecutionClock(this, () -> storeClockMillis),
             memory,
             settings);
     Response unavailable =

@@ -1,6 +1,5 @@
 package io.orgledger.testkit.check;
 
-import io.orgledger.api.ErrorCodes;
 import io.orgledger.ledger.value.Rejections;
 import io.orgledger.testkit.history.HistoryReader;
 import io.orgledger.testkit.history.RunNames;
@@ -161,19 +160,13 @@ public final class HistoryChecker {
     return recordsByKey;
   }
 
-  private static boolean isExpectedRejection(Header header, Attempt attempt) {
+  private static boolean isExpectedRejection(Attempt attempt) {
     String code = attempt.getErrorCode();
     return switch (attempt.getKind()) {
-      case INVOICE, PERIOD_INVOICE ->
-          // To a holder whose clock is days behind, the end of a billing period is in the future.
-          code.equals(Rejections.ALREADY_EXISTS)
-              || (code.equals(ErrorCodes.INVALID) && header.getHasLargeClockJumps());
+      case INVOICE, PERIOD_INVOICE -> code.equals(Rejections.ALREADY_EXISTS);
       case TRANSACTION -> code.equals(Rejections.CONDITION_FAILED);
       case VOID, WRITE_OFF, COLLECT, DECLINE ->
-          code.equals(Rejections.INVALID_STATUS)
-              || code.equals(Rejections.NOT_FOUND)
-              // A collection that a wrong clock shows as too old must not be resent.
-              || (code.equals(Rejections.CONFIRMATION_REQUIRED) && header.getHasLargeClockJumps());
+          code.equals(Rejections.INVALID_STATUS) || code.equals(Rejections.NOT_FOUND);
       default -> false;
     };
   }
@@ -185,8 +178,7 @@ public final class HistoryChecker {
     }
     uncertainWriteCount += records.getWrites().stream().filter(RecordedWrite::isUncertain).count();
     for (Attempt attempt : records.attempts) {
-      if (attempt.getOutcome() == Outcome.REJECTED
-          && !isExpectedRejection(recorder.header, attempt)) {
+      if (attempt.getOutcome() == Outcome.REJECTED && !isExpectedRejection(attempt)) {
         records.addViolation(Property.RUN_HEALTH, "a valid request got %s", attempt);
       }
     }

@@ -22,8 +22,7 @@ final class SettlementCheck {
         continue;
       }
       records.addChecked(Property.CHARGES, 1);
-      // To a holder whose clock is days ahead, every attempt has timed out.
-      if (saved.getOverlapsAttempt() && !header.getHasLargeClockJumps()) {
+      if (saved.getOverlapsAttempt()) {
         records.addViolation(
             Property.CHARGES, "%s declined %s during an attempt", saved, saved.getWebhookId());
       }

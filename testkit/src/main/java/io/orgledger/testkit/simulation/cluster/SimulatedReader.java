@@ -5,6 +5,7 @@ import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.execution.ApplicationRunner;
 import io.orgledger.internal.execution.Containment;
+import io.orgledger.internal.execution.ExecutionClock;
 import io.orgledger.internal.execution.ExecutionSettings;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.execution.OperationRunner;
@@ -49,7 +50,7 @@ final class SimulatedReader {
             Containment.create(process, process.getStore(), metrics),
             metrics,
             () -> process::execute,
-            () -> 0,
+            new ExecutionClock(process, () -> 0),
             new MemoryBudget(Integer.MAX_VALUE),
             ExecutionSettings.DEFAULT);
   }

@@ -3,16 +3,7 @@ package io.orgledger.testkit.simulation.ledger;
 import io.orgledger.api.Empty;
 import io.orgledger.api.Outbox.RetryPolicy;
 import io.orgledger.api.Query;
-import io.orgledger.api.RequestId;
-import io.orgledger.api.Write;
-import io.orgledger.internal.execution.Messages;
-import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.ledger.Ledger;
-import io.orgledger.ledger.proto.Delivery;
-import io.orgledger.ledger.proto.PageRequest;
-import io.orgledger.ledger.proto.WorkStatus;
-import io.orgledger.ledger.storage.PagedScan;
-import io.orgledger.ledger.webhook.Deliveries;
 import io.orgledger.testkit.audit.Violation;
 import io.orgledger.testkit.check.Findings;
 import io.orgledger.testkit.check.HistoryChecker;
@@ -25,22 +16,18 @@ import io.orgledger.testkit.history.proto.HistoryRecord;
 import io.orgledger.testkit.load.KeySpace;
 import io.orgledger.testkit.simulation.Sampler;
 import io.orgledger.testkit.simulation.SimulatedWorld;
-import io.orgledger.testkit.simulation.cluster.Call;
 import io.orgledger.testkit.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** The ledger's part of one seed: its load during the faults, and the check of its history. */
 public final class LedgerRun {
   private static final RunNames NAMES = new RunNames("m");
   private static final Query<Empty, FinalState> FINAL_STATE = FinalStateQuery.create(NAMES);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(5);
 
   /** The time that a key with pending work may go without a saved write. */
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(20);
@@ -48,11 +35,8 @@ public final class LedgerRun {
   /** Ends the wait for a key that saves writes forever without finishing its work. */
   private static final Duration WORK_TIMEOUT = Duration.ofMinutes(5);
 
-  private final SimulatedCluster cluster;
   private final SimulatedWorld world;
-  private final boolean hasLargeClockJumps;
   private final List<HistoryRecord> history = new ArrayList<>();
-  private final Set<String> unparkedDeliveryIds = new HashSet<>();
   private final StoreInspector inspector;
   private final SimulatedReceiver receiver;
   private final RecordingClient client;
@@ -62,13 +46,11 @@ public final class LedgerRun {
   private final ErasureWorkload erasures;
   private final int keyCount;
 
-  private LedgerRun(SimulatedCluster cluster, Sampler sampler, boolean hasLargeClockJumps) {
-    this.cluster = cluster;
-    this.hasLargeClockJumps = hasLargeClockJumps;
+  private LedgerRun(SimulatedCluster cluster, Sampler sampler) {
     world = cluster.getWorld();
     inspector = new StoreInspector(world);
     receiver = new SimulatedReceiver(world, sampler, inspector, history);
-    client = new RecordingClient(cluster, sampler, NAMES, hasLargeClockJumps);
+    client = new RecordingClient(cluster, sampler, NAMES);
     periods = new PeriodWorkload(world, sampler, NAMES, client, receiver);
     workload = new LedgerWorkload(world, sampler, NAMES, client);
     jobEdits = new JobEditWorkload(world, sampler, NAMES, client, workload.getKeyCount());
@@ -77,17 +59,13 @@ public final class LedgerRun {
   }
 
   /** Registers the ledger with a cluster that has no replica yet, and starts the load. */
-  public static LedgerRun start(
-      SimulatedCluster cluster, Sampler sampler, boolean hasLargeClockJumps) {
-    var run = new LedgerRun(cluster, sampler, hasLargeClockJumps);
+  public static LedgerRun start(SimulatedCluster cluster, Sampler sampler) {
+    var run = new LedgerRun(cluster, sampler);
     cluster.setOtherApplication(Ledger.newApplication(run.receiver));
     run.workload.start();
     run.periods.start();
     run.erasures.start();
-    // A clock that is months behind would create both jobs with 100,000 missed runs.
-    if (!hasLargeClockJumps) {
-      run.jobEdits.start();
-    }
+    run.jobEdits.start();
     return run;
   }
 
@@ -126,8 +104,7 @@ public final class LedgerRun {
             .setMeter(NAMES.meter())
             .setKeyCount(workload.getBusyKeyCount())
             .setPartitionCount(1)
-            .setIsQuiescent(true)
-            .setHasLargeClockJumps(hasLargeClockJumps);
+            .setIsQuiescent(true);
     history.add(HistoryRecord.newBuilder().setHeader(header).build());
     history.add(HistoryRecord.newBuilder().setSettledMicros(settledMillis * 1_000).build());
     Findings findings = HistoryChecker.checkRecords(history);
@@ -142,58 +119,12 @@ public final class LedgerRun {
     return counts;
   }
 
-  /**
-   * Does what an operator would for the webhooks whose first attempt had a clock that was days
-   * behind. They cannot be told from those that waited for days, and are rightly parked.
-   */
-  private void retryParkedDeliveries() {
-    PageRequest request = PageRequest.newBuilder().setLimit(PagedScan.MAX_LIMIT).build();
-    for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
-      String key = KeySpace.getKey(keyIndex);
-      for (Delivery delivery :
-          inspector.runQuery(key, Deliveries.LIST, request).requireValue().getDeliveriesList()) {
-        if (isParked(delivery)) {
-          Violation.check(
-              !unparkedDeliveryIds.contains(delivery.getId()),
-              "ledger: key=%s: delivery %s is parked again after its retry",
-              key,
-              delivery.getId());
-          Write<Delivery> write =
-              Write.of(
-                  key,
-                  RequestId.of("retry-" + world.getNanos()),
-                  Deliveries.RETRY_CONFIRMED,
-                  delivery.getId());
-          Call call =
-              cluster.submitRequest(
-                  cluster.getLiveReplicas().get(0),
-                  "retry",
-                  Messages.encodeWrite(write),
-                  RETRY_TIMEOUT,
-                  response -> {
-                    if (response.getStatus() == Status.STATUS_SAVED) {
-                      unparkedDeliveryIds.add(delivery.getId());
-                    }
-                  });
-          world.waitUntil(call::isDone, RETRY_TIMEOUT.multipliedBy(2));
-        }
-      }
-    }
-  }
-
-  private static boolean isParked(Delivery delivery) {
-    return delivery.getStatus() == WorkStatus.WORK_STATUS_PARKED;
-  }
-
   /** Returns all states at an instant at which none has pending work. */
   private List<FinalState> waitForWork(long settledMillis) {
     long startNanos = world.getNanos();
     long[] versions = new long[keyCount];
     long[] progressNanos = new long[versions.length];
     while (true) {
-      if (hasLargeClockJumps) {
-        retryParkedDeliveries();
-      }
       List<FinalState> states = new ArrayList<>();
       boolean isPending = false;
       for (int keyIndex = 0; keyIndex < versions.length; keyIndex++) {

@@ -37,11 +37,7 @@ final class LedgerWorkload {
   /** After every event, so that an invoice bills all that precede it in its key's history. */
   private static final long PERIOD_END_MILLIS = SimulatedWorld.START_WALL_MILLIS;
 
-  /**
-   * Every minute, but not in the months before the run. A holder whose clock is 80 days behind
-   * would otherwise schedule 115,000 missed runs.
-   */
-  private static final String CRON = "* * * 1-6 *";
+  private static final String CRON = "* * * * *";
 
   private final SimulatedWorld world;
   private final Sampler sampler;

@@ -1,7 +1,6 @@
 package io.orgledger.testkit.simulation.ledger;
 
 import io.orgledger.api.Empty;
-import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.StoreReader;
 import io.orgledger.api.Write;
@@ -38,7 +37,6 @@ final class RecordingClient {
   private final SimulatedWorld world;
   private final Sampler sampler;
   private final RunNames names;
-  private final boolean hasLargeClockJumps;
   private final StoreReader storeReader;
   private final List<Attempt.Builder> attempts = new ArrayList<>();
   private final List<ClientWrite> writes = new ArrayList<>();
@@ -59,12 +57,10 @@ final class RecordingClient {
     }
   }
 
-  RecordingClient(
-      SimulatedCluster cluster, Sampler sampler, RunNames names, boolean hasLargeClockJumps) {
+  RecordingClient(SimulatedCluster cluster, Sampler sampler, RunNames names) {
     this.cluster = cluster;
     this.sampler = sampler;
     this.names = names;
-    this.hasLargeClockJumps = hasLargeClockJumps;
     world = cluster.getWorld();
     SimulatedProcess process = cluster.getReaderProcess();
     storeReader = StoreInspector.createReader(process, process.getStore());
@@ -207,11 +203,7 @@ final class RecordingClient {
       case STATUS_SAVED -> Outcome.SAVED;
       case STATUS_DUPLICATE -> Outcome.DUPLICATE;
       case STATUS_READ -> Outcome.READ;
-      // A holder whose clock is wrong by days refuses valid timestamps, which is no violation.
-      case STATUS_REJECTED ->
-          hasLargeClockJumps && response.getErrorCode().equals(ErrorCodes.OUTSIDE_WINDOW)
-              ? Outcome.UNAVAILABLE
-              : Outcome.REJECTED;
+      case STATUS_REJECTED -> Outcome.REJECTED;
       case STATUS_UNAVAILABLE -> Outcome.UNAVAILABLE;
       case STATUS_UNKNOWN, UNRECOGNIZED -> Outcome.UNKNOWN;
     };

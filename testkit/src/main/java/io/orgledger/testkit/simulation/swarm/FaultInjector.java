@@ -62,11 +62,6 @@ final class FaultInjector {
     store.addObserver((request, previous, current) -> stopAtPut(request));
   }
 
-  /** Returns whether a job may have been scheduled by a clock that is days ahead. */
-  boolean hasLargeClockJumps() {
-    return faults.contains(Fault.LARGE_CLOCK_JUMP);
-  }
-
   boolean hasShardCuts() {
     return faults.contains(Fault.SHARD_CUT);
   }

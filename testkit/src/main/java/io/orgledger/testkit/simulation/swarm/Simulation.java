@@ -84,9 +84,7 @@ public final class Simulation {
     BlockingFaults blocking = new BlockingFaults(cluster, sampler);
     FaultInjector faults = new FaultInjector(cluster, sampler, processes, blocking);
     LedgerRun ledger =
-        runsLedger(cluster.getWorld().getSeed())
-            ? LedgerRun.start(cluster, sampler, faults.hasLargeClockJumps())
-            : null;
+        runsLedger(cluster.getWorld().getSeed()) ? LedgerRun.start(cluster, sampler) : null;
     for (int count = sampler.random().nextInt(1, 6); count > 0; count--) {
       processes.startNewReplica();
     }

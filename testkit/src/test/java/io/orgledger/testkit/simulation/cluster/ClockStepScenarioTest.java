@@ -7,6 +7,8 @@ import io.orgledger.testkit.simulation.cluster.SimulatedCluster.ClientWrite;
 import io.orgledger.testkit.simulation.model.Action;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Steps of wall clocks, on keys with no traffic. */
 class ClockStepScenarioTest {
@@ -50,6 +52,32 @@ class ClockStepScenarioTest {
     }
 
     assertThat(tiny.sendWrite(replica, write).getStatus()).isEqualTo(Status.STATUS_DUPLICATE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {40, -40})
+  void savesEventAndFiresTimerOnTimeWhileWallClockIsWrong(int offsetDays) {
+    scenario.saveWrite(
+        holder, scenario.cluster.createWrite(KEY, Action.Kind.SET_TIMER, 0, 3_000, false));
+    holder.getProcess().jumpClock(Duration.ofDays(offsetDays));
+    scenario.saveWrites(holder, 1);
+
+    scenario.world.runFor(Duration.ofSeconds(2));
+    assertThat(scenario.audit.getSavedDueMillis(KEY)).isPositive();
+    scenario.world.runFor(Duration.ofSeconds(2));
+    assertThat(scenario.audit.getSavedDueMillis(KEY)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {40, -40})
+  void refusesCurrentEventOnlyTemporarilyDuringJumpOfAllClocks(int offsetDays) {
+    ClientWrite write = scenario.createWrite(KEY);
+    scenario.saveWrites(holder, 1);
+
+    scenario.world.advanceWallClocks(Duration.ofDays(offsetDays));
+    assertThat(scenario.sendWrite(holder, write).getStatus()).isEqualTo(Status.STATUS_UNAVAILABLE);
+    scenario.world.advanceWallClocks(Duration.ofDays(-offsetDays));
+    assertThat(scenario.sendWrite(holder, write).getStatus()).isEqualTo(Status.STATUS_SAVED);
   }
 
   private void setTimerWithClockAhead() {
