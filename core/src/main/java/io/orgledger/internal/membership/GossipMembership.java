@@ -3,6 +3,7 @@ package io.orgledger.internal.membership;
 import static io.orgledger.internal.membership.TickClock.NEVER;
 import static io.orgledger.internal.store.ObjectNames.formatLogId;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Backoff;
 import io.orgledger.internal.base.Lifetime;
@@ -36,7 +37,7 @@ import org.slf4j.LoggerFactory;
  *   <li>{@code Serving} to {@code SelfSealing}: the {@link HealthCheck} finds a fault, it loses a
  *       partition, or peers cannot read its root.
  *   <li>{@code Joining}, {@code Serving} or {@code SelfSealing} to {@code Fenced}: the log is
- *       sealed.
+ *       sealed. Peers do that to a log that takes too long to open.
  *   <li>{@code Fenced} to {@code Joining}: the {@link RejoinGate} opens, unless draining.
  *   <li>Any phase to {@code Inactive}: {@link #leave}, a fatal error, or a fence while draining.
  * </ul>
@@ -48,13 +49,17 @@ public final class GossipMembership implements Membership {
 
   private static final int BACKOFF_RESET_TICKS = 300;
   private static final int SEAL_REQUEST_INTERVAL_TICKS = 3;
+
+  /** Every erasure waits for a log that is not open yet, and is promised within 2 minutes. */
+  private static final long JOIN_TIMEOUT_NANOS = SECONDS.toNanos(20);
+
   private static final String CUT_OFF_FAULT = "it is cut off from its peers";
 
   private sealed interface Phase {}
 
   private record Inactive() implements Phase {}
 
-  private record Joining(long logId) implements Phase {}
+  private record Joining(long logId, long startTick) implements Phase {}
 
   private record Serving(
       RootHeartbeat heartbeat,
@@ -319,7 +324,7 @@ public final class GossipMembership implements Membership {
   private void join() {
     long logId = scheduler.getRandom().nextLong(1, Long.MAX_VALUE);
     receiver.addOwnLog(logId);
-    setPhase(new Joining(logId));
+    setPhase(new Joining(logId, clock.getTick()));
     // Of two processes that each put their member object before listing, at least one lists the
     // other. So of two with the same name, the earlier is sealed or stops.
     directory.takeGeneration(
@@ -436,6 +441,9 @@ public final class GossipMembership implements Membership {
         && fenced.gate().pollReadiness()
         && health.getFault() == null) {
       join();
+    } else if (phase instanceof Joining joining
+        && clock.getTicksSince(joining.startTick()) >= clock.toTicks(JOIN_TIMEOUT_NANOS)) {
+      receiver.refusePingsUntilOpen();
     }
     if (phase instanceof SelfSealing sealing) {
       long elapsedTicks = clock.getTicksSince(sealing.startTick());

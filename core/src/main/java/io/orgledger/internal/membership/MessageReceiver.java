@@ -35,6 +35,7 @@ final class MessageReceiver implements Network.Listener {
   private final List<PeerMessage> earlyMessages = new ArrayList<>();
 
   private long openingLogId;
+  private boolean isOpeningOverdue;
 
   MessageReceiver(
       Lifetime lifetime,
@@ -72,7 +73,13 @@ final class MessageReceiver implements Network.Listener {
       ownLogIds.remove(ownLogIds.iterator().next());
     }
     openingLogId = logId;
+    isOpeningOverdue = false;
     earlyMessages.clear();
+  }
+
+  /** Answers pings for the opening log as another process would, so that its monitors seal it. */
+  void refusePingsUntilOpen() {
+    isOpeningOverdue = true;
   }
 
   void onLogOpened(long logId) {
@@ -134,7 +141,8 @@ final class MessageReceiver implements Network.Listener {
 
   private Ack.Builder buildAck(long targetLogId) {
     return Ack.newBuilder()
-        .setWrongProcess(!isOwnLog(targetLogId))
+        .setWrongProcess(
+            !isOwnLog(targetLogId) || (isOpeningOverdue && targetLogId == openingLogId))
         .setStoreLost(health.expectsFault())
         .setSealWaitExtensionMillis(stalls.getSealWaitExtensionMillis())
         .setTableDigest(table.getDigest());

@@ -5,6 +5,7 @@ import static io.orgledger.testkit.simulation.cluster.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.api.ErrorCodes;
+import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.Uploader;
@@ -173,6 +174,32 @@ class ErasureScenarioTest {
     scenario.healAll();
 
     assertErasedInTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void completesWhileReplicaCannotOpenItsLog(boolean losesStore) {
+    spreadContent(ClusterSettings.DEFAULT);
+    long firstLogId = c.getLogId();
+    scenario.store.disconnectClient("c");
+    scenario.waitForLogState(firstLogId, LogState.LOG_STATE_RETIRED);
+    scenario.store.reconnectClient("c");
+    HeldRequest memberPut =
+        scenario.store.holdNext(request -> request.isPut(ObjectNames.MEMBER_PREFIX));
+    scenario.waitUntil(memberPut::isCaptured);
+    scenario.store.addRule(
+        request ->
+            request.clientAddress().equals("c")
+                && (losesStore || request.isPut(ObjectNames.LOG_PREFIX)),
+        StoreFault.TIME_OUT,
+        Duration.ZERO);
+    memberPut.release();
+
+    erase(a);
+
+    assertErasedInTime();
+    scenario.healAll();
+    scenario.world.waitUntil(c::isReady, Duration.ofSeconds(20));
   }
 
   @Test
