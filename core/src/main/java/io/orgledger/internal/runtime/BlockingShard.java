@@ -20,6 +20,7 @@ import io.orgledger.internal.store.ObjectStore.ListResult;
 import io.orgledger.internal.store.ObjectStore.Listed;
 import io.orgledger.internal.store.ObjectStore.PutCondition;
 import io.orgledger.internal.store.ObjectStore.PutResult;
+import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -82,7 +83,10 @@ final class BlockingShard {
     return winner;
   }
 
-  /** Proves that the store accepts a put whose condition holds, and rejects one whose is false. */
+  /**
+   * Proves that the store accepts a put whose condition holds, rejects one whose is false, and
+   * deletes objects.
+   */
   void probeConditions() {
     String name =
         ObjectNames.PROBE_PREFIX + HexFormat.of().toHexDigits(new SecureRandom().nextLong());
@@ -92,9 +96,11 @@ final class BlockingShard {
       expectAccepted(name, "2", PutCondition.replacing(staleEtag));
       expectRejected(name, "3", PutCondition.IF_ABSENT);
       expectRejected(name, "4", PutCondition.replacing(staleEtag));
-    } finally {
+    } catch (UncheckedIOException e) {
       store.delete(List.of(name), deleted -> {});
+      throw e;
     }
+    deleteObjects(List.of(name));
   }
 
   @Override

@@ -154,8 +154,13 @@ public final class Bucket {
 
   private static void probeShard(BlockingShard shard, S3ObjectStore store) {
     var refusal = store.announcePut(ObjectNames.PROBE_PREFIX + "size", REQUIRED_OBJECT_BYTES);
-    // A server that ignores the announcement is not waited for beyond these five round trips.
+    // A server that ignores the announcement is not waited for beyond these six round trips.
     shard.probeConditions();
+    if (store.isVersioned()) {
+      throw Futures.newFailure(
+          shard
+              + " has versioning enabled, which would keep all erased content: suspend versioning, and delete the noncurrent versions");
+    }
     if (refusal.isDone()) {
       throw Futures.newFailure(
           "%s refuses an object of %d bytes (%s): raise the size limit of the store or its proxy"

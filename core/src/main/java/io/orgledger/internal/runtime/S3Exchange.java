@@ -53,7 +53,12 @@ final class S3Exchange {
    * An HTTP response. Unless {@code framed}, its body ended with the connection, possibly early.
    */
   record Reply(
-      int status, @Nullable String etag, @Nullable String date, boolean framed, ByteString body) {}
+      int status,
+      @Nullable String etag,
+      @Nullable String date,
+      @Nullable String versionId,
+      boolean framed,
+      ByteString body) {}
 
   S3Exchange(ContextInternal context, HttpClient client, HostAddresses addresses) {
     this.context = context;
@@ -131,7 +136,7 @@ final class S3Exchange {
           .pipeline()
           .remove(InterimResponseFilter.class);
       opened.continueHandler(
-          unused -> promise.tryComplete(new Reply(100, null, null, true, ByteString.EMPTY)));
+          unused -> promise.tryComplete(new Reply(100, null, null, null, true, ByteString.EMPTY)));
       promise.future().onComplete(unused -> abortConnection());
       opened.writeHead();
     } else {
@@ -186,6 +191,7 @@ final class S3Exchange {
                         response.statusCode(),
                         getStrongEtag(response),
                         response.getHeader(HttpHeaders.DATE),
+                        response.getHeader("x-amz-version-id"),
                         lengthHeader != null
                             || response
                                 .headers()

@@ -62,6 +62,7 @@ final class S3ObjectStore implements ObjectStore {
   private final Metrics.Counter failureCounter;
   private final Metrics.Counter sentByteCounter;
   private final Metrics.Counter receivedByteCounter;
+  private volatile boolean versioned;
 
   S3ObjectStore(
       EventLoop loop, StoreLocation location, Shard shard, S3Signer signer, Metrics metrics) {
@@ -207,9 +208,21 @@ final class S3ObjectStore implements ObjectStore {
           return builder;
         },
         body,
-        reply -> S3Replies.parsePutReply(condition, reply),
+        reply -> {
+          if (reply.versionId() != null && !reply.versionId().equals("null")) {
+            versioned = true;
+          }
+          return S3Replies.parsePutReply(condition, reply);
+        },
         failure -> failure,
         callback);
+  }
+
+  /**
+   * Returns whether a put has created a version. While versioning is suspended, its id is "null".
+   */
+  boolean isVersioned() {
+    return versioned;
   }
 
   @Override

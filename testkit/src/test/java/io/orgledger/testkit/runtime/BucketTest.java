@@ -2,6 +2,7 @@ package io.orgledger.testkit.runtime;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
@@ -154,6 +155,26 @@ class BucketTest {
     assertThatThrownBy(() -> openBucket("a"))
         .hasMessageContaining("does not enforce If-None-Match");
     assertThatThrownBy(() -> openReadOnly("a")).hasMessageContaining("no cluster exists");
+  }
+
+  @Test
+  void refusesAVersionedBucketUntilVersioningIsSuspended() {
+    try (var proxy = new StoreProxy(emulator.getEndpoint(), 1 << 30, etag -> etag)) {
+      proxy.setVersionId("3HL4kqtJlcpXroDTDmJ");
+      assertThatThrownBy(() -> openThroughProxy(proxy))
+          .hasMessageContaining("has versioning enabled");
+      proxy.setVersionId("null");
+      assertThatCode(() -> openThroughProxy(proxy)).doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  void refusesCredentialsThatCannotDelete() {
+    try (var proxy = new StoreProxy(emulator.getEndpoint(), 1 << 30, etag -> etag)) {
+      proxy.forbidDeletes();
+      assertThatThrownBy(() -> openThroughProxy(proxy))
+          .hasMessageContainingAll("cannot delete", "403 AccessDenied");
+    }
   }
 
   @Test

@@ -11,8 +11,9 @@ import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.http.RequestOptions;
 import java.net.URI;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
-/** An HTTP proxy in front of an emulator, which limits bodies and rewrites the ETags of gets. */
+/** An HTTP proxy in front of an emulator, which refuses requests and rewrites response headers. */
 final class StoreProxy implements AutoCloseable {
   private final Vertx vertx = Vertx.vertx();
   private final HttpClient client = vertx.createHttpClient();
@@ -20,6 +21,8 @@ final class StoreProxy implements AutoCloseable {
   private final UnaryOperator<String> etagMapper;
   private final int port;
   private volatile long maxBodyBytes;
+  private volatile @Nullable String versionId;
+  private volatile boolean forbidsDeletes;
 
   StoreProxy(URI target, long maxBodyBytes, UnaryOperator<String> etagMapper) {
     this.target = target;
@@ -38,6 +41,14 @@ final class StoreProxy implements AutoCloseable {
     this.maxBodyBytes = maxBodyBytes;
   }
 
+  void setVersionId(String versionId) {
+    this.versionId = versionId;
+  }
+
+  void forbidDeletes() {
+    forbidsDeletes = true;
+  }
+
   URI getEndpoint() {
     return URI.create("http://127.0.0.1:" + port);
   }
@@ -51,6 +62,10 @@ final class StoreProxy implements AutoCloseable {
     String length = request.getHeader(HttpHeaders.CONTENT_LENGTH);
     if (length != null && Long.parseLong(length) > maxBodyBytes) {
       request.response().setStatusCode(413).end();
+      return;
+    }
+    if (forbidsDeletes && request.method().equals(HttpMethod.POST)) {
+      request.response().setStatusCode(403).end("<Error><Code>AccessDenied</Code></Error>");
       return;
     }
     RequestOptions options =
@@ -72,6 +87,9 @@ final class StoreProxy implements AutoCloseable {
     if (etag != null) {
       boolean isGet = request.method().equals(HttpMethod.GET);
       response.putHeader(HttpHeaders.ETAG, isGet ? etagMapper.apply(etag) : etag);
+    }
+    if (versionId != null) {
+      response.putHeader("x-amz-version-id", versionId);
     }
     response.end(body);
   }
