@@ -9,14 +9,17 @@ import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
 import io.orgledger.api.Entry;
 import io.orgledger.api.NameRange;
+import io.orgledger.api.Namespace;
 import io.orgledger.api.Outbox;
 import io.orgledger.api.OutboxEntry;
 import io.orgledger.api.Query;
 import io.orgledger.api.Replica;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.StateView;
+import io.orgledger.api.StoreWriter;
 import io.orgledger.api.Timer;
 import io.orgledger.api.Transaction;
+import io.orgledger.ledger.Format1Audit;
 import io.orgledger.ledger.Ledger;
 import io.orgledger.ledger.Organizations;
 import io.orgledger.ledger.entry.Entries;
@@ -25,6 +28,7 @@ import io.orgledger.ledger.job.Jobs;
 import io.orgledger.ledger.proto.EventAction;
 import io.orgledger.ledger.proto.InvoiceLine;
 import io.orgledger.ledger.proto.InvoiceRequest;
+import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.proto.JobDefinition;
 import io.orgledger.ledger.proto.PageRequest;
 import io.orgledger.ledger.proto.UnitPrice;
@@ -100,11 +104,12 @@ class SharedKeyTest {
             return none;
           });
 
+  @TempDir Path directory;
   private TestDeployment deployment;
   private Replica replica;
 
   @BeforeEach
-  void startReplica(@TempDir Path directory) throws IOException {
+  void startReplica() throws IOException {
     deployment = new TestDeployment(directory);
     expectJson(
         0, deployment.runCommand("import", "--json", DamagedExportTest.FORMAT_1_EXPORT.toString()));
@@ -200,6 +205,102 @@ class SharedKeyTest {
         .isEqualByComparingTo("5");
     assertThat(formatEntries(key)).isEqualTo(entries);
     assertThat(listWorkIds(key)).isEqualTo(workIds);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"collect", "webhook"})
+  void applicationOwnsOutboxEntryThatResemblesWebhookOfFormat1(String outboxName) {
+    // Field 2 or 3 of a protobuf message, with one byte.
+    String message = outboxName.equals("collect") ? "\22\1x" : "\32\1x";
+    Outbox<String, Empty> outbox =
+        Outbox.of(outboxName, Codec.STRING, Codec.EMPTY, (transaction, id, text, answer) -> {});
+    String id = "msg_" + "0".repeat(32);
+
+    try (StoreWriter writer = StoreWriter.open(deployment.getLocation())) {
+      writer.importKey("new", transaction -> transaction.enqueue(outbox, id, message)).join();
+    }
+
+    assertThat(listWorkIds("new")).containsExactly(id);
+  }
+
+  @Test
+  void jobWhoseIdLooksQualifiedLeavesOtherTimersUnchanged() {
+    String similarId = "\0orgledger/ledger/monthly";
+    putJob("new", "monthly");
+    putJob("new", similarId);
+
+    submit("new", Jobs.CANCEL, similarId);
+
+    assertThat(listLedgerTimerIds("new")).containsExactly("monthly");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\0orgledger/ledger/monthly", "\0orgledger/not a namespace/monthly"})
+  void runsJobOfFormat1WhoseIdLooksQualified(String jobId) throws Exception {
+    for (String key : List.of("alone", "beside other job")) {
+      importFormat1Job(key, jobId);
+    }
+    putJob("beside other job", "monthly");
+    Path file = directory.resolve("export.jsonl");
+    assertThat(deployment.runCommand("export", file.toString()).exitCode()).isZero();
+
+    try (var restored = new TestDeployment(directory.resolve("restored"))) {
+      assertThat(restored.runCommand("import", file.toString()).exitCode()).isZero();
+      restored.startReplica();
+      restored.sendRequest("POST", "/v1/orgs/alone/resume", "");
+      waitUntil(
+          () ->
+              restored.requestJson("GET", "/v1/orgs/alone/jobs", "").at("/jobs/0/run_count").asInt()
+                  == 1);
+    }
+    for (String key : List.of("alone", "beside other job")) {
+      submit(key, Organizations.RESUME, Empty.INSTANCE);
+      waitUntil(() -> query(key, Jobs.GET, jobId).getRunCount() == 1);
+    }
+    assertThat(listLedgerTimerIds("beside other job")).containsExactly("monthly");
+  }
+
+  private void importFormat1Job(String key, String jobId) {
+    Instant dueTime = Instant.now();
+    Job job =
+        Job.newBuilder()
+            .setDefinition(createJobDefinition(jobId, dueTime))
+            .setStatus(WorkStatus.WORK_STATUS_SCHEDULED)
+            .setNextRunAtMillis(dueTime.toEpochMilli())
+            .build();
+    try (StoreWriter writer = StoreWriter.open(deployment.getLocation())) {
+      writer
+          .importKey(
+              key,
+              transaction -> {
+                transaction.restoreFormat1Entry(new Entry("j" + jobId, job.toByteArray()));
+                transaction.restoreTimer(
+                    new Timer(jobId, dueTime, "job.fire", 1, new byte[0], 0, "", dueTime));
+                Format1Audit.checkState(transaction);
+              })
+          .join();
+    }
+  }
+
+  private void putJob(String key, String jobId) {
+    submit(key, Jobs.PUT, createJobDefinition(jobId, FAR_FUTURE));
+  }
+
+  private static JobDefinition createJobDefinition(String jobId, Instant runTime) {
+    return JobDefinition.newBuilder()
+        .setId(jobId)
+        .setRunAtMillis(runTime.toEpochMilli())
+        .setEvent(EventAction.newBuilder().setMeter("seats").setQuantity("1"))
+        .build();
+  }
+
+  private List<String> listLedgerTimerIds(String key) {
+    return read(
+        key,
+        view ->
+            view.callInNamespace(
+                new Namespace("ledger"),
+                () -> view.listTimers(NameRange.ALL, 100).stream().map(Timer::id).toList()));
   }
 
   @Test

@@ -6,13 +6,13 @@ import io.orgledger.api.NameRange;
 import io.orgledger.api.OutboxEntry;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.SavedRequest;
-import io.orgledger.api.Timer;
 import io.orgledger.internal.execution.EntryCursor;
 import io.orgledger.internal.execution.KeyMetadata;
 import io.orgledger.internal.execution.StateReader;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.StoredRequest;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -85,7 +85,11 @@ final class KeyScan {
 
   private void scanTimers() {
     scanSection(
-        new Section<>(StateReader::listAllTimers, Timer::id, visitor::onTimer, this::scanOutbox),
+        new Section<>(
+            StateReader::listAllTimers,
+            Map.Entry::getKey,
+            timer -> visitor.onTimer(timer.getValue()),
+            this::scanOutbox),
         NameRange.ALL);
   }
 

@@ -41,6 +41,11 @@ final class EntryOverlay {
     if (mutation != null) {
       return mutation.value();
     }
+    return getPrevious(name);
+  }
+
+  /** Returns the value without the changes of this run, unless that has cleared the state. */
+  @Nullable ByteString getPrevious(String name) {
     return cleared ? null : state.get(name, pins);
   }
 

@@ -1,9 +1,12 @@
 package io.orgledger.internal.execution;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnknownFieldSet;
+import io.orgledger.api.Limits;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -11,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Recognizes the values that the ledger of format 1 wrote. Those encodings are final, so this class
@@ -27,7 +31,7 @@ final class Format1Values {
   private static final int ENTRY_VERSION_FIELD = 3;
   private static final int WEBHOOK_INVOICE_FIELD = 2;
   private static final int WEBHOOK_JOB_ID_FIELD = 3;
-  private static final Set<String> WEBHOOK_OUTBOXES = Set.of("collect", "webhook");
+  private static final long SCHEDULED_STATUS = 1;
   private static final Pattern WEBHOOK_ID = Pattern.compile("msg_[0-9a-f]{32}");
   private static final int MAX_METER_SLOT_COUNT = 2;
   private static final int MAX_DECIMAL_BYTES = 64;
@@ -64,14 +68,29 @@ final class Format1Values {
         && JSON_START.matcher(getBytes(fields, ENTRY_JSON_FIELD).toStringUtf8()).lookingAt();
   }
 
-  /** Returns whether {@code entry}, whose id is not qualified, is a collection or a job's. */
-  static boolean isWebhook(String id, String outbox, Supplier<ByteString> message) {
-    if (!WEBHOOK_OUTBOXES.contains(outbox) || !WEBHOOK_ID.matcher(id).matches()) {
-      return false;
+  static boolean isScheduledJob(ByteString value, String id) {
+    return isJob(value, id)
+        && parseFields(value).getField(JOB_STATUS_FIELD).getVarintList().contains(SCHEDULED_STATUS);
+  }
+
+  /**
+   * Returns the name of the ledger's entry for the invoice or job of a webhook, or null if the
+   * outbox entry with the unqualified {@code id} does not have the form of one.
+   */
+  static @Nullable String findWebhookSourceName(
+      String id, String outbox, Supplier<ByteString> message) {
+    if (!WEBHOOK_ID.matcher(id).matches()) {
+      return null;
     }
-    UnknownFieldSet fields = parseFields(message.get());
-    return getBytes(fields, WEBHOOK_INVOICE_FIELD).isEmpty()
-        != getBytes(fields, WEBHOOK_JOB_ID_FIELD).isEmpty();
+    String name =
+        switch (outbox) {
+          case "collect" ->
+              "n" + getInvoiceId(getBytes(parseFields(message.get()), WEBHOOK_INVOICE_FIELD));
+          case "webhook" ->
+              "j" + getBytes(parseFields(message.get()), WEBHOOK_JOB_ID_FIELD).toStringUtf8();
+          default -> null;
+        };
+    return name != null && name.getBytes(UTF_8).length <= Limits.MAX_NAME_BYTES ? name : null;
   }
 
   /** A meter has its total, its billed part, and up to two quarter hours with their usage. */

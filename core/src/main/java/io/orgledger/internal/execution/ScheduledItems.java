@@ -1,7 +1,6 @@
 package io.orgledger.internal.execution;
 
 import static io.orgledger.internal.execution.StoredNames.LEDGER;
-import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.MessageLite;
 import io.orgledger.api.NameRange;
@@ -34,11 +33,7 @@ final class ScheduledItems<T extends MessageLite> {
           DueTable.OUTBOX,
           "outbox entry id",
           OutboxRecords::getEntries,
-          (entries, item) ->
-              Format1Values.isWebhook(
-                  item.id,
-                  item.value.getOutbox(),
-                  () -> Payloads.readMessage(entries.overlay, item.storedId, item.value)));
+          ScheduledItems::isLedgerWebhook);
 
   private static final NameRange QUALIFIED_IDS = NameRange.ofPrefix(Namespace.QUALIFIER_PREFIX);
 
@@ -62,8 +57,10 @@ final class ScheduledItems<T extends MessageLite> {
   }
 
   static String toLocalId(String storedId) {
-    Namespace namespace = Namespace.findByQualifiedName(storedId);
-    return namespace == null ? storedId : requireNonNull(namespace.findLocalName(storedId));
+    // The id of a job of format 1 can have the prefix without a valid namespace.
+    return storedId.startsWith(Namespace.QUALIFIER_PREFIX)
+        ? storedId.substring(storedId.indexOf('/', Namespace.QUALIFIER_PREFIX.length()) + 1)
+        : storedId;
   }
 
   /** Validates {@code id}, and returns what a new item is stored under. */
@@ -78,9 +75,21 @@ final class ScheduledItems<T extends MessageLite> {
     List<Item<T>> items = new ArrayList<>(1);
     String storedId = toStoredId(namespace, id);
     if (namespace != null) {
-      addItems(storedId, table.find(entries.overlay, storedId), item -> true, items);
+      addItems(
+          storedId,
+          table.find(entries.overlay, storedId),
+          item -> !isFormat1JobId(entries, storedId),
+          items);
     }
-    if (namespace == null || namespace.equals(LEDGER)) {
+    if (id.startsWith(Namespace.QUALIFIER_PREFIX)) {
+      T record =
+          LEDGER.equals(namespace) && isFormat1JobId(entries, id)
+              ? table.find(entries.overlay, id)
+              : null;
+      if (record != null) {
+        items.add(new Item<>(id, id, record));
+      }
+    } else if (namespace == null || namespace.equals(LEDGER)) {
       addItems(id, table.find(entries.overlay, id), createFilter(entries, namespace), items);
     }
     return items;
@@ -96,7 +105,8 @@ final class ScheduledItems<T extends MessageLite> {
               ? StoredNames.getPrefixEnd(namespace.qualifyName(""))
               : namespace.qualifyName(range.to());
       var qualified = new NameRange(namespace.qualifyName(range.from()), end);
-      items.addAll(listStored(entries, qualified, limit, item -> true));
+      items.addAll(
+          listStored(entries, qualified, limit, item -> !isFormat1JobId(entries, item.storedId)));
     }
     if (namespace == null || namespace.equals(LEDGER)) {
       Predicate<Item<T>> filter = createFilter(entries, namespace);
@@ -136,6 +146,10 @@ final class ScheduledItems<T extends MessageLite> {
     return !listStored(entries, QUALIFIED_IDS, 1, item -> true).isEmpty();
   }
 
+  private boolean isFormat1JobId(EntryTable entries, String storedId) {
+    return table.equals(DueTable.TIMERS) && Format1Timers.isJobId(entries.overlay, storedId);
+  }
+
   private Predicate<Item<T>> createFilter(EntryTable entries, @Nullable Namespace namespace) {
     return item -> isFormat1LedgerItem.test(entries, item) == (namespace != null);
   }
@@ -148,6 +162,16 @@ final class ScheduledItems<T extends MessageLite> {
         items.add(item);
       }
     }
+  }
+
+  /** The ledger deletes no invoice or job, so each of its webhooks has one. */
+  private static boolean isLedgerWebhook(EntryTable entries, Item<StoredOutboxEntry> item) {
+    String sourceName =
+        Format1Values.findWebhookSourceName(
+            item.id,
+            item.value.getOutbox(),
+            () -> Payloads.readMessage(entries.overlay, item.storedId, item.value));
+    return sourceName != null && entries.get(LEDGER, sourceName) != null;
   }
 
   private static boolean isJobTimer(EntryTable entries, Item<StoredTimer> timer) {

@@ -24,6 +24,7 @@ import io.orgledger.internal.state.PagePins;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -108,10 +109,17 @@ public class StateReader implements StateView {
         .toList();
   }
 
-  /** Lists the timers of all namespaces, with their stored ids. */
-  public List<Timer> listAllTimers(NameRange range, int limit) {
+  /**
+   * Lists the timers of all namespaces, with qualified ids. {@code range} and each key are stored
+   * ids.
+   */
+  public List<Map.Entry<String, Timer>> listAllTimers(NameRange range, int limit) {
     return TIMERS.listStored(entries, range, limit, item -> true).stream()
-        .map(item -> decodeTimer(item.storedId(), item))
+        .map(
+            item ->
+                Map.entry(
+                    item.storedId(),
+                    decodeTimer(Format1Timers.toUnambiguousId(overlay, item.storedId()), item)))
         .toList();
   }
 

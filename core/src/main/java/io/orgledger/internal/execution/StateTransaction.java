@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.orgledger.api.Command;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Limits;
+import io.orgledger.api.Namespace;
 import io.orgledger.api.Outbox;
 import io.orgledger.api.OutboxEntry;
 import io.orgledger.api.RejectedException;
@@ -112,12 +113,23 @@ class StateTransaction extends StateReader implements Transaction {
   /** Returns the stored id of a new timer, after moving any job's timer of format 1 from it. */
   private String prepareTimerId(String id) {
     String storedId = TIMERS.toStoredId(namespace, id);
-    StoredTimer unqualified = DueTable.TIMERS.find(overlay, id);
-    if (unqualified != null && findTimerItem(null, id) == null) {
-      setStoredTimer(id, null);
-      setStoredTimer(StoredNames.LEDGER.qualifyName(id), unqualified);
-    }
+    moveFormat1Timer(id);
+    moveFormat1Timer(storedId);
     return storedId;
+  }
+
+  private void moveFormat1Timer(String storedId) {
+    boolean isJobId =
+        storedId.startsWith(Namespace.QUALIFIER_PREFIX)
+            ? Format1Timers.isJobId(overlay, storedId)
+            : findTimerItem(null, storedId) == null;
+    StoredTimer timer = isJobId ? DueTable.TIMERS.find(overlay, storedId) : null;
+    if (timer != null) {
+      String qualifiedId = StoredNames.LEDGER.qualifyName(storedId);
+      moveFormat1Timer(qualifiedId);
+      setStoredTimer(storedId, null);
+      setStoredTimer(qualifiedId, timer);
+    }
   }
 
   private static <I> Timer createTimer(String id, Instant dueTime, Command<I, ?> command, I input) {
@@ -225,7 +237,11 @@ class StateTransaction extends StateReader implements Transaction {
 
   /** Removes {@code timer}, whose command is about to run in this transaction. */
   final void startFiring(String storedId, StoredTimer timer, ByteString input) {
-    firedTimer = DueRecords.decodeTimer(ScheduledItems.toLocalId(storedId), timer, input);
+    firedTimer =
+        DueRecords.decodeTimer(
+            ScheduledItems.toLocalId(Format1Timers.toUnambiguousId(overlay, storedId)),
+            timer,
+            input);
     setStoredTimer(storedId, null);
   }
 
