@@ -7,6 +7,8 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.proto.ErasureMark;
 import io.orgledger.internal.state.KeyState.PageFailure;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,6 +28,7 @@ final class PageLifecycle {
   private final IdCompactor compactor;
   private final Metrics.Counter collisionCount;
 
+  private final List<Runnable> headPutCallbacks = new ArrayList<>(0);
   private boolean checkpointing;
 
   /** Whether the running checkpoint has stored all its pages. */
@@ -150,11 +153,30 @@ final class PageLifecycle {
     }
     mayCollect = false;
     getCollector().deleteTree(clearedRoot);
+    runHeadPutCallbacks();
+  }
+
+  /**
+   * Runs {@code task} once no checkpoint's head put has an unknown outcome. Until then, anyone may
+   * already have collected the pages that it drops.
+   */
+  void runAfterHeadPut(Runnable task) {
+    if (checkpointing && checkpointPrepared && !discarded) {
+      headPutCallbacks.add(task);
+    } else {
+      task.run();
+    }
+  }
+
+  private void runHeadPutCallbacks() {
+    headPutCallbacks.forEach(scheduler::execute);
+    headPutCallbacks.clear();
   }
 
   void discard() {
     discarded = true;
     compactor.stop();
+    runHeadPutCallbacks();
     collectIfAbandoned();
   }
 

@@ -493,9 +493,18 @@ final class PagedKeyState implements KeyState {
     pages.loadMisses(
         pins,
         PageStore.Priority.FOREGROUND,
-        // A checkpoint since the miss may have deleted the page; the rerun reads its replacement.
-        failure ->
-            callback.accept(failure == null || missedLayout != layout ? new Loaded() : failure));
+        failure -> {
+          // A checkpoint since the miss may have dropped the page; the rerun reads its replacement.
+          Runnable reportResult =
+              () ->
+                  callback.accept(
+                      failure == null || missedLayout != layout ? new Loaded() : failure);
+          if (failure != null && failure.absent()) {
+            lifecycle.runAfterHeadPut(reportResult);
+          } else {
+            reportResult.run();
+          }
+        });
   }
 
   @Override

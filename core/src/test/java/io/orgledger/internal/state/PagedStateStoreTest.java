@@ -106,6 +106,34 @@ class PagedStateStoreTest {
   }
 
   @Test
+  void reportsNoFailureForPageThatIsCollectedBeforeCheckpointIsKnownToBeSaved() {
+    fixture = new StateFixture(1, StateSettings.DEFAULT.withCacheBytes(0));
+    KeyState state = fixture.openCold(buildState(200, 1000, 0));
+    List<String> droppedNames = List.copyOf(fixture.objects.keySet());
+    PagePins pins = new PagePins();
+    assertThatThrownBy(() -> state.get(formatName(0), pins)).isInstanceOf(PageMissException.class);
+    for (int index = 0; index < 200; index++) {
+      fixture.write(
+          state,
+          fixture.createRequest().build(),
+          new Mutation(formatName(index), createValue(999)));
+    }
+    var checkpoint =
+        (KeyState.Checkpoint)
+            fixture.<KeyState.CheckpointResult>await(
+                callback -> state.prepareCheckpoint(2, callback));
+    droppedNames.forEach(fixture.objects::remove);
+    List<LoadResult> results = new ArrayList<>();
+
+    state.loadPages(pins, results::add);
+    fixture.runUntilIdle();
+    checkpoint.onSaved().run();
+    fixture.runUntilIdle();
+
+    assertThat(results).containsExactly(new KeyState.Loaded());
+  }
+
+  @Test
   void loadsLeavesOfPrefetchedNamesInParallel() {
     KeyState state = fixture.openCold(buildState(5000, 1000, 0));
     List<String> names = IntStream.range(0, 50).mapToObj(index -> formatName(index * 100)).toList();
