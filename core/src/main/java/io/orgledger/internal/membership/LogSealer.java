@@ -145,7 +145,16 @@ final class LogSealer {
             storeClient,
             new SlotScan.Callback(
                 batches -> putSeal(logId, expected, batches, reason, callback),
-                damage -> callback.accept(reportUnreadable(logId, damage))));
+                // The segments of a replaced root may have been collected.
+                damage ->
+                    readRoot(
+                        logId,
+                        expected,
+                        status ->
+                            callback.accept(
+                                status.equals(expected)
+                                    ? reportUnreadable(logId, damage)
+                                    : status))));
   }
 
   private void putSeal(

@@ -150,8 +150,12 @@ public final class ObjectNames {
     return getLogPrefix(logId) + "slot-";
   }
 
+  public static String getStreamPrefix(long logId, long streamNumber) {
+    return getSlotPrefix(logId) + streamNumber + "-";
+  }
+
   public static String getSlotName(long logId, long streamNumber, long slotNumber) {
-    return getSlotPrefix(logId) + streamNumber + "-" + slotNumber;
+    return getStreamPrefix(logId, streamNumber) + slotNumber;
   }
 
   public static boolean isSlotName(String name) {

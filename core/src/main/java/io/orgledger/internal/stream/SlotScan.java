@@ -16,7 +16,7 @@ import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.StoreClient;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -40,11 +40,13 @@ public final class SlotScan {
 
   private final StoreClient store;
   private final AttachmentId attachment;
+  private final long startSlot;
+  private final long rootLastBatch;
   private final Set<Long> segmentSlots = new HashSet<>();
   private final TreeSet<Long> tombstoneSlots = new TreeSet<>();
-  private final Map<Long, StreamBatch> batches = new TreeMap<>();
+  private final TreeMap<Long, StreamBatch> batches = new TreeMap<>();
 
-  /** The first slot that is not known to hold a segment. */
+  /** The first slot that is not known to hold, or to have held, a segment. */
   private long gapSlot;
 
   private int pendingCount;
@@ -56,24 +58,80 @@ public final class SlotScan {
   public SlotScan(StoreClient store, Root root) {
     this.store = store;
     attachment = root.getAttachment();
-    gapSlot = root.getStartSlot();
+    startSlot = root.getStartSlot();
+    rootLastBatch = root.getLastBatch();
+    gapSlot = startSlot;
   }
 
   /** Reads the slots up to {@code WINDOW - 1} past the first one without a segment. */
   public void readSlots(Callback callback) {
-    readSlots(gapSlot, gapSlot + StreamFormat.WINDOW, callback);
+    readListedSlots(callback, () -> readSlots(gapSlot, gapSlot + StreamFormat.WINDOW, callback));
+  }
+
+  /** Only a listing shows the segments behind deleted ones. */
+  private void readListedSlots(Callback callback, Runnable next) {
+    store.listAll(
+        ObjectNames.getStreamPrefix(attachment.getWriterLogId(), attachment.getStreamNumber()),
+        names ->
+            requestSlots(
+                names.stream()
+                    .map(ObjectNames::parseSlotName)
+                    .filter(Objects::nonNull)
+                    .mapToLong(ObjectNames.SlotName::slotNumber)
+                    .filter(slot -> slot >= startSlot),
+                this::getSlot,
+                callback,
+                next));
+  }
+
+  /**
+   * A segment omits only batches that were saved before it (rule 14). So a gap that a later read
+   * does not fill is a deleted segment.
+   */
+  private void checkForGap(Callback callback, Runnable onIntact) {
+    long lastBatch = batches.isEmpty() ? 0 : batches.lastKey();
+    Runnable checkGap =
+        () -> {
+          long missingBatch = findFirstMissingBatch();
+          if (missingBatch > lastBatch) {
+            onIntact.run();
+            return;
+          }
+          callback
+              .onDamage()
+              .accept(
+                  "objects %s*: batch %d is stored, but the segment with batch %d is absent"
+                      .formatted(
+                          ObjectNames.getStreamPrefix(
+                              attachment.getWriterLogId(), attachment.getStreamNumber()),
+                          lastBatch,
+                          missingBatch));
+        };
+    if (findFirstMissingBatch() > lastBatch) {
+      checkGap.run();
+    } else {
+      readListedSlots(callback, checkGap);
+    }
+  }
+
+  private long findFirstMissingBatch() {
+    long batchNumber = rootLastBatch + 1;
+    while (batches.containsKey(batchNumber)) {
+      batchNumber++;
+    }
+    return batchNumber;
   }
 
   private void readSlots(long firstSlot, long endSlot, Callback callback) {
     requestSlots(
-        firstSlot,
-        endSlot,
+        LongStream.range(firstSlot, endSlot),
         this::getSlot,
         callback,
         () -> {
           long requiredEndSlot = gapSlot + StreamFormat.WINDOW;
           if (endSlot >= requiredEndSlot) {
-            callback.onBatches().accept(List.copyOf(batches.values()));
+            List<StreamBatch> foundBatches = List.copyOf(batches.values());
+            checkForGap(callback, () -> callback.onBatches().accept(foundBatches));
           } else {
             readSlots(
                 endSlot,
@@ -88,38 +146,29 @@ public final class SlotScan {
    * occupied. They go a window at a time, which overtakes a writer that is still running.
    */
   public void fenceSlots(Callback callback) {
-    long endSlot = gapSlot + MAX_PARALLEL_READ_COUNT;
-    requestSlots(
-        gapSlot,
-        endSlot,
-        this::getSlot,
-        callback,
-        () -> {
-          if (gapSlot < endSlot) {
-            fillSlots(gapSlot, callback);
-          } else {
-            fenceSlots(callback);
-          }
-        });
+    readListedSlots(callback, () -> fillSlots(gapSlot, callback));
   }
 
   /** Continues a fence in which all slots before {@code firstSlot} are occupied. */
   private void fillSlots(long firstSlot, Callback callback) {
     // The window counts from a tombstone: a slot that was empty may have received a segment since.
     long endSlot =
-        (tombstoneSlots.isEmpty() ? firstSlot : tombstoneSlots.first()) + StreamFormat.WINDOW;
+        Math.min(firstSlot, tombstoneSlots.isEmpty() ? firstSlot : tombstoneSlots.first())
+            + StreamFormat.WINDOW;
     if (firstSlot >= endSlot) {
-      callback.onBatches().accept(List.copyOf(batches.values()));
+      checkForGap(callback, () -> callback.onBatches().accept(List.copyOf(batches.values())));
     } else {
       requestSlots(
-          firstSlot, endSlot, this::putTombstone, callback, () -> fillSlots(endSlot, callback));
+          LongStream.range(firstSlot, endSlot),
+          this::putTombstone,
+          callback,
+          () -> fillSlots(endSlot, callback));
     }
   }
 
-  /** Runs {@code request} for the slots of the range whose contents are unknown. */
+  /** Runs {@code request} for those {@code slots} whose contents are unknown. */
   private void requestSlots(
-      long firstSlot,
-      long endSlot,
+      LongStream slots,
       BiConsumer<String, Consumer<@Nullable Found>> request,
       Callback callback,
       Runnable next) {
@@ -136,7 +185,7 @@ public final class SlotScan {
             next.run();
           }
         };
-    LongStream.range(firstSlot, endSlot)
+    slots
         .filter(slot -> !segmentSlots.contains(slot) && !tombstoneSlots.contains(slot))
         .forEach(
             slot -> {
@@ -185,9 +234,13 @@ public final class SlotScan {
       return;
     }
     (slot.getTombstone() ? tombstoneSlots : segmentSlots).add(slotNumber);
+    if (!slot.getTombstone()) {
+      gapSlot = Math.max(gapSlot, slotNumber - StreamFormat.WINDOW + 1);
+    }
     while (segmentSlots.contains(gapSlot)) {
       gapSlot++;
     }
+    tombstoneSlots.headSet(gapSlot).clear();
     for (SegmentPart part : slot.getPartsList()) {
       if (part.getAttachmentNumber() == attachment.getNumber()) {
         part.getBatchesList().forEach(batch -> batches.put(batch.getNumber(), batch));

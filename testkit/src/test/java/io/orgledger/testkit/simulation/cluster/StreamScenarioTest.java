@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.fsck.BucketChecker;
 import io.orgledger.internal.fsck.Finding;
@@ -38,6 +39,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -158,6 +160,28 @@ class StreamScenarioTest {
     assertThat(runFsck(objects))
         .anyMatch(
             finding -> finding.kind() == Finding.Kind.CORRUPT && finding.detail().contains(name));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2", "1, 35", "40, 2"})
+  void reportsDeletedSegmentsInsteadOfLosingLaterWrites(int deletedCount, int laterCount) {
+    Group group = startAttachedGroup(RARE_ROOTS);
+    List<String> earlierSlots = listSlots();
+    scenario.saveWrites(group.holder(), deletedCount);
+    List<String> deletedSlots =
+        listSlots().stream().filter(name -> !earlierSlots.contains(name)).toList();
+    scenario.saveWrites(group.holder(), laterCount);
+    group.holder().getProcess().crash();
+    group.writer().getProcess().crash();
+
+    deletedSlots.forEach(store.getObjects()::remove);
+
+    assertThat(runFsck(store.getObjects())).anyMatch(finding -> finding.kind().isDamage());
+    world.runFor(Duration.ofSeconds(5));
+    Call read =
+        scenario.waitForResponse(cluster.submitRead(group.successor(), KEY, Scenario.TIMEOUT));
+    assertThat(read.getResponse().getErrorCode()).isEqualTo(ErrorCodes.CORRUPT_STATE);
+    assertThat(getRoot(group.holder()).getState()).isEqualTo(LogState.LOG_STATE_OPEN);
   }
 
   @Test

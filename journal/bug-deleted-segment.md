@@ -1,0 +1,10 @@
+# A deleted stream segment lost saved writes silently
+
+- **Found by** the tools tester, a model.
+- **Symptom.** With one needed segment deleted, a takeover lacked 35 saved events, and `fsck` and `export` exited with 0.
+- **Cause.** Readers and sealers took the first empty slot for the end of the stream, and dropped the batches after a gap.
+- **Fix.** A scan lists the stream's slots, so it also finds the segments behind a long gap. If a batch is missing before a stored one, it lists again, since a read can
+  overtake a put. A gap that remains under an unchanged root is damage, and the log is not sealed. A deleted segment whose batches a later one repeats loses nothing.
+  The deletion of the last segments leaves no evidence.
+- **Cost.** One LIST for each scan, in a store read of an attached log and in a fence by tombstones.
+- **Test.** `StreamScenarioTest.reportsDeletedSegmentsInsteadOfLosingLaterWrites`.
