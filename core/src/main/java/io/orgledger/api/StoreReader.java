@@ -2,6 +2,7 @@ package io.orgledger.api;
 
 import io.orgledger.internal.direct.DirectStoreReader;
 import io.orgledger.internal.direct.StoreWorkers;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,12 @@ public interface StoreReader extends AutoCloseable {
    * @throws IllegalArgumentException if {@code cursor} is malformed or {@code limit} is below 1
    */
   CompletableFuture<KeyPage> listKeys(@Nullable String cursor, int limit);
+
+  /**
+   * Lists the keys that a log has although their heads have been deleted. {@link #listKeys} omits
+   * them, so a backup must report them as damaged. Reads the index of every log.
+   */
+  CompletableFuture<List<String>> listKeysWithoutHead();
 
   /** Fails the pending reads, and releases threads and connections. */
   @Override

@@ -9,6 +9,7 @@ import io.orgledger.api.StateView;
 import io.orgledger.api.StoreReader;
 import io.orgledger.internal.execution.Containment;
 import io.orgledger.internal.execution.Messages;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,12 @@ public final class DirectStoreReader implements StoreReader {
   public CompletableFuture<KeyPage> listKeys(@Nullable String cursor, int limit) {
     KeyPageReader listing = new KeyPageReader(cursor, limit);
     return workers.submit("list keys", listing::start);
+  }
+
+  @Override
+  public CompletableFuture<List<String>> listKeysWithoutHead() {
+    return workers.submit(
+        "compare the logs with the heads", operation -> new MissingHeadSearch(operation).start());
   }
 
   @Override

@@ -20,9 +20,9 @@ final class StoreOperation<T> {
 
   final Scheduler scheduler;
   final StoreSession session;
+  final Duration timeout;
   final ReadReservation readMemory;
 
-  private final Duration timeout;
   private final Executor callbackExecutor;
   private final MemoryBudget.Account account;
   private final Consumer<Runnable> onFinished;

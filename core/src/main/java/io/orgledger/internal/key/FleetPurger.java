@@ -3,6 +3,7 @@ package io.orgledger.internal.key;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.log.LogImage;
 import io.orgledger.internal.log.LogWriter;
 import io.orgledger.internal.membership.MemberCodec;
 import io.orgledger.internal.proto.OwnershipMessage;
@@ -10,7 +11,10 @@ import io.orgledger.internal.proto.PurgeRequest;
 import io.orgledger.internal.routing.PeerOutbox;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.stream.SegmentCollector;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,12 +29,14 @@ import org.slf4j.LoggerFactory;
  * Has every log delete its records of erased writes, and does so for other replicas. Any log that
  * ever held a key may have such records, and views can be incomplete, so the logs come from a
  * listing of the members. An open log confirms its purge. A sealed log is done when its member
- * object is gone, which happens after its runs are deleted.
+ * object is gone, which happens after its runs are deleted, or when it has been trimmed to other
+ * keys.
  */
 final class FleetPurger {
   private static final Logger LOGGER = LoggerFactory.getLogger(FleetPurger.class);
   private static final long RETRY_NANOS = SECONDS.toNanos(2);
   private static final int RETRIES_PER_WARNING = 30;
+  private static final int RETRIES_PER_ROOT_READ = 3;
 
   private final Scheduler scheduler;
   private final LogWriter log;
@@ -95,9 +101,26 @@ final class FleetPurger {
         outbox
             .getMessage(logId, running.request().getSerializedSize())
             .addPurgeRequests(running.request());
+        if (attempt % RETRIES_PER_ROOT_READ == 0) {
+          purgeIfTrimmed(logId, running.request());
+        }
       }
     }
     scheduler.schedule(RETRY_NANOS, log.getLifetime().bindTask(() -> retry(running, attempt + 1)));
+  }
+
+  private void purgeIfTrimmed(long logId, PurgeRequest request) {
+    store.getWhile(
+        () -> false,
+        GetRequest.of(ObjectNames.getRootName(logId)),
+        result -> {
+          List<String> keys = request.getKeysList().stream().map(PurgeRequest.Key::getKey).toList();
+          if (result instanceof Found root && LogImage.isSealedWithoutKeys(logId, root, keys)) {
+            new SegmentCollector(store)
+                .deleteRetiredObjects(
+                    logId, () -> receiveCompletion(logId, request.getPurgeId()), () -> {});
+          }
+        });
   }
 
   private void retry(Purge running, int attempt) {

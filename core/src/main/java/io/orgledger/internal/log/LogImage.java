@@ -10,8 +10,11 @@ import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.RecordBatch;
 import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -69,6 +72,22 @@ public final class LogImage {
                     0,
                     0));
       }
+    }
+  }
+
+  /**
+   * Returns whether {@code stored} is a sealed root without runs, and without a record of {@code
+   * keys}.
+   */
+  public static boolean isSealedWithoutKeys(long logId, Found stored, List<String> keys) {
+    try {
+      Root root = ObjectFormat.decodeRoot(logId, stored.body());
+      return root.getState() == LogState.LOG_STATE_SEALED
+          && root.getRunsCount() == 0
+          && Collections.disjoint(
+              new LogImage(root, stored.etag(), List.of()).rootFragments.keySet(), keys);
+    } catch (CorruptObjectException e) {
+      return false;
     }
   }
 

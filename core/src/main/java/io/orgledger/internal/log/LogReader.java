@@ -70,6 +70,11 @@ public final class LogReader {
     return store.getFailingObjects().isLogFailing(logId);
   }
 
+  /** Makes the next read fetch the root, even if it is sealed. */
+  public void discardImage() {
+    image = null;
+  }
+
   boolean hasImage() {
     return image != null;
   }
@@ -99,7 +104,7 @@ public final class LogReader {
             readRanges(records.image(), queries, maxBytes, callback);
           }
         };
-    // A seal is final, so a sealed image stays right for as long as its runs exist.
+    // A sealed log gains no record, so its image stays right for as long as its runs exist.
     if (missing == null && image != null && !image.isOpen()) {
       onImage.accept(new Records(image, Map.of()));
       return;

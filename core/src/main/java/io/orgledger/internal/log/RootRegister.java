@@ -3,6 +3,7 @@ package io.orgledger.internal.log;
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 
 import io.orgledger.internal.proto.LogState;
+import io.orgledger.internal.proto.RecordBatch;
 import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.proto.StreamBatch;
 import io.orgledger.internal.store.ObjectFormat;
@@ -68,6 +69,19 @@ public final class RootRegister {
     putRoot(previous, sealed, hedgeDelayNanos, callback);
   }
 
+  /** Replaces the records of the sealed root {@code previous} by those that rule 9 still needs. */
+  public void trimRoot(
+      StoredRoot previous, RecordBatch keptRecords, Consumer<SwapResult> callback) {
+    Root trimmed =
+        previous.root().toBuilder()
+            .setSequence(previous.root().getSequence() + 1)
+            .clearRuns()
+            .clearBatches()
+            .addBatches(keptRecords.toByteString())
+            .build();
+    putRoot(previous, trimmed, 0, callback);
+  }
+
   /** Drops the records of the sealed root {@code previous}. Every caller puts the same bytes. */
   public void retireRoot(StoredRoot previous, Consumer<SwapResult> callback) {
     Root tombstone =
@@ -97,12 +111,14 @@ public final class RootRegister {
         switch (next.getState()) {
           case LOG_STATE_OPEN -> wasOpen && advances;
           case LOG_STATE_SEALED ->
-              wasOpen
-                  && next.getSequence() == previous.getSequence()
-                  && startsWith(next.getRunsList(), previous.getRunsList())
-                  && startsWith(next.getBatchesList(), previous.getBatchesList())
-                  && (previous.hasAttachment()
-                      || next.getBatchesCount() == previous.getBatchesCount());
+              previous.getState() == LogState.LOG_STATE_SEALED
+                  ? advances && next.getRunsCount() == 0
+                  : wasOpen
+                      && next.getSequence() == previous.getSequence()
+                      && startsWith(next.getRunsList(), previous.getRunsList())
+                      && startsWith(next.getBatchesList(), previous.getBatchesList())
+                      && (previous.hasAttachment()
+                          || next.getBatchesCount() == previous.getBatchesCount());
           case LOG_STATE_RETIRED -> previous.getState() == LogState.LOG_STATE_SEALED && advances;
           case UNRECOGNIZED -> false;
         };

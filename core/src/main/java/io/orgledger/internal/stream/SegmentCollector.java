@@ -26,8 +26,8 @@ public final class SegmentCollector {
   }
 
   /**
-   * Lists the runs and segments of the retired log {@code logId}, and deletes them. Runs {@code
-   * onPinned} instead if a root may still need a segment.
+   * Lists the runs and segments of the log {@code logId}, which is retired or is sealed without
+   * runs, and deletes them. Runs {@code onPinned} instead if a root may still need a segment.
    */
   public void deleteRetiredObjects(long logId, Runnable onDeleted, Runnable onPinned) {
     store.listAll(

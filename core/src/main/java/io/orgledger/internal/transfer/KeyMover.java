@@ -91,7 +91,8 @@ public final class KeyMover implements LocalKeys {
     join = new Join(transfers, placement, receiver, outbox);
     vacantKeys = new VacantKeys(scheduler, lifetime, keys, custody, sender, heads);
     var reader =
-        new RoundReader(store, logReaders, membership, settings.maxDirectlyReadLogs(), metrics);
+        new RoundReader(
+            scheduler, store, logReaders, membership, settings.maxDirectlyReadLogs(), metrics);
     var starter =
         new RoundStarter(
             scheduler, placement, log, heads, stateStore, keys, custody, firstRound, metrics);

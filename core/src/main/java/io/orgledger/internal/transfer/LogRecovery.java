@@ -86,6 +86,7 @@ final class LogRecovery {
   private boolean closed;
   private View offeredView = View.EMPTY;
   private int overdueCount;
+  private int trimmedKeyCount = Integer.MAX_VALUE;
 
   private enum Phase {
     UNLISTED,
@@ -121,6 +122,10 @@ final class LogRecovery {
 
     String getKey() {
       return encodedKey.toStringUtf8();
+    }
+
+    RecordQuery createQuery() {
+      return new RecordQuery(getKey(), round, 0);
     }
   }
 
@@ -177,6 +182,8 @@ final class LogRecovery {
       readLog(List.of(), records -> listKeys(records.image()));
     } else if (phase == Phase.OFFERING && entriesByKey.isEmpty()) {
       retireLog(requireNonNull(image));
+    } else if (phase == Phase.OFFERING && isTrimDue()) {
+      trimLog();
     } else if (phase == Phase.OFFERING) {
       repeatOffers();
       return offerBatch(selectBatch(freeCount));
@@ -200,10 +207,7 @@ final class LogRecovery {
       abandonReadIfFailing(batch, read);
     }
     reader.readRecords(
-        batch.stream()
-            .filter(this::offersRecords)
-            .map(entry -> new RecordQuery(entry.getKey(), entry.round, 0))
-            .toList(),
+        batch.stream().filter(this::offersRecords).map(Entry::createQuery).toList(),
         result -> {
           if (!read.isActive()) {
             return;
@@ -370,6 +374,40 @@ final class LogRecovery {
         logId,
         entriesByKey.size());
     phase = Phase.RETIRING;
-    retirer.retireLog(ended);
+    retirer.retireLog(ended, this::reloadImage);
+  }
+
+  /** Keys that nobody can take over must not keep the other keys' erased records in the log. */
+  private boolean isTrimDue() {
+    return overdueCount == entriesByKey.size() && overdueCount < trimmedKeyCount;
+  }
+
+  private void trimLog() {
+    phase = Phase.BUSY;
+    trimmedKeyCount = entriesByKey.size();
+    List<RecordQuery> queries = entriesByKey.values().stream().map(Entry::createQuery).toList();
+    reader.readRecords(
+        queries,
+        MAX_BATCH_BYTES,
+        result -> {
+          if (result instanceof LogReader.Records records
+              && records.image().getRoot().getState() == LogState.LOG_STATE_SEALED) {
+            retirer.trimLog(
+                records, queries.stream().map(RecordQuery::key).toList(), this::reloadImage);
+          } else {
+            phase = Phase.OFFERING;
+          }
+        });
+  }
+
+  private void reloadImage() {
+    phase = Phase.OFFERING;
+    reader.discardImage();
+    readLog(
+        List.of(),
+        records -> {
+          image = records.image();
+          phase = Phase.OFFERING;
+        });
   }
 }

@@ -6,16 +6,21 @@ import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.key.CorruptionReporter;
 import io.orgledger.internal.log.LogImage;
+import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.log.RootRegister;
 import io.orgledger.internal.log.RootRegister.StoredRoot;
 import io.orgledger.internal.membership.Membership;
+import io.orgledger.internal.proto.Delta;
+import io.orgledger.internal.proto.LogRecord;
 import io.orgledger.internal.proto.LogState;
+import io.orgledger.internal.proto.RecordBatch;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.stream.SegmentCollector;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,8 +50,11 @@ final class LogRetirer {
     retiredCount = metrics.getCounter("retired_logs_total");
   }
 
-  /** Retires a sealed log of which other logs list every key, or finishes retiring it. */
-  void retireLog(LogImage ended) {
+  /**
+   * Retires a sealed log of which other logs list every key, or finishes retiring it. Runs {@code
+   * onTrimmed} instead if the root has been trimmed since {@code ended}.
+   */
+  void retireLog(LogImage ended, Runnable onTrimmed) {
     long logId = ended.getRoot().getLogId();
     if (ended.getRoot().getState() == LogState.LOG_STATE_RETIRED) {
       deleteObjects(logId);
@@ -56,9 +64,13 @@ final class LogRetirer {
         .retireRoot(
             new StoredRoot(ended.getRoot(), ended.getEtag()),
             result -> {
+              // A late tombstone from a replica of an earlier format has other bytes than this
+              // one's.
               if (!(result instanceof StoreClient.Superseded other)
-                  || isRetired(logId, other.current())) {
+                  || hasState(logId, other.current(), LogState.LOG_STATE_RETIRED)) {
                 deleteObjects(logId);
+              } else if (hasState(logId, other.current(), LogState.LOG_STATE_SEALED)) {
+                onTrimmed.run();
               } else {
                 corruption.reportCorruption(
                     "object " + ObjectNames.getRootName(logId) + ": changed after its seal");
@@ -66,11 +78,34 @@ final class LogRetirer {
             });
   }
 
-  /** A late tombstone from a replica of an earlier format has other bytes than this one's. */
-  private static boolean isRetired(long logId, @Nullable Found root) {
+  /**
+   * Leaves only the {@code records} of {@code keys} in their sealed log, unless its root has
+   * changed.
+   */
+  void trimLog(LogReader.Records records, List<String> keys, Runnable onDone) {
+    LogImage sealed = records.image();
+    RecordBatch.Builder kept = RecordBatch.newBuilder();
+    for (LogImage.KeyListing listing : sealed.getListings(keys)) {
+      LogRecord.Builder record =
+          LogRecord.newBuilder().setKey(listing.key()).setRound(listing.round());
+      records.getDeltas(listing.key()).forEach(delta -> kept.addRecords(record.setDelta(delta)));
+      Delta.Builder position =
+          Delta.newBuilder()
+              .setAfterVersion(listing.lastVersion())
+              .setLastVersion(listing.lastVersion())
+              .setNextDueMillis(listing.nextDueMillis());
+      kept.addRecords(record.setListing(listing.listing()).setDelta(position));
+    }
+    new RootRegister(store)
+        .trimRoot(
+            new StoredRoot(sealed.getRoot(), sealed.getEtag()),
+            kept.build(),
+            result -> onDone.run());
+  }
+
+  private static boolean hasState(long logId, @Nullable Found root, LogState state) {
     try {
-      return root != null
-          && ObjectFormat.decodeRoot(logId, root.body()).getState() == LogState.LOG_STATE_RETIRED;
+      return root != null && ObjectFormat.decodeRoot(logId, root.body()).getState() == state;
     } catch (CorruptObjectException e) {
       return false;
     }

@@ -1,6 +1,10 @@
 package io.orgledger.internal.transfer;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.head.HeadPrefix;
 import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.log.LogReader;
@@ -11,10 +15,12 @@ import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.StoreClient;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * The store reads of a takeover: the key's head, and the log that the head names. Reading a log
@@ -25,6 +31,10 @@ final class RoundReader {
   /** A slow replica sees all offers come late, and must not load the indexes of all logs. */
   private static final int MAX_LOADING_LOG_COUNT = 2;
 
+  /** A sealed log that cannot be read must not keep new keys from being created. */
+  private static final long SEARCH_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+  private final Scheduler scheduler;
   private final StoreClient store;
   private final LogReaderCache logReaders;
   private final Membership membership;
@@ -32,11 +42,13 @@ final class RoundReader {
   private final Metrics.Counter lateOfferCount;
 
   RoundReader(
+      Scheduler scheduler,
       StoreClient store,
       LogReaderCache logReaders,
       Membership membership,
       int maxDirectlyReadLogs,
       Metrics metrics) {
+    this.scheduler = scheduler;
     this.store = store;
     this.logReaders = logReaders;
     this.membership = membership;
@@ -58,6 +70,45 @@ final class RoundReader {
 
   FailingObjects getFailingObjects() {
     return store.getFailingObjects();
+  }
+
+  /**
+   * Reports whether a sealed log lists {@code key}, whose offer may not have arrived yet. Skips the
+   * logs that a takeover may not read itself.
+   */
+  void searchSealedLogs(String key, Consumer<Boolean> callback) {
+    Set<LogReader> pendingReaders =
+        membership.getView().getSealedLogIds().stream()
+            .filter(logId -> !expectsOffers(logId) && !getFailingObjects().isLogFailing(logId))
+            .map(logReaders::getReader)
+            .collect(Collectors.toCollection(LinkedHashSet::new));
+    Lifetime search = new Lifetime();
+    Consumer<Boolean> finishSearch =
+        isListed -> {
+          if (search.isActive()) {
+            search.close();
+            callback.accept(isListed);
+          }
+        };
+    if (pendingReaders.isEmpty()) {
+      finishSearch.accept(false);
+    }
+    for (LogReader reader : List.copyOf(pendingReaders)) {
+      reader.readRecords(
+          List.of(),
+          result -> {
+            pendingReaders.remove(reader);
+            boolean isListed =
+                result instanceof LogReader.Records records
+                    && records.image().findListing(key) != null;
+            if (isListed || pendingReaders.isEmpty()) {
+              finishSearch.accept(isListed);
+            }
+          });
+    }
+    if (search.isActive()) {
+      scheduler.schedule(SEARCH_TIMEOUT_NANOS, () -> finishSearch.accept(false));
+    }
   }
 
   private boolean expectsOffers(long logId) {

@@ -99,6 +99,14 @@ final class Takeover {
 
     Response reportCorruption(String reason);
 
+    /**
+     * Returns whether a log is known to have listed {@code key}, which proves that it had a head.
+     */
+    boolean isListed(String key);
+
+    /** Notes that a log lists {@code key}, although a read has found no head. */
+    void markListed(String key);
+
     /** The takeover of {@code key} has ended; {@code held} is null unless it started a round. */
     void onFinished(String key, @Nullable HeldKey held);
   }
@@ -401,7 +409,7 @@ final class Takeover {
     retainHead(null);
     earlierCallCount = calls.size();
     int expectedStepNumber = stepNumber;
-    boolean wasOffered = !offers.isEmpty();
+    boolean wasListed = !offers.isEmpty() || host.isListed(key);
     reader.readHeadPrefix(
         key,
         () -> stepNumber == expectedStepNumber && isAwaited(),
@@ -414,14 +422,12 @@ final class Takeover {
                 decodeHead(found);
               } else if (result instanceof Failed) {
                 finish(null, router::route);
-              } else if (wasOffered) {
+              } else if (wasListed) {
+                host.markListed(key);
                 fail(
                     "object " + ObjectNames.getHeadName(key) + ": absent, but a log lists its key");
-              } else if (!offers.isEmpty()) {
-                // The key may have been created and offered while the response was on its way.
-                readHead();
               } else {
-                handleAbsentHead();
+                reader.searchSealedLogs(key, bindToStep(this::handleAbsentHead));
               }
             }));
   }
@@ -450,7 +456,15 @@ final class Takeover {
     }
   }
 
-  private void handleAbsentHead() {
+  private void handleAbsentHead(boolean isInSealedLog) {
+    if (isInSealedLog) {
+      host.markListed(key);
+    }
+    if (!offers.isEmpty() || host.isListed(key)) {
+      // The key may have been created and listed while the response was on its way.
+      readHead();
+      return;
+    }
     if (calls.stream().anyMatch(call -> call.isWrite() && !call.isAnswered())) {
       takeOver(EndedRound.ofAbsentHead(key));
       return;

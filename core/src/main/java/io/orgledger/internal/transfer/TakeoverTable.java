@@ -55,6 +55,10 @@ final class TakeoverTable implements Takeover.Host {
   private final Metrics.Counter prefetchHitCount;
   private final Map<String, Takeover> takeovers = new LinkedHashMap<>();
   private final Set<String> prefetchedKeys = new HashSet<>();
+
+  /** Listed keys whose head was absent. Between two offers, a write must not create them again. */
+  private final Set<String> keysWithoutHead = new HashSet<>();
+
   private final Map<Long, Long> firstOfferNanosBySealedLog = new HashMap<>();
 
   TakeoverTable(
@@ -207,10 +211,21 @@ final class TakeoverTable implements Takeover.Host {
   }
 
   @Override
+  public boolean isListed(String key) {
+    return keysWithoutHead.contains(key) || custody.findListing(key) != null;
+  }
+
+  @Override
+  public void markListed(String key) {
+    keysWithoutHead.add(key);
+  }
+
+  @Override
   public void onFinished(String key, @Nullable HeldKey held) {
     takeovers.remove(key);
     prefetchHitCount.add(prefetchedKeys.remove(key) && held != null ? 1 : 0);
     if (held != null) {
+      keysWithoutHead.remove(key);
       onKeyAdded.accept(held);
     }
   }

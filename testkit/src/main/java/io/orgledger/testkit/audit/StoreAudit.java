@@ -314,11 +314,14 @@ public final class StoreAudit {
           case LOG_STATE_OPEN ->
               previous.getState() == LogState.LOG_STATE_OPEN
                   && root.getSequence() > previous.getSequence();
+          // The audit of the log checks what a trim keeps.
           case LOG_STATE_SEALED ->
-              previous.getState() == LogState.LOG_STATE_OPEN
-                  && root.getSequence() == previous.getSequence()
-                  && isKeptBySeal(previous, previous.getRunsList(), root.getRunsList())
-                  && isKeptBySeal(previous, previous.getBatchesList(), root.getBatchesList());
+              previous.getState() == LogState.LOG_STATE_SEALED
+                  ? root.getSequence() > previous.getSequence() && root.getRunsCount() == 0
+                  : previous.getState() == LogState.LOG_STATE_OPEN
+                      && root.getSequence() == previous.getSequence()
+                      && isKeptBySeal(previous, previous.getRunsList(), root.getRunsList())
+                      && isKeptBySeal(previous, previous.getBatchesList(), root.getBatchesList());
           case LOG_STATE_RETIRED -> previous.getState() == LogState.LOG_STATE_SEALED;
           case UNRECOGNIZED -> false;
         };

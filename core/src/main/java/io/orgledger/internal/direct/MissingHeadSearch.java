@@ -1,0 +1,114 @@
+package io.orgledger.internal.direct;
+
+import io.orgledger.internal.base.Lifetime;
+import io.orgledger.internal.base.Text;
+import io.orgledger.internal.log.LogImage;
+import io.orgledger.internal.log.LogReader;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Absent;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.StoreClient;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the keys that a log lists although they have no head. A head is stored before its key's
+ * first record and is never deleted, so each of them is damage.
+ */
+final class MissingHeadSearch {
+  private final StoreOperation<List<String>> operation;
+  private final StoreClient store;
+  private final LongStream.Builder listedHashes = LongStream.builder();
+  private final Set<String> missingKeys = new TreeSet<>();
+  private long[] sortedHeadHashes = {};
+
+  MissingHeadSearch(StoreOperation<List<String>> operation) {
+    this.operation = operation;
+    store = operation.session.client;
+  }
+
+  void start() {
+    listHeads(null);
+  }
+
+  private void listHeads(@Nullable String token) {
+    store.listPage(
+        ObjectNames.HEAD_PREFIX,
+        token,
+        page -> {
+          operation.reportProgress();
+          page.names().forEach(name -> listedHashes.add(Text.computeHash(name)));
+          if (page.continuationToken() != null) {
+            listHeads(page.continuationToken());
+            return;
+          }
+          sortedHeadHashes = listedHashes.build().sorted().toArray();
+          store.listAll(
+              ObjectNames.MEMBER_PREFIX,
+              names ->
+                  checkLogs(
+                      names.stream()
+                          .flatMapToLong(name -> ObjectNames.parseMemberLogId(name).stream())
+                          .iterator()));
+        });
+  }
+
+  private void checkLogs(Iterator<Long> logIds) {
+    if (!logIds.hasNext()) {
+      operation.complete(List.copyOf(missingKeys));
+      return;
+    }
+    // The reads of its keys report a log that is damaged, or that the store does not serve.
+    Lifetime read = new Lifetime();
+    Consumer<List<String>> onRead =
+        keys -> {
+          read.close();
+          checkHeads(keys.iterator(), () -> checkLogs(logIds));
+        };
+    operation.scheduler.schedule(
+        operation.timeout.toNanos() / 2, read.bindTask(() -> onRead.accept(List.of())));
+    new LogReader(logIds.next(), store.createScopedClient(read::isActive))
+        .readRecords(
+            List.of(),
+            result ->
+                onRead.accept(
+                    result instanceof LogReader.Records records
+                        ? listUnseenKeys(records.image())
+                        : List.of()));
+  }
+
+  private List<String> listUnseenKeys(LogImage image) {
+    return image.getListings(image.getKeys()).stream()
+        .map(LogImage.KeyListing::key)
+        .filter(
+            key ->
+                Arrays.binarySearch(
+                        sortedHeadHashes, Text.computeHash(ObjectNames.getHeadName(key)))
+                    < 0)
+        .toList();
+  }
+
+  /** Each of {@code keys} may have been created since the listing. */
+  private void checkHeads(Iterator<String> keys, Runnable onDone) {
+    operation.reportProgress();
+    if (!keys.hasNext()) {
+      onDone.run();
+      return;
+    }
+    String key = keys.next();
+    store.get(
+        GetRequest.ofRange(ObjectNames.getHeadName(key), 0, 1),
+        result -> {
+          if (result instanceof Absent) {
+            missingKeys.add(key);
+          }
+          checkHeads(keys, onDone);
+        });
+  }
+}
