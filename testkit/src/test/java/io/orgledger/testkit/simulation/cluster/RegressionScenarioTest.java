@@ -56,7 +56,9 @@ class RegressionScenarioTest {
       scenario.world.runFor(Duration.ofSeconds(1));
     }
 
-    assertThat(new GarbageCheck(scenario.cluster).listUnreachablePages(KEY)).isEmpty();
+    // The output of the last merge waits for its checkpoint. Nothing collects an abandoned one.
+    scenario.waitUntil(
+        () -> new GarbageCheck(scenario.cluster).listUnreachablePages(KEY).isEmpty());
   }
 
   @Test
