@@ -8,6 +8,7 @@ import io.orgledger.api.Limits;
 import io.orgledger.api.RejectedException;
 import io.orgledger.ledger.value.InvalidInputException;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -114,7 +115,12 @@ final class JsonDocument {
 
   private static String readText(JsonParser parser, JsonToken token) throws IOException {
     if (token == JsonToken.VALUE_NUMBER_FLOAT) {
-      return parser.getDecimalValue().stripTrailingZeros().toString();
+      BigDecimal number = parser.getDecimalValue().stripTrailingZeros();
+      // BigDecimal can format such an exponent, but cannot parse it.
+      if (number.precision() - 1L - number.scale() > Integer.MAX_VALUE) {
+        throw new ArithmeticException("the exponent of " + number + " exceeds 32 bits");
+      }
+      return number.toString();
     }
     String text = parser.getText();
     return token == JsonToken.VALUE_NUMBER_INT && text.equals("-0") ? "0" : text;

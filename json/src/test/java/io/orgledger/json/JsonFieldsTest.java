@@ -34,6 +34,13 @@ class JsonFieldsTest {
   }
 
   @Test
+  void refusesANumberWhoseCanonicalExponentOverflows() {
+    assertThatThrownBy(() -> parseObject("{'v': 12e2147483647}").getJson("v"))
+        .hasMessageContaining("exponent is out of range");
+    assertThat(parseObject("{'v': 1e2147483647}").getJson("v")).isEqualTo("1E+2147483647");
+  }
+
+  @Test
   void limitsTheSumOfValuesWithTheirNumbersWrittenOut() {
     String value = "[" + "1e40,".repeat(160_000) + "0]";
     JsonFields fields = parseObject("{'a': " + value + ", 'b': " + value + "}");

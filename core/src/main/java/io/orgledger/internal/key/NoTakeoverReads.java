@@ -139,7 +139,10 @@ final class NoTakeoverReads {
   /** Ends the reads whose call has expired, or whose key has a failing object. */
   void runTick() {
     for (Call call : List.copyOf(runningCalls.keySet())) {
-      if (call.isAnswered() || store.getFailingObjects().isKeyFailing(call.getKey())) {
+      if (call.isAnswered()
+          || store
+              .getFailingObjects()
+              .hasKeyFailedWithin(call.getKey(), scheduler.getNanos() - call.arrivalNanos)) {
         if (runningCalls.get(call) == session) {
           session = new Session();
         }

@@ -24,6 +24,13 @@ final class AdaptiveLimit {
   /** A store that throttles more at minimal concurrency is saturated, if only by other clients. */
   private static final double MAX_BASELINE_SHARE = 0.5;
 
+  /**
+   * Stands in for an unknown baseline at {@link #MAX_LIMIT}, and fades as the limit falls. The
+   * first samples often miss a baseline this low, and the limit would stay at its minimum for
+   * seconds.
+   */
+  private static final double ASSUMED_BASELINE_SHARE = 0.1;
+
   private static final double NEGLIGIBLE_SHARE = 0.02;
   private static final int AVERAGED_SAMPLE_COUNT = 64;
 
@@ -73,7 +80,11 @@ final class AdaptiveLimit {
     // throttling that it causes for the baseline.
     boolean isSaturated = throttledShare > EXCESS_SHARE + MAX_BASELINE_SHARE;
     double step = isSaturated ? limit / FULL_STEP_LIMIT : Math.min(1, limit / FULL_STEP_LIMIT);
-    double toleratedShare = EXCESS_SHARE + Math.min(baselineShare, MAX_BASELINE_SHARE);
+    double explainedShare =
+        baselineSampleCount == 0
+            ? ASSUMED_BASELINE_SHARE * Math.pow(limit / MAX_LIMIT, 2)
+            : Math.min(baselineShare, MAX_BASELINE_SHARE);
+    double toleratedShare = EXCESS_SHARE + explainedShare;
     limit = Math.max(MIN_LIMIT, Math.min(MAX_LIMIT, limit + step * (toleratedShare - sample)));
   }
 

@@ -10,8 +10,8 @@ import java.util.TreeMap;
 
 /**
  * The objects and shards whose requests have only failed for a second. Work that needs one of them
- * may wait for any time, so it must not hold a slot that other keys need. This only schedules work:
- * no outcome depends on it.
+ * may wait for any time, so it must not hold a slot that other keys need. An entry outlives its
+ * fault if nothing repeats the request.
  */
 public final class FailingObjects {
   private static final long MIN_FAILING_NANOS = SECONDS.toNanos(1);
@@ -51,9 +51,17 @@ public final class FailingObjects {
 
   /** Returns whether the head, a page or the shard of {@code key} is failing. */
   public boolean isKeyFailing(String key) {
+    return isKeyShardFailing(key) || hasKeyFailedWithin(key, EXPIRY_NANOS);
+  }
+
+  /**
+   * Returns whether a failing head or page of {@code key} has failed again within {@code
+   * maxAgeNanos}.
+   */
+  public boolean hasKeyFailedWithin(String key, long maxAgeNanos) {
     return !failuresByOperation.isEmpty()
-        && (isPrefixFailing(ObjectNames.getHeadName(key))
-            || isPrefixFailing(ObjectNames.getPagePrefix(key)));
+        && (hasPrefixFailedWithin(ObjectNames.getHeadName(key), maxAgeNanos)
+            || hasPrefixFailedWithin(ObjectNames.getPagePrefix(key), maxAgeNanos));
   }
 
   /** Returns whether the whole shard of {@code key} is failing. */
@@ -63,7 +71,8 @@ public final class FailingObjects {
 
   /** Returns whether an object or the shard of the log {@code logId} is failing. */
   public boolean isLogFailing(long logId) {
-    return !failuresByOperation.isEmpty() && isPrefixFailing(ObjectNames.getLogPrefix(logId));
+    String prefix = ObjectNames.getLogPrefix(logId);
+    return isShardFailing(prefix) || hasPrefixFailedWithin(prefix, EXPIRY_NANOS);
   }
 
   boolean isOperationFailing(Operation operation) {
@@ -95,15 +104,19 @@ public final class FailingObjects {
     return failureCountsByShard[store.getShardIndex(name)] >= SHARD_FAILURE_COUNT;
   }
 
-  private boolean isPrefixFailing(String prefix) {
-    return isShardFailing(prefix)
-        || failuresByOperation
-            .subMap(
-                new Operation(prefix, Method.GET),
-                new Operation(prefix + Character.MAX_VALUE, Method.GET))
-            .entrySet()
-            .stream()
-            .anyMatch(entry -> isAwaited(entry.getKey()) && entry.getValue().hasLasted());
+  private boolean hasPrefixFailedWithin(String prefix, long maxAgeNanos) {
+    long nowNanos = scheduler.getNanos();
+    return failuresByOperation
+        .subMap(
+            new Operation(prefix, Method.GET),
+            new Operation(prefix + Character.MAX_VALUE, Method.GET))
+        .entrySet()
+        .stream()
+        .anyMatch(
+            entry ->
+                isAwaited(entry.getKey())
+                    && entry.getValue().hasLasted()
+                    && nowNanos - entry.getValue().lastEndNanos() <= maxAgeNanos);
   }
 
   /** Deletions may lack a permission while everything that holds a slot succeeds. */

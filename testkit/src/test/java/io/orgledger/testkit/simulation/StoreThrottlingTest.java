@@ -3,6 +3,7 @@ package io.orgledger.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.StoreClient;
@@ -25,8 +26,8 @@ class StoreThrottlingTest {
 
   private static final Duration MEASUREMENT_DURATION = Duration.ofSeconds(20);
 
-  private final SimulatedWorld world = new SimulatedWorld(1);
-  private final SimulatedStore store = world.getStore();
+  private SimulatedWorld world = new SimulatedWorld(1);
+  private SimulatedStore store = world.getStore();
   private long putCount;
 
   private record Rates(double putsPerSecond, double attemptsPerPut) {}
@@ -57,6 +58,20 @@ class StoreThrottlingTest {
 
     assertThat(rates.putsPerSecond()).isGreaterThan(0.95 * requestsPerSecond);
     assertThat(rates.attemptsPerPut()).isLessThan(1.4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
+  void keepsThroughputAtModerateRandomThrottlingWithOtherSeeds(long seed) {
+    createWithSeed(seed).keepsThroughputWhenRequestsAreThrottledAtRandom(0.2);
+  }
+
+  @Test
+  @ExpectedFailure(message = "to be greater than")
+  void keepsThroughputAtRandomThrottlingWithEverySeed() {
+    for (long seed = 1; seed <= 500; seed++) {
+      createWithSeed(seed).keepsThroughputWhenRequestsAreThrottledAtRandom(0.5);
+    }
   }
 
   @Test
@@ -106,6 +121,13 @@ class StoreThrottlingTest {
 
     assertThat(measureRates().putsPerSecond()).isGreaterThan(4_500);
     assertThat(throttledCount[0] / MEASUREMENT_DURATION.toSeconds()).isLessThan(200);
+  }
+
+  private static StoreThrottlingTest createWithSeed(long seed) {
+    var test = new StoreThrottlingTest();
+    test.world = new SimulatedWorld(seed);
+    test.store = test.world.getStore();
+    return test;
   }
 
   /** Throttles the requests that find a token bucket of 100 ms empty. */

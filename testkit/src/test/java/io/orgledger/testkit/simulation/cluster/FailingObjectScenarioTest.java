@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -155,6 +156,20 @@ class FailingObjectScenarioTest {
             scenario.cluster.submitNoTakeoverRead(a, HEALTHY_KEYS.get(0), ofSeconds(5)));
 
     assertThat(read.getResponse().getErrorCode()).isEmpty();
+  }
+
+  @Test
+  void scansKeyRightAfterItsFailuresHaveEnded() {
+    SimulatedReplica a = startWithCheckpointedKeys(FREQUENT_CHECKPOINTS.withMaxMemoryBytes(1));
+    addFault(matchFailingKeys(), StoreFault.FAIL);
+    scenario.cluster.submitRead(a, FAILING_KEYS.get(0), ofSeconds(2));
+    scenario.world.runFor(ofSeconds(3));
+    scenario.store.heal();
+    scenario.store.addRule(matchFailingKeys(), StoreFault.NONE, ofMillis(200));
+
+    Call read = scenario.cluster.submitNoTakeoverRead(a, FAILING_KEYS.get(0), ofSeconds(5));
+
+    assertThat(scenario.waitForResponse(read).getResponse().getErrorCode()).isEmpty();
   }
 
   /**
