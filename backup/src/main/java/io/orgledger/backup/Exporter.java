@@ -111,6 +111,7 @@ public final class Exporter {
       nextPage = cursor == null ? null : reader.listKeys(cursor, pageSize);
       exportOrgs(page.keys(), output, start.totals());
       if (cursor == null) {
+        reportMissingHeads(output, start.totals());
         stream.write(output.getManifest().formatLine(start.totals()));
       }
       stream.flush();
@@ -120,6 +121,15 @@ public final class Exporter {
                 start.source(), cursor, channel.position(), start.totals(), output.getManifest())
             .writeFile(checkpointFile);
       }
+    }
+  }
+
+  private void reportMissingHeads(ExportOutput output, Totals totals) throws IOException {
+    for (String org : reader.listKeysWithoutHead().join()) {
+      String problem = "its head is absent, but a log lists it";
+      reportFailure(
+          org, new OrgledgerException(OrgledgerException.Reason.CORRUPT, problem, null), output);
+      totals.addCount(Count.UNREADABLE_ORGS, 1);
     }
   }
 

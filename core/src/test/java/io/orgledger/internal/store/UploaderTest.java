@@ -3,6 +3,7 @@ package io.orgledger.internal.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.ManualScheduler;
 import io.orgledger.internal.store.ObjectStore.Absent;
 import io.orgledger.internal.store.ObjectStore.Found;
@@ -15,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -22,7 +24,14 @@ class UploaderTest {
   private static final String NAME = "pages/key/1-0";
   private static final ByteString BODY = ByteString.copyFromUtf8("the content of a page");
 
-  private final NavigableMap<String, Found> objects = new TreeMap<>();
+  private @Nullable Found absentObject;
+  private final NavigableMap<String, Found> objects =
+      new TreeMap<>() {
+        @Override
+        public @Nullable Found get(Object name) {
+          return containsKey(name) ? super.get(name) : absentObject;
+        }
+      };
   private final StoreClient store =
       new StoreClient(
           new InMemoryObjectStore(objects, Runnable::run, 1), new ManualScheduler(), () -> true);
@@ -57,6 +66,19 @@ class UploaderTest {
     confirmations.remove().accept(true);
     assertThat(outcomes).containsExactly(true);
     assertThat(objects.values()).singleElement().extracting(Found::body).isEqualTo(BODY);
+  }
+
+  @Test
+  @ExpectedFailure(message = "content after the deletion")
+  void storesNothingAfterDeletionIfStoreAcceptsIfMatchForAbsentObject() {
+    // To such a store, an absent object has whichever ETag a put expects.
+    absentObject = objects.pollFirstEntry().getValue();
+
+    confirmations.remove().accept(true);
+
+    assertThat(objects.values())
+        .as("content after the deletion")
+        .noneMatch(found -> found.body().equals(BODY));
   }
 
   @Test

@@ -1,0 +1,60 @@
+package io.orgledger.cli;
+
+import static io.orgledger.cli.TestDeployment.expectJson;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.orgledger.harness.ExpectedFailure;
+import io.orgledger.internal.store.ObjectNames;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Instant;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The head of {@code acme} is deleted from outside while a log lists its key. */
+@Timeout(60)
+class DeletedHeadExportTest {
+  @TempDir Path directory;
+  @AutoClose TestDeployment deployment;
+
+  @BeforeEach
+  void deleteHead() throws Exception {
+    deployment = new TestDeployment(directory);
+    deployment.startReplica();
+    assertThat(deployment.postEvent("acme", "e", 1, Instant.now())).isEqualTo("saved");
+    assertThat(deployment.postEvent("other", "e", 1, Instant.now())).isEqualTo("saved");
+    var shard = deployment.getLocation().getShards().get(0);
+    URI head =
+        deployment
+            .emulator
+            .getEndpoint()
+            .resolve("/" + shard.bucket() + "/" + shard.prefix() + ObjectNames.getHeadName("acme"));
+    HttpClient.newHttpClient()
+        .send(
+            HttpRequest.newBuilder(head).DELETE().build(), HttpResponse.BodyHandlers.discarding());
+  }
+
+  @Test
+  void exportReportsOrganizationAsUnreadable() throws Exception {
+    Path file = directory.resolve("export.jsonl");
+
+    JsonNode totals = expectJson(1, deployment.runCommand("export", "--json", file.toString()));
+
+    assertThat(totals.path("exported_orgs").asInt()).isEqualTo(1);
+    assertThat(totals.path("unreadable_orgs").asInt()).isEqualTo(1);
+    assertThat(file).content().contains("{\"org\":\"acme\",\"unreadable\"");
+  }
+
+  @Test
+  @ExpectedFailure(message = "exit code of get")
+  void storeReadReportsError() {
+    assertThat(deployment.runCommand("get", "acme").exitCode()).as("exit code of get").isEqualTo(1);
+  }
+}
