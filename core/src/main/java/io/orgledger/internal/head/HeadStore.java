@@ -65,10 +65,10 @@ public final class HeadStore {
   }
 
   /** Replaces the snapshot of {@code current} by one whose writes are saved (rule 6). */
-  public void saveCheckpoint(
+  public PendingSwap saveCheckpoint(
       HeadMetadata current, Snapshot snapshot, Consumer<@Nullable StoredHead> callback) {
     Head head = current.createHead(snapshot);
-    putHead(
+    return putHead(
         head.toBuilder().setPutCount(head.getPutCount() + 1).build(),
         current.getEtag(),
         0,

@@ -273,30 +273,32 @@ final class Checkpointer {
   }
 
   private void writeHead(HeldKey held, KeyState.Checkpoint checkpoint, long version) {
-    heads.saveCheckpoint(
-        held.getHead(),
-        checkpoint.snapshot(),
-        stored -> {
-          slots.removeCheckpoint(held);
-          if (stored != null) {
-            held.replaceHead(stored);
-            held.getListing().advanceBaseVersion(version);
-            checkpoint.onSaved().run();
-            scheduleIdExpiry(held, requireNonNull(held.getListing().getState()));
-            measureKey(held);
-            held.checkpointFailed = false;
-            checkpointCount.increment();
-            finishCheckpoint(held);
-          } else {
-            // Only a takeover replaces the head, so the log is sealed. The key stays in its
-            // checkpoint: if the log is open after all, its records must stay there.
-            String headName = ObjectNames.getHeadName(held.getKey());
-            log.confirmOpen(
-                () ->
-                    corruption.reportCorruption(
-                        "object " + headName + ": changed during its round"));
-          }
-        });
+    held.headPut =
+        heads.saveCheckpoint(
+            held.getHead(),
+            checkpoint.snapshot(),
+            stored -> {
+              held.headPut = null;
+              slots.removeCheckpoint(held);
+              if (stored != null) {
+                held.replaceHead(stored);
+                held.getListing().advanceBaseVersion(version);
+                checkpoint.onSaved().run();
+                scheduleIdExpiry(held, requireNonNull(held.getListing().getState()));
+                measureKey(held);
+                held.checkpointFailed = false;
+                checkpointCount.increment();
+                finishCheckpoint(held);
+              } else {
+                // Only a takeover replaces the head, so the log is sealed. The key stays in its
+                // checkpoint: if the log is open after all, its records must stay there.
+                String headName = ObjectNames.getHeadName(held.getKey());
+                log.confirmOpen(
+                    () ->
+                        corruption.reportCorruption(
+                            "object " + headName + ": changed during its round"));
+              }
+            });
   }
 
   private void failCheckpoint(HeldKey held, String reason) {

@@ -11,6 +11,7 @@ import io.orgledger.internal.proto.HandoffEvent;
 import io.orgledger.internal.proto.KeyDiagnostics;
 import io.orgledger.internal.routing.Call;
 import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.store.StoreClient.PendingSwap;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
@@ -47,6 +48,7 @@ public final class HeldKey {
   long logBytes;
 
   @Nullable Long checkpointDueNanos;
+  @Nullable PendingSwap headPut;
   boolean checkpointForced;
   boolean checkpointFailed;
   long idExpiryDueMillis = Long.MAX_VALUE;

@@ -65,6 +65,12 @@ final class StateLoader {
       Consumer<KeyState.@Nullable PageFailure> callback) {
     long startNanos = scheduler.getNanos();
     held.startPageLoad();
+    pins.setHeadPutResolver(
+        () -> {
+          if (held.headPut != null) {
+            held.headPut.readBack();
+          }
+        });
     state.loadPages(
         pins,
         result -> {

@@ -160,9 +160,10 @@ final class PageLifecycle {
    * Runs {@code task} once no checkpoint's head put has an unknown outcome. Until then, anyone may
    * already have collected the pages that it drops.
    */
-  void runAfterHeadPut(Runnable task) {
+  void runAfterHeadPut(Runnable task, Runnable onWait) {
     if (checkpointing && checkpointPrepared && !discarded) {
       headPutCallbacks.add(task);
+      onWait.run();
     } else {
       task.run();
     }

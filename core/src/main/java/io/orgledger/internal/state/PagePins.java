@@ -46,6 +46,7 @@ public final class PagePins {
   boolean reservationExtended;
 
   BooleanSupplier isAbandoned = () -> false;
+  Runnable onWaitForHeadPut = () -> {};
 
   private final WriteAdmission writeAdmission;
   private final long limitBytes;
@@ -89,6 +90,13 @@ public final class PagePins {
    */
   public void abandonLoadsWhen(BooleanSupplier condition) {
     isAbandoned = condition;
+  }
+
+  /**
+   * Sets the task that runs when a load finds a page absent, and waits for a checkpoint's outcome.
+   */
+  public void setHeadPutResolver(Runnable resolver) {
+    onWaitForHeadPut = resolver;
   }
 
   public boolean isReserved() {

@@ -500,7 +500,7 @@ final class PagedKeyState implements KeyState {
                   callback.accept(
                       failure == null || missedLayout != layout ? new Loaded() : failure);
           if (failure != null && failure.absent()) {
-            lifecycle.runAfterHeadPut(reportResult);
+            lifecycle.runAfterHeadPut(reportResult, pins.onWaitForHeadPut);
           } else {
             reportResult.run();
           }

@@ -63,6 +63,9 @@ public final class StoreClient {
 
     /** Returns whether an attempt has an unknown outcome, and may yet reach the store. */
     boolean hasUnresolvedAttempt();
+
+    /** Reads the object, and ends the swap if an attempt has landed without a response. */
+    void readBack();
   }
 
   public StoreClient(ObjectStore store, Scheduler scheduler, BooleanSupplier isActive) {
@@ -337,6 +340,7 @@ public final class StoreClient {
     private long lastAttemptNanos;
     private boolean finished;
     private boolean hasLostAttempt;
+    private boolean readingBack;
 
     Swap(
         String name,
@@ -386,6 +390,23 @@ public final class StoreClient {
     @Override
     public boolean hasUnresolvedAttempt() {
       return pendingAttemptCount > 0 || hasLostAttempt;
+    }
+
+    @Override
+    public void readBack() {
+      if (readingBack || !isPending()) {
+        return;
+      }
+      readingBack = true;
+      getWhile(
+          this::isPending,
+          GetRequest.of(name),
+          result -> {
+            readingBack = false;
+            if (result instanceof Found found && found.body().equals(body)) {
+              finish(new Swapped(found.etag()));
+            }
+          });
     }
 
     private void sendPut() {
