@@ -6,8 +6,12 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
 import io.orgledger.json.JsonFields;
 import io.orgledger.json.JsonWriter;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,11 +25,44 @@ import org.jspecify.annotations.Nullable;
  * @param byteCount the length of the output that has all earlier pages, and is on disk
  * @param totals the totals of that output
  * @param manifest the manifest of that output
+ * @param incompleteFileBytes the length of a finished file that lacks organizations after a
+ *     timeout, and that this export may replace; 0 if there is none
  */
 record ExportCheckpoint(
-    String source, @Nullable String cursor, long byteCount, Totals totals, Manifest manifest) {
+    String source,
+    @Nullable String cursor,
+    long byteCount,
+    Totals totals,
+    Manifest manifest,
+    long incompleteFileBytes) {
+  /** Has no limit of tokens, since the totals have every meter name of the cluster. */
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build();
+
+  ExportCheckpoint withIncompleteFile(long fileBytes) {
+    return new ExportCheckpoint(source, cursor, byteCount, totals, manifest, fileBytes);
+  }
+
   static ExportCheckpoint readFile(Path file) throws IOException {
-    JsonFields fields = JsonFields.parseObject(Files.readAllBytes(file));
+    Totals totals = null;
+    var otherMembers = new ByteArrayOutputStream();
+    try (JsonParser parser = FACTORY.createParser(file.toFile());
+        JsonGenerator generator = FACTORY.createGenerator(otherMembers)) {
+      parser.nextToken();
+      generator.writeStartObject();
+      for (String name; (name = parser.nextFieldName()) != null; ) {
+        if (name.equals("totals")) {
+          totals = Totals.parseTotals(parser);
+        } else {
+          generator.copyCurrentStructure(parser);
+        }
+      }
+      generator.writeEndObject();
+    }
+    if (totals == null) {
+      throw new IOException("cannot resume: " + file + " has no totals");
+    }
+    JsonFields fields = JsonFields.parseObject(otherMembers.toByteArray());
     if (!fields.has(Manifest.MEMBER)) {
       throw new IOException("cannot resume: " + file + " is of format 1; export without --resume");
     }
@@ -33,8 +70,9 @@ record ExportCheckpoint(
         fields.getText("source"),
         fields.has("cursor") ? fields.getText("cursor") : null,
         fields.getInteger("byte_count"),
-        Totals.parseTotals(fields.getObject("totals")),
-        Manifest.parseManifest(fields.getObject(Manifest.MEMBER)));
+        totals,
+        Manifest.parseManifest(fields.getObject(Manifest.MEMBER)),
+        fields.has("incomplete_file_bytes") ? fields.getInteger("incomplete_file_bytes") : 0);
   }
 
   void writeFile(Path file) throws IOException {
@@ -44,6 +82,7 @@ record ExportCheckpoint(
             .putText("source", source)
             .putText("cursor", cursor)
             .putNumber("byte_count", byteCount)
+            .putNumber("incomplete_file_bytes", incompleteFileBytes)
             .putJson("totals", totals.toJson());
     manifest.putMembers(json.beginObject(Manifest.MEMBER)).endObject().endObject();
     Path temporary = file.resolveSibling(file.getFileName() + ".tmp");

@@ -12,6 +12,7 @@ final class ExportVerifier {
   private final Consumer<String> onProblem;
   private Manifest actual = Manifest.EMPTY;
   private long lastLineNumber;
+  private long firstAddedLineNumber;
   private boolean manifestFound;
   private boolean format1Found;
 
@@ -37,10 +38,21 @@ final class ExportVerifier {
       lastLineNumber = part.lineNumber();
     } else {
       format1Found |= part.kind() == Part.Kind.SNAPSHOT;
+      // An export of format 1 may precede or follow another export, but is not inside one.
+      if (firstAddedLineNumber == 0
+          && (part.kind() == Part.Kind.MIGRATION || actual.lineCount() > 0)) {
+        firstAddedLineNumber = part.lineNumber();
+      }
     }
   }
 
   void finishFile() {
+    if (isExport() && firstAddedLineNumber > 0) {
+      onProblem.accept(
+          "line "
+              + firstAddedLineNumber
+              + ": the line has no checksum, so it was added to the export or edited");
+    }
     if (actual.lineCount() > 0) {
       onProblem.accept(
           "the export is truncated: no intact manifest follows line " + lastLineNumber);

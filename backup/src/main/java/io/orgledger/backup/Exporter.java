@@ -13,6 +13,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
@@ -37,6 +38,9 @@ public final class Exporter {
   private final Path checkpointFile;
   private final BlockingQueue<FinishedScan> finishedScans = new LinkedBlockingQueue<>();
 
+  /** Whether the scan of an organization has timed out. The checkpoint then stays before it. */
+  private boolean hasTimedOutOrg;
+
   private record FinishedScan(String org, SnapshotSpool spool, @Nullable Throwable failure) {}
 
   /** A checkpoint follows every {@code pageSize} organizations. */
@@ -54,32 +58,52 @@ public final class Exporter {
   /** Exports the store that {@code source} names, from the start or from the last checkpoint. */
   public Totals exportStore(String source, boolean resume)
       throws IOException, InterruptedException {
-    checkFileAbsent();
+    checkFileReplaceable(resume);
     try (PartialFile partial = new PartialFile(partialFile)) {
       FileChannel channel = partial.lockChannel();
       // Another export may have finished since the first check.
-      checkFileAbsent();
+      checkFileReplaceable(resume);
       ExportCheckpoint start =
           resume
-              ? readCheckpoint(source, channel.size())
+              ? readCheckpoint(source, channel)
               : new ExportCheckpoint(
-                  source, null, 0, new Totals(Count.EXPORTED_ORGS), Manifest.EMPTY);
+                  source, null, 0, new Totals(Count.EXPORTED_ORGS), Manifest.EMPTY, 0);
       start.writeFile(checkpointFile);
       channel.truncate(start.byteCount()).position(start.byteCount());
       exportPages(start, channel);
-      Files.delete(checkpointFile);
-      partial.moveFile(file);
+      if (hasTimedOutOrg) {
+        ExportCheckpoint.readFile(checkpointFile)
+            .withIncompleteFile(channel.size())
+            .writeFile(checkpointFile);
+      } else {
+        Files.delete(checkpointFile);
+      }
+      if (isIncompleteFile(start)) {
+        partial.moveFile(file, StandardCopyOption.ATOMIC_MOVE);
+      } else {
+        partial.moveFile(file);
+      }
       return start.totals();
     }
   }
 
-  private void checkFileAbsent() throws IOException {
-    if (Files.exists(file)) {
+  private boolean isIncompleteFile(ExportCheckpoint checkpoint) throws IOException {
+    return checkpoint.incompleteFileBytes() > 0
+        && Files.exists(file)
+        && Files.size(file) == checkpoint.incompleteFileBytes();
+  }
+
+  private void checkFileReplaceable(boolean resume) throws IOException {
+    if (Files.exists(file)
+        && !(resume
+            && Files.exists(checkpointFile)
+            && isIncompleteFile(ExportCheckpoint.readFile(checkpointFile)))) {
       throw new IOException(file + " already exists");
     }
   }
 
-  private ExportCheckpoint readCheckpoint(String source, long partialBytes) throws IOException {
+  /** Returns the checkpoint, once {@code channel} has the output that precedes it. */
+  private ExportCheckpoint readCheckpoint(String source, FileChannel channel) throws IOException {
     if (!Files.exists(checkpointFile)) {
       throw new IOException("cannot resume: " + checkpointFile + " does not exist");
     }
@@ -88,6 +112,10 @@ public final class Exporter {
       throw new IOException(
           "cannot resume: " + partialFile + " is an export of " + checkpoint.source());
     }
+    if (channel.size() < checkpoint.byteCount() && isIncompleteFile(checkpoint)) {
+      Files.copy(file, Channels.newOutputStream(channel));
+    }
+    long partialBytes = channel.size();
     if (partialBytes < checkpoint.byteCount()) {
       throw new IOException(
           "cannot resume: "
@@ -116,9 +144,10 @@ public final class Exporter {
       }
       stream.flush();
       channel.force(/* metaData= */ true);
-      if (cursor != null) {
+      // A checkpoint of an incomplete file must keep describing a prefix of that file.
+      if (cursor != null && !hasTimedOutOrg && start.incompleteFileBytes() == 0) {
         new ExportCheckpoint(
-                start.source(), cursor, channel.position(), start.totals(), output.getManifest())
+                start.source(), cursor, channel.position(), start.totals(), output.getManifest(), 0)
             .writeFile(checkpointFile);
       }
     }
@@ -170,11 +199,19 @@ public final class Exporter {
             ? Objects.requireNonNull(failure.getCause())
             : failure;
     if (cause instanceof UncheckedIOException
-        || (cause instanceof OrgledgerException storeError
-            && storeError.getReason() != OrgledgerException.Reason.CORRUPT)) {
+        || (cause instanceof OrgledgerException storeError && !storeError.isLimitedToKey())) {
       throw new IOException(cause.getMessage() + "; continue with --resume", cause);
     }
-    listener.onProblem("org " + InvalidInputException.quoteText(org) + ": " + cause.getMessage());
+    boolean isTimeout =
+        cause instanceof OrgledgerException error
+            && error.getReason() == OrgledgerException.Reason.TIMEOUT;
+    hasTimedOutOrg |= isTimeout;
+    listener.onProblem(
+        "org "
+            + InvalidInputException.quoteText(org)
+            + ": "
+            + cause.getMessage()
+            + (isTimeout ? "; --resume retries it" : ""));
     output.writeLine(SnapshotFormat.formatUnreadableLine(org, String.valueOf(cause.getMessage())));
   }
 }

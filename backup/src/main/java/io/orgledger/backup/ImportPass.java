@@ -99,7 +99,7 @@ final class ImportPass {
             if (part.kind() == Part.Kind.SNAPSHOT) {
               SnapshotFormat.applyLine(line, transaction, orgTotals);
             } else {
-              migration.applyLine(line, !part.hasMore());
+              migration.applyLine(line, part);
             }
           } catch (RuntimeException e) {
             throw new Abort(part.formatProblem(e.getMessage()));
@@ -131,7 +131,7 @@ final class ImportPass {
           status == ImportStatus.CREATED ? Count.CREATED_ORGS : Count.ALREADY_IMPORTED_ORGS, 1);
       totals.addTotals(orgTotals);
     } else if (cause instanceof OrgledgerException storeError) {
-      if (storeError.getReason() == OrgledgerException.Reason.CORRUPT) {
+      if (storeError.isLimitedToKey()) {
         reportProblem(Count.UNREADABLE_ORGS, first.formatProblem(cause.getMessage()));
       } else {
         storeFailure = storeError;

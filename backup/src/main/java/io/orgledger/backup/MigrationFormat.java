@@ -30,6 +30,7 @@ final class MigrationFormat {
   private final Totals totals;
   private final Set<String> entryNames = new HashSet<>();
   private long contentHash;
+  private long spellingHash;
   private @Nullable Long nextInvoiceNumber;
 
   MigrationFormat(ImportTransaction transaction, Totals totals) {
@@ -37,7 +38,7 @@ final class MigrationFormat {
     this.totals = totals;
   }
 
-  void applyLine(JsonFields line, boolean isLast) {
+  void applyLine(JsonFields line, Part part) {
     line.allowOnly(
         "org",
         "part",
@@ -69,9 +70,10 @@ final class MigrationFormat {
     }
     line.getObjects("invoices").forEach(this::importInvoice);
     if (line.has("next_invoice_number")) {
-      nextInvoiceNumber = line.getInteger("next_invoice_number");
+      long number = line.getInteger("next_invoice_number");
+      nextInvoiceNumber = nextInvoiceNumber == null ? number : Math.max(nextInvoiceNumber, number);
     }
-    if (isLast && nextInvoiceNumber != null) {
+    if (!part.hasMore() && nextInvoiceNumber != null) {
       Invoices.importNextNumber(transaction, nextInvoiceNumber);
     }
     line.getObjects("jobs").forEach(this::importJob);
@@ -80,7 +82,9 @@ final class MigrationFormat {
     }
     // The default hash covers the stored jobs, which depend on the time of the import.
     contentHash += line.computeContentHash();
-    transaction.setContentHash(contentHash);
+    spellingHash += SpellingHash.hashLine(part.json());
+    transaction.setContentHash(contentHash + spellingHash);
+    transaction.setPreviousContentHash(contentHash);
   }
 
   private void importMeter(String meter, JsonFields fields) {

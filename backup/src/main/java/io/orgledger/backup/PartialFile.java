@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.CopyOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -33,9 +34,12 @@ final class PartialFile implements Closeable {
     return channel;
   }
 
-  /** Renames the file durably, while it is locked. Fails if {@code target} exists. */
-  void moveFile(Path target) throws IOException {
-    Files.move(path, target);
+  /**
+   * Renames the file durably, while it is locked. Without {@code options}, fails if {@code target}
+   * exists.
+   */
+  void moveFile(Path target, CopyOption... options) throws IOException {
+    Files.move(path, target, options);
     try (FileChannel directory = FileChannel.open(target.getParent())) {
       directory.force(/* metaData= */ true);
     }

@@ -133,9 +133,9 @@ final class SnapshotFormat {
       throw new InvalidInputException(
           "the snapshot is of another organization; org cannot be renamed");
     }
-    transaction.setVersion(snapshot.getInteger("version"));
+    transaction.restoreVersion(snapshot.getInteger("version"));
     transaction.setRequestFloorMillis(snapshot.getInteger("request_floor_ms"));
-    // Never set to false: the writer then pauses every organization that has pending work.
+    // Never set to false: the writer then pauses the organization.
     if (snapshot.getBoolean("paused")) {
       transaction.setPaused(true);
     }

@@ -1,13 +1,15 @@
 package io.orgledger.backup;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import io.orgledger.api.Entry;
 import io.orgledger.api.KeyVisitor;
-import io.orgledger.json.JsonFields;
 import io.orgledger.json.JsonWriter;
 import io.orgledger.ledger.LedgerVisitor;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.usage.UsageReport.MeterUsage;
 import io.orgledger.ledger.value.Decimals;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.EnumMap;
 import java.util.Locale;
@@ -55,19 +57,19 @@ public final class Totals {
     }
   }
 
-  /** The inverse of {@link #toJson}. */
-  static Totals parseTotals(JsonFields fields) {
+  /** The inverse of {@link #toJson}; consumes the next value of {@code parser}. */
+  static Totals parseTotals(JsonParser parser) throws IOException {
     Totals totals = new Totals();
-    for (Count count : Count.values()) {
-      if (fields.has(formatName(count))) {
-        totals.addCount(count, fields.getInteger(formatName(count)));
+    parser.nextToken();
+    for (String member; (member = parser.nextFieldName()) != null; ) {
+      String constantName = member.toUpperCase(Locale.ROOT);
+      if (parser.nextToken() == JsonToken.START_OBJECT) {
+        for (String name; (name = parser.nextFieldName()) != null; ) {
+          totals.addSum(Sum.valueOf(constantName), name, new BigDecimal(parser.nextTextValue()));
+        }
+      } else {
+        totals.addCount(Count.valueOf(constantName), parser.getLongValue());
       }
-    }
-    for (Sum sum : Sum.values()) {
-      JsonFields values = fields.getObject(formatName(sum));
-      values
-          .getNames()
-          .forEach(name -> totals.addSum(sum, name, new BigDecimal(values.getText(name))));
     }
     return totals;
   }

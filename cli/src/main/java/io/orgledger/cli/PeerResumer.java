@@ -1,7 +1,10 @@
 package io.orgledger.cli;
 
+import io.orgledger.api.Codec;
 import io.orgledger.api.Empty;
+import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.Pauses;
+import io.orgledger.api.Query;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.api.StoreReader;
@@ -10,12 +13,17 @@ import io.orgledger.client.OrgledgerClient;
 import io.orgledger.internal.runtime.MemberAddresses;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** Resumes keys through the store and the replicas' peer port, so a fleet needs no HTTP API. */
 final class PeerResumer implements AutoCloseable {
+  private static final Query<Empty, Long> GET_VERSION =
+      Query.of("version", 1, Codec.EMPTY, Codec.LONG, (view, none) -> view.getVersion());
+
   private final OrgledgerClient client;
   private final StoreReader reader;
   private final Set<String> excludedKeys;
@@ -32,28 +40,57 @@ final class PeerResumer implements AutoCloseable {
       throws IOException {
     this.excludedKeys = excludedKeys;
     this.err = err;
-    List<String> addresses = MemberAddresses.listAddresses(location);
-    if (addresses.isEmpty()) {
+    MemberAddresses.Listing members = MemberAddresses.listAddresses(location);
+    if (members.addresses().isEmpty()) {
       throw new IOException("no replica runs in " + location + ": start one, which takes the keys");
     }
-    addresses.forEach(clientBuilder::addSeed);
+    members.addresses().forEach(clientBuilder::addSeed);
+    // A replica of another cluster may have the address of a dead member.
+    clientBuilder.setClusterId(members.clusterId());
     reader = StoreReader.open(location);
     client = clientBuilder.build();
   }
 
   BulkWriter.Outcome resumeAll() {
-    Pauses.forEachPage(reader, this::submitResumes);
+    Pauses.forEachPage(reader, this::submitResumes, this::reportUnreadable);
     return new BulkWriter.Outcome(successCount, failureCount);
   }
 
   BulkWriter.Outcome resumeKeys(List<String> keys) {
     // A write would create a key whose name is misspelled.
-    List<String> pausedKeys = Pauses.selectPaused(reader, keys);
-    keys.stream()
+    Set<String> readableKeys = new LinkedHashSet<>(keys);
+    List<String> pausedKeys =
+        Pauses.selectPaused(
+            reader,
+            keys,
+            (key, failure) -> {
+              readableKeys.remove(key);
+              reportUnreadable(key, failure);
+            });
+    readableKeys.stream()
         .filter(key -> !pausedKeys.contains(key))
         .forEach(key -> err.println(TextOutput.escapeText(key) + " is not paused"));
     submitResumes(pausedKeys);
     return new BulkWriter.Outcome(successCount, failureCount);
+  }
+
+  /** Returns whether {@code key} has had no write. An unreadable key counts as present. */
+  boolean isAbsent(String key) {
+    try {
+      return reader.query(key, GET_VERSION, Empty.INSTANCE).join().requireValue() == 0;
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof OrgledgerException failure && failure.isLimitedToKey()) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  private void reportUnreadable(String key, OrgledgerException failure) {
+    if (!excludedKeys.contains(key)) {
+      failureCount++;
+      err.println(TextOutput.escapeText(key + ": " + failure.getMessage()));
+    }
   }
 
   private void submitResumes(List<String> pausedKeys) {

@@ -1,8 +1,10 @@
 package io.orgledger.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.TlsSettings;
 import io.orgledger.client.OrgledgerClient;
+import io.orgledger.internal.runtime.MemberAddresses;
 import io.orgledger.ledger.value.Identifiers;
 import java.io.IOException;
 import java.net.URI;
@@ -47,7 +49,7 @@ final class ResumeCommand implements Callable<Integer> {
   @Option(
       names = "--except",
       paramLabel = "ORG",
-      description = "Leave this organization paused. May be repeated.")
+      description = "Leave this organization paused. It must exist. May be repeated.")
   List<String> excludedOrgs = new ArrayList<>();
 
   @Option(names = "--tls", description = "With --store: use TLS. --tls-ca implies it.")
@@ -65,6 +67,7 @@ final class ResumeCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
     Flags.checkUsage(spec, allRequested == orgs.isEmpty(), "give either ORG... or --all");
     orgs.forEach(org -> Identifiers.checkIdentifier("ORG", org));
+    excludedOrgs.forEach(org -> Identifiers.checkIdentifier("--except", org));
     Set<String> excluded = Set.copyOf(excludedOrgs);
     BulkWriter.Outcome outcome =
         isStoreSelected() ? resumeThroughPeers(excluded) : resumeThroughHttp(excluded);
@@ -95,6 +98,9 @@ final class ResumeCommand implements Callable<Integer> {
     }
     try (var resumer =
         new PeerResumer(store.getLocation(), client, excluded, spec.commandLine().getErr())) {
+      for (String org : excludedOrgs) {
+        checkExcludedOrg(org, resumer.isAbsent(org));
+      }
       return allRequested ? resumer.resumeAll() : resumer.resumeKeys(orgs);
     }
   }
@@ -102,6 +108,10 @@ final class ResumeCommand implements Callable<Integer> {
   private BulkWriter.Outcome resumeThroughHttp(Set<String> excluded)
       throws IOException, InterruptedException, GeneralSecurityException {
     ReplicaApi api = options.openApi();
+    checkCluster(api);
+    for (String org : excludedOrgs) {
+      checkExcludedOrg(org, isAbsent(api, org));
+    }
     try (BulkWriter writer = new BulkWriter(api, spec.commandLine().getErr())) {
       if (allRequested) {
         api.readPages(
@@ -122,6 +132,43 @@ final class ResumeCommand implements Callable<Integer> {
         resumeIfPaused(writer, org, excluded);
       }
       return writer.awaitOutcome();
+    }
+  }
+
+  private void checkCluster(ReplicaApi api) throws IOException, InterruptedException {
+    String expectedId =
+        spec.commandLine().getParseResult().hasMatchedOption("--store")
+            ? MemberAddresses.listAddresses(store.getLocation()).clusterId()
+            : store.clusterId;
+    if (expectedId != null) {
+      String actualId = api.getJson("/v1/status").path("cluster_id").asText();
+      if (!actualId.equalsIgnoreCase(expectedId.strip())) {
+        throw new IOException(
+            options.url + " belongs to cluster " + actualId + ", expected " + expectedId);
+      }
+    }
+  }
+
+  /** A misspelled exception would resume the organization that must stay paused. */
+  private static void checkExcludedOrg(String org, boolean isAbsent) throws IOException {
+    if (isAbsent) {
+      throw new IOException(
+          "--except "
+              + TextOutput.escapeText(org)
+              + " names no organization, so nothing was resumed; repeat the flag for each one");
+    }
+  }
+
+  /** An unreadable organization counts as present. */
+  private static boolean isAbsent(ReplicaApi api, String org)
+      throws IOException, InterruptedException {
+    try {
+      return api.getJson(ReplicaApi.formatOrgPath(org)).path("version").asLong() == 0;
+    } catch (ReplicaApi.ProblemException e) {
+      if (e.code.equals(ErrorCodes.CORRUPT_STATE)) {
+        return false;
+      }
+      throw e;
     }
   }
 

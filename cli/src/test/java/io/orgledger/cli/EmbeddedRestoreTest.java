@@ -15,13 +15,24 @@ import io.orgledger.api.Outbox;
 import io.orgledger.api.Pauses;
 import io.orgledger.api.Replica;
 import io.orgledger.api.RequestId;
+import io.orgledger.api.StoreWriter;
+import io.orgledger.api.Write;
+import io.orgledger.emulator.admin.FaultRule;
+import io.orgledger.emulator.admin.RequestType;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.proto.Head;
+import io.orgledger.internal.runtime.Bucket;
+import io.orgledger.internal.runtime.EventLoop;
+import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
@@ -29,8 +40,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A service without the ledger, restored from an export with three paused keys. */
+/** A service without the ledger, restored from an export with four keys. */
 @Timeout(60)
 class EmbeddedRestoreTest {
   private static final Outbox<String, Empty> MAIL =
@@ -67,17 +80,17 @@ class EmbeddedRestoreTest {
     PrintStream standardError = System.err;
     System.setErr(new PrintStream(log, true, UTF_8));
     try (Replica replica = startReplica()) {
-      waitUntil(() -> getGauge(replica, "paused_imported_keys") == 3);
+      waitUntil(() -> getGauge(replica, "paused_imported_keys") == 4);
       assertThat(getGauge(replica, "paused_keys")).isZero();
 
       replica.submit("application", RequestId.random(), SEND, "new").join().requireValue();
       assertThat(getGauge(replica, "paused_keys")).isEqualTo(1);
       waitUntil(
           () -> log.toString(UTF_8).contains("1 held keys are paused, such as \"application\""));
-      assertThat(log.toString(UTF_8)).contains("3 imported keys are paused");
+      assertThat(log.toString(UTF_8)).contains("4 imported keys are paused");
       assertThat(deliveries).isEmpty();
 
-      assertThat(Pauses.resumeAll(replica)).isEqualTo(3);
+      assertThat(Pauses.resumeAll(replica)).isEqualTo(4);
       waitUntil(() -> deliveries.contains("application/new"));
       assertThat(getGauge(replica, "paused_keys")).isZero();
       waitUntil(() -> getGauge(replica, "paused_imported_keys") == 0);
@@ -101,7 +114,7 @@ class EmbeddedRestoreTest {
 
       JsonNode rest =
           expectJson(0, deployment.runCommand("resume", "--json", "--all", "--except", "both"));
-      assertThat(rest.get("resumed_orgs").asInt()).isEqualTo(1);
+      assertThat(rest.get("resumed_orgs").asInt()).isEqualTo(2);
       assertThat(getGauge(replica, "paused_keys")).isEqualTo(1);
       assertThat(deliveries).doesNotContain("both/new");
     }
@@ -118,6 +131,91 @@ class EmbeddedRestoreTest {
     try (Replica replica = startReplica()) {
       waitUntil(() -> !GoldenFleet.readBucket(deployment.getLocation()).containsKey(markerName));
       assertThat(getGauge(replica, "paused_keys")).isZero();
+    }
+  }
+
+  @Test
+  void keepsTheMarkerUntilALogListsTheKey() throws Exception {
+    try (Replica replica = startReplica()) {
+      var admin = deployment.emulator.createAdminClient();
+      long faultId =
+          admin.addFault(
+              FaultRule.of(FaultRule.Action.ERROR)
+                  .withMethod(RequestType.PUT)
+                  .withNamePattern("/root$"));
+      replica
+          .submit(Write.of("both", RequestId.random(), SEND, "new"), Duration.ofSeconds(1))
+          .join();
+      Set<String> names = GoldenFleet.readBucket(deployment.getLocation()).keySet();
+      admin.removeFault(faultId);
+
+      assertThat(names).contains(ObjectNames.getPauseMarkerName("both"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversForAnUnpausedImportWithoutTraffic(boolean isOfEarlierRelease) throws Exception {
+    try (StoreWriter writer = StoreWriter.open(deployment.getLocation())) {
+      writer
+          .importKey(
+              "unpaused",
+              content -> {
+                content.enqueue(MAIL, "id", "text");
+                content.setPaused(false);
+              })
+          .join();
+    }
+    if (isOfEarlierRelease) {
+      try (EventLoop loop = new EventLoop(Throwable::printStackTrace)) {
+        Bucket bucket = Bucket.open(loop, deployment.getLocation(), new Metrics());
+        bucket.updateRecord(record -> record.clearImportsMarked());
+        var deleted = new CompletableFuture<>();
+        loop.execute(
+            () ->
+                bucket
+                    .getStore()
+                    .delete(List.of(ObjectNames.getDueMarkerName("unpaused")), deleted::complete));
+        deleted.join();
+      }
+    }
+
+    try (Replica replica = startReplica()) {
+      waitUntil(() -> deliveries.contains("unpaused/id"));
+      waitUntil(
+          () ->
+              GoldenFleet.readBucket(deployment.getLocation()).keySet().stream()
+                  .noneMatch(name -> name.startsWith("due/")));
+      assertThat(getGauge(replica, "held_keys")).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void countsAKeyThatFormat1Paused(@TempDir Path directory) throws Exception {
+    String name = ObjectNames.getHeadName("both");
+    Map<String, ByteString> objects = GoldenFleet.readBucket(deployment.getLocation());
+    Head.Builder head =
+        ObjectFormat.HEAD.decode(name, objects.get(name), Head.parser()).toBuilder();
+    head.getSnapshotBuilder().getBufferBuilder().clearNextDueMillis();
+    deployment.close();
+    deployment = new TestDeployment(directory);
+    GoldenFleetTest.putObjects(
+        deployment,
+        Map.of(
+            name,
+            ObjectFormat.HEAD.encode(head.build()),
+            ObjectNames.CLUSTER,
+            GoldenFleet.loadObjects().get(ObjectNames.CLUSTER)));
+
+    try (Replica replica = startReplica()) {
+      waitUntil(
+          () ->
+              GoldenFleet.readBucket(deployment.getLocation())
+                  .containsKey(ObjectNames.getPauseMarkerName("both")));
+      assertThat(getGauge(replica, "held_keys")).isZero();
+    }
+    try (Replica replica = startReplica()) {
+      waitUntil(() -> getGauge(replica, "paused_imported_keys") == 1);
     }
   }
 

@@ -2,6 +2,7 @@ package io.orgledger.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.api.Cluster;
 import io.orgledger.api.Empty;
 import io.orgledger.api.KeyPage;
 import io.orgledger.api.StoreLocation;
@@ -84,6 +85,19 @@ class FsckCommandTest {
                 .send(request, HttpResponse.BodyHandlers.discarding())
                 .statusCode())
         .isEqualTo(200);
+  }
+
+  @Test
+  void ignoresClustersWhosePrefixStartsWithTheNameOfAnObject() {
+    for (String suffix : List.of("", "/quarantine-2027", "/challenge-2027")) {
+      Cluster.initialize(
+          StoreLocation.newBuilder()
+              .addUrl(STORE + suffix)
+              .addEndpoint(emulator.getEndpoint().toString())
+              .build());
+    }
+
+    assertThat(executeFsck()).as(output.toString()).isZero();
   }
 
   @Test

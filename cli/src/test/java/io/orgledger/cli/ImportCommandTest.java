@@ -194,6 +194,41 @@ class ImportCommandTest {
   }
 
   @Test
+  void distinguishesIdsThatAreEqualAsNumbers() throws IOException {
+    String line =
+        "{'org':'acme','invoices':[{'id':'%s','number':%s,'status':'paid','currency':'USD','created_at':'2026-01-01T00:00:00Z'}]}";
+    expectJson(0, deployment.importText(line.formatted("2026.1", "1")));
+
+    expectJson(0, deployment.importText(line.formatted("2026.1", "'1.0'")));
+    assertThat(
+            expectJson(1, deployment.importText(line.formatted("2026.10", "1")))
+                .get("conflicting_orgs")
+                .asInt())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void appliesTheHighestFloorAndInvoiceNumberOfAllParts() throws Exception {
+    Instant now = Instant.now();
+    String part =
+        "{'org':'acme','part':%d,'more':%b,'reject_events_before':'%s','next_invoice_number':%d}\n";
+    expectJson(
+        0,
+        deployment.importText(
+            part.formatted(1, true, now.minusSeconds(60), 9)
+                + part.formatted(2, false, now.minusSeconds(86_400), 5)));
+    deployment.startReplica();
+
+    assertThat(deployment.postEvent("acme", "e", 1, now.minusSeconds(3600))).isEqualTo("rejected");
+    assertThat(
+            deployment
+                .requestJson("POST", "/v1/orgs/acme/invoices", "{'id':'i','currency':'USD'}")
+                .get("number")
+                .asInt())
+        .isEqualTo(9);
+  }
+
+  @Test
   void resumesAfterTheStoreStopsAnswering() throws IOException {
     String text =
         IntStream.range(0, 40)

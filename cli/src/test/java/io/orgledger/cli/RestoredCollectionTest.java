@@ -191,6 +191,7 @@ class RestoredCollectionTest {
 
     target.requestJson("POST", "/v1/orgs/other/invoices", INVOICE.formatted(true));
     expectJson(0, restore.join());
+    expectJson(0, target.runCommand("resume", "--json", "--all"));
     target.requestJson("POST", ORG + "/invoices", INVOICE.formatted(true));
 
     assertThat(waitForAnswer("/v1/orgs/other", "x")).isEqualTo("collecting");
@@ -229,6 +230,7 @@ class RestoredCollectionTest {
   private void restoreTarget() throws IOException {
     expectJson(0, target.runCommand("import", "--json", exportSource()));
     target.startReplica(provider);
+    expectJson(0, target.runCommand("resume", "--json", "--all"));
   }
 
   private static void waitUntilPaid(TestDeployment deployment, String id) throws Exception {

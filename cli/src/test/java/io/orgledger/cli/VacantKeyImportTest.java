@@ -1,6 +1,7 @@
 package io.orgledger.cli;
 
 import static io.orgledger.cli.TestDeployment.expectJson;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -89,5 +91,31 @@ class VacantKeyImportTest {
   private static JsonNode readUsage(TestDeployment deployment, String org)
       throws IOException, InterruptedException {
     return deployment.requestJson("GET", "/v1/orgs/" + org + "/usage", "");
+  }
+
+  @Test
+  void sealsNoIdleHolderOfAKeyThatIsBeingRead() throws Exception {
+    try (InMemoryCluster cluster = InMemoryCluster.start(Ledger.newApplication(), 1)) {
+      Replica holder = cluster.getReplica(0);
+      Duration timeout = Duration.ofSeconds(10);
+      holder
+          .submit(Usage.newWrite("live", "e", UsageEvent.of("m", 1, Instant.now())), timeout)
+          .join();
+      holder
+          .submit(Usage.newWrite("late", "e", UsageEvent.of("m", 1, OUTSIDE_WINDOW)), timeout)
+          .join();
+      // The delay lets the commits of the replica's start end.
+      var status =
+          CompletableFuture.supplyAsync(
+              () ->
+                  cluster.getStoreWriter().importKey("late", content -> content.add("n", 1)).join(),
+              CompletableFuture.delayedExecutor(2, SECONDS));
+      while (!status.isDone()) {
+        holder.query("late", Usage.READ, Empty.INSTANCE).join();
+        Thread.sleep(100);
+      }
+
+      assertThat(holder.query("live", Usage.READ, Empty.INSTANCE).join().round()).isEqualTo(1);
+    }
   }
 }

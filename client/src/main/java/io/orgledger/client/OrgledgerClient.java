@@ -20,6 +20,7 @@ import io.orgledger.internal.runtime.ResultCallbacks;
 import io.orgledger.internal.runtime.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -67,6 +68,9 @@ public final class OrgledgerClient implements AutoCloseable {
     loop = new EventLoop(this::handleFatalError);
 
     Transport transport = new Transport(loop, ByteString.copyFromUtf8(builder.token), builder.tls);
+    if (builder.clusterId != null) {
+      transport.setClusterId(builder.clusterId);
+    }
     engine =
         new ClientEngine(
             loop, transport::connect, builder.seeds, builder.maxPendingBytes, resultCallbacks);
@@ -189,6 +193,7 @@ public final class OrgledgerClient implements AutoCloseable {
     private final List<String> seeds = new ArrayList<>();
     private String token = "";
     private @Nullable TlsSettings tls;
+    private @Nullable Long clusterId;
     private Duration requestTimeout = Duration.ofSeconds(10);
     private Executor callbackExecutor = Callbacks.createPool();
     private long maxPendingBytes = 128 << 20;
@@ -208,6 +213,15 @@ public final class OrgledgerClient implements AutoCloseable {
     /** Sets the replicas' API token, or their admin token. Default: none, for loopback only. */
     public Builder setToken(String token) {
       this.token = token.strip();
+      return this;
+    }
+
+    /**
+     * Sends no request to a replica of another cluster than {@code clusterId}, which has 16
+     * hexadecimal digits. Default: the cluster of the first replica that answers.
+     */
+    public Builder setClusterId(String clusterId) {
+      this.clusterId = HexFormat.fromHexDigitsToLong(clusterId.strip());
       return this;
     }
 

@@ -12,10 +12,22 @@ public interface ImportTransaction extends Transaction {
   void setVersion(long version);
 
   /**
+   * Restores the version of {@link KeyVisitor#onStart}, which may exceed the limit of {@link
+   * #setVersion}.
+   */
+  void restoreVersion(long version);
+
+  /**
    * Sets the value by which a repeated import is recognized. The default is a hash of the content,
    * so set it if the content depends on the time of the import.
    */
   void setContentHash(long contentHash);
+
+  /**
+   * Also recognizes a key that has {@code contentHash}, which an earlier hash function gave the
+   * same content.
+   */
+  void setPreviousContentHash(long contentHash);
 
   /**
    * Marks {@code requestId} as used: any request with it is a duplicate without a result, or a
@@ -23,7 +35,10 @@ public interface ImportTransaction extends Transaction {
    */
   void addRequestId(RequestId requestId);
 
-  /** Restores the floor of {@link KeyVisitor#onStart}: older timestamps are outside the window. */
+  /**
+   * Restores the floor of {@link KeyVisitor#onStart}: older timestamps are outside the window. The
+   * highest of several calls applies.
+   */
   void setRequestFloorMillis(long requestFloorMillis);
 
   /** Restores an exported request id. Its 24 hours start again. */

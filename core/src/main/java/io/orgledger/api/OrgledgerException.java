@@ -17,11 +17,27 @@ public final class OrgledgerException extends RuntimeException {
   }
 
   private final Reason reason;
+  private final boolean limitedToKey;
 
   /** Creates an exception. */
   public OrgledgerException(Reason reason, String message, @Nullable Throwable cause) {
+    this(reason, message, cause, reason == Reason.CORRUPT);
+  }
+
+  /** Creates an exception with the value of {@link #isLimitedToKey}. */
+  public OrgledgerException(
+      Reason reason, String message, @Nullable Throwable cause, boolean limitedToKey) {
     super(message, cause);
     this.reason = reason;
+    this.limitedToKey = limitedToKey;
+  }
+
+  /**
+   * Returns whether operations on other keys may succeed: this key is damaged, or its read timed
+   * out while the store answered other requests.
+   */
+  public boolean isLimitedToKey() {
+    return limitedToKey;
   }
 
   /** Returns the kind of failure. */

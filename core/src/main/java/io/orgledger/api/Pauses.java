@@ -3,6 +3,8 @@ package io.orgledger.api;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -36,7 +38,8 @@ public final class Pauses {
   /**
    * Resumes every paused key, and returns their number. Blocks, so do not call it from a callback.
    *
-   * @throws RuntimeException if a read or write fails; calling this again continues the work
+   * @throws RuntimeException if a read or write fails; for an unreadable key, after the others are
+   *     resumed. Calling this again continues the work
    */
   public static long resumeAll(Replica replica) {
     long[] resumedCount = {0};
@@ -52,24 +55,70 @@ public final class Pauses {
     return resumedCount[0];
   }
 
-  /** Reads every key, and passes the paused ones to {@code consumer}, up to 500 at a time. */
+  /**
+   * Reads every key, and passes the paused ones to {@code consumer}, up to 500 at a time. Then
+   * throws the failure of the first unreadable key, if there is one.
+   */
   public static void forEachPage(StoreReader reader, Consumer<List<String>> consumer) {
+    List<OrgledgerException> failures = new ArrayList<>();
+    forEachPage(
+        reader,
+        consumer,
+        (key, failure) -> {
+          if (failures.isEmpty()) {
+            failures.add(failure);
+          }
+        });
+    if (!failures.isEmpty()) {
+      throw new CompletionException(failures.get(0));
+    }
+  }
+
+  /**
+   * Like {@link #forEachPage(StoreReader, Consumer)}, but passes each unreadable key to {@code
+   * onUnreadable}.
+   */
+  public static void forEachPage(
+      StoreReader reader,
+      Consumer<List<String>> consumer,
+      BiConsumer<String, OrgledgerException> onUnreadable) {
     String cursor = null;
     do {
       KeyPage page = reader.listKeys(cursor, PAGE_SIZE).join();
-      consumer.accept(selectPaused(reader, page.keys()));
+      consumer.accept(selectPaused(reader, page.keys(), onUnreadable));
       cursor = page.nextCursor();
     } while (cursor != null);
   }
 
   /** Reads {@code keys} in parallel, and returns the paused ones. Blocks. */
   public static List<String> selectPaused(StoreReader reader, List<String> keys) {
+    return selectPaused(
+        reader,
+        keys,
+        (key, failure) -> {
+          throw new CompletionException(failure);
+        });
+  }
+
+  /**
+   * Like {@link #selectPaused(StoreReader, List)}, but passes each unreadable key to {@code
+   * onUnreadable}.
+   */
+  public static List<String> selectPaused(
+      StoreReader reader, List<String> keys, BiConsumer<String, OrgledgerException> onUnreadable) {
     List<CompletableFuture<QueryResult<Boolean>>> results =
         keys.stream().map(key -> reader.query(key, IS_PAUSED, Empty.INSTANCE)).toList();
     List<String> pausedKeys = new ArrayList<>();
     for (int index = 0; index < keys.size(); index++) {
-      if (results.get(index).join().requireValue()) {
-        pausedKeys.add(keys.get(index));
+      try {
+        if (results.get(index).join().requireValue()) {
+          pausedKeys.add(keys.get(index));
+        }
+      } catch (CompletionException e) {
+        if (!(e.getCause() instanceof OrgledgerException failure) || !failure.isLimitedToKey()) {
+          throw e;
+        }
+        onUnreadable.accept(keys.get(index), failure);
       }
     }
     return pausedKeys;

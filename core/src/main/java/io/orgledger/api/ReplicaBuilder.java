@@ -7,6 +7,7 @@ import io.orgledger.internal.embedded.NetworkedEnvironment;
 import io.orgledger.internal.embedded.ReplicaSettings;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.execution.ExecutionSettings;
+import io.orgledger.internal.execution.ScheduleStatus;
 import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.log.LogSettings;
 import io.orgledger.internal.membership.MembershipSettings;
@@ -32,7 +33,7 @@ public final class ReplicaBuilder {
   private static final int PAGE_CACHE_HEAP_DIVISOR = 3;
 
   private final Application.Builder application =
-      Application.newBuilder().addCommand(Pauses.RESUME);
+      Application.newBuilder().addCommand(Pauses.RESUME).addQuery(ScheduleStatus.QUERY);
   private final List<OwnershipListener> ownershipListeners = new ArrayList<>();
   private @Nullable StoreLocation store;
   private @Nullable String name;

@@ -34,10 +34,11 @@ public interface StoreWriter extends AutoCloseable {
   }
 
   /**
-   * Like {@link #open(StoreLocation, StoreAccessSettings)}, for restoring another cluster's keys.
-   * Keys that are not imported then also start above any round that the source has reached. That
-   * begins with the first key that is created. If replicas have run in the cluster, {@link #close}
-   * of its first restore waits until 11 seconds after that, so that they have read the change.
+   * Like {@link #open(StoreLocation, StoreAccessSettings)}, for restoring another cluster's keys,
+   * each of which is paused unless its content sets otherwise. Keys that are not imported then also
+   * start above any round that the source has reached. That begins with the first key that is
+   * created. If replicas have run in the cluster, {@link #close} of its first restore waits until
+   * 11 seconds after that, so that they have read the change.
    */
   static StoreWriter openForRestore(StoreLocation location, StoreAccessSettings settings) {
     return DirectStoreWriter.openForRestore(location, settings);

@@ -48,10 +48,10 @@ public interface Transaction extends StateView {
 
   /**
    * Erases the key: removes the entries, timers and outbox entries of all namespaces and the stored
-   * results of earlier writes, and ends a pause, in constant time. The key keeps its round, version
-   * and request ids, and the ledger's next invoice number and erasure count. The holder then
-   * deletes every copy from the bucket, which involves all replicas; {@link #findErasure} shows
-   * when it has finished.
+   * results of earlier writes, and ends a pause other than that of a restore, in constant time. The
+   * key keeps its round, version and request ids, and the ledger's next invoice number and erasure
+   * count. The holder then deletes every copy from the bucket, which involves all replicas; {@link
+   * #findErasure} shows when it has finished.
    */
   default void clearKey() {
     // Only implementations outside this library, such as test doubles, use this body.

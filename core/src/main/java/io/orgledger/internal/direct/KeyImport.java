@@ -8,6 +8,7 @@ import io.orgledger.api.ImportTransaction;
 import io.orgledger.api.Limits;
 import io.orgledger.api.StoreWriter.ImportStatus;
 import io.orgledger.internal.execution.ImportedState;
+import io.orgledger.internal.execution.OperationRunner;
 import io.orgledger.internal.head.EndedRound;
 import io.orgledger.internal.head.HeadStore;
 import io.orgledger.internal.head.StoredKeyLoader.Loaded;
@@ -21,10 +22,10 @@ import io.orgledger.internal.state.StoredRequest;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.stream.SlotScan;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -178,17 +179,25 @@ final class KeyImport {
             .allMatch(Set.copyOf(storedRejections)::contains);
   }
 
-  /** A seal interrupts all keys of a replica, so only a log that makes no progress gets one. */
+  /**
+   * A seal interrupts all keys of a replica, so only a log that makes no commit after a liveness
+   * challenge gets one.
+   */
   private void waitForRoundEnd(StoredRoot root) {
     long nowNanos = operation.scheduler.getNanos();
     if (awaitedRootEtag == null) {
       awaitedRootEtag = Objects.requireNonNull(root.etag());
-      waitDeadlineNanos = nowNanos + HOLDER_TIMEOUT_NANOS;
-    }
-    if (nowNanos - waitDeadlineNanos < 0) {
+      operation.session.challenges.issueChallenge(
+          () -> {
+            waitDeadlineNanos = operation.scheduler.getNanos() + HOLDER_TIMEOUT_NANOS;
+            loadKey();
+          });
+    } else if (nowNanos - waitDeadlineNanos < 0) {
       operation.scheduler.schedule(POLL_INTERVAL_NANOS, this::loadKey);
     } else if (sealAttempted || !awaitedRootEtag.equals(root.etag())) {
-      operation.failAsTimeout("it has no saved write, but keeps receiving requests; stop them");
+      operation.failAsTimeout(
+          "it has no saved write, but keeps receiving requests; stop them",
+          /* limitedToKey= */ false);
     } else {
       sealAttempted = true;
       awaitedRootEtag = null;
@@ -209,6 +218,7 @@ final class KeyImport {
   }
 
   private void createKey(EndedRound ended, long previousVersion, List<StoredRequest> rejections) {
+    operation.readKey = null;
     Runnable write = () -> writePages(ended, previousVersion, rejections);
     if (restoreMarker == null) {
       write.run();
@@ -224,14 +234,19 @@ final class KeyImport {
         ended.getRound() + 1,
         content.imageFactory().createImage(previousVersion + 1, rejections),
         operation::reportProgress,
-        snapshot -> putPauseMarker(() -> putHead(ended, snapshot)),
+        snapshot -> putMarker(() -> putHead(ended, snapshot)),
         failure -> operation.failAsCorrupt(failure.reason()));
   }
 
-  /** Precedes the head, so that no interruption leaves a paused key that nobody reports. */
-  private void putPauseMarker(Runnable next) {
-    if (content.paused()) {
+  /**
+   * Precedes the head, so that no interruption leaves a paused key that nobody reports, or timers
+   * that nobody runs.
+   */
+  private void putMarker(Runnable next) {
+    if (content.nextDueMillis() == OperationRunner.PAUSED_DUE_MILLIS) {
       operation.session.client.put(ObjectNames.getPauseMarkerName(key), ByteString.EMPTY, next);
+    } else if (content.nextDueMillis() != 0) {
+      operation.session.client.put(ObjectNames.getDueMarkerName(key), ByteString.EMPTY, next);
     } else {
       next.run();
     }
@@ -259,10 +274,44 @@ final class KeyImport {
   private void compareImport(StoredKey stored) {
     stored.read(
         (view, pins) -> view.findImportHash(),
-        hash ->
-            operation.complete(
-                hash.equals(OptionalLong.of(content.contentHash()))
-                    ? ImportStatus.ALREADY_IMPORTED
-                    : ImportStatus.CONFLICT));
+        hash -> {
+          if (hash.isEmpty() && content.rejections() != null) {
+            compareRejections(stored, 0, new ArrayList<>());
+          } else {
+            completeUnchanged(
+                hash.stream()
+                    .anyMatch(
+                        value ->
+                            value == content.contentHash()
+                                || value == content.previousContentHash()));
+          }
+        });
+  }
+
+  /**
+   * Vacant content leaves no hash. The key has its rejections or, once those have expired, records
+   * that its first versions were rejections.
+   */
+  private void compareRejections(StoredKey stored, long cursor, List<StoredRequest> earlyRequests) {
+    stored.read(
+        (view, pins) -> stored.state.scanRequests(cursor, pins),
+        batch -> {
+          batch.requests().stream()
+              .filter(request -> request.version() <= content.version())
+              .forEach(earlyRequests::add);
+          if (batch.nextCursor().isPresent()) {
+            operation.scheduler.execute(
+                () -> compareRejections(stored, batch.nextCursor().getAsLong(), earlyRequests));
+          } else {
+            completeUnchanged(
+                earlyRequests.isEmpty()
+                    ? stored.state.findVacantVersion() >= content.version()
+                    : includesContent(earlyRequests));
+          }
+        });
+  }
+
+  private void completeUnchanged(boolean hasContent) {
+    operation.complete(hasContent ? ImportStatus.ALREADY_IMPORTED : ImportStatus.CONFLICT);
   }
 }

@@ -7,6 +7,8 @@ import io.orgledger.api.OrgledgerException.Reason;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.head.ReadReservation;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -22,8 +24,14 @@ final class StoreOperation<T> {
   final StoreSession session;
   final Duration timeout;
   final ReadReservation readMemory;
+  final Executor callbackExecutor;
 
-  private final Executor callbackExecutor;
+  /** Runs when the operation finishes. */
+  Runnable cleanupAction = () -> {};
+
+  /** The key whose objects this operation reads; null while it lists or writes. */
+  @Nullable String readKey;
+
   private final MemoryBudget.Account account;
   private final Consumer<Runnable> onFinished;
   private final String description;
@@ -32,6 +40,7 @@ final class StoreOperation<T> {
   private long preloadBytes;
   private MemoryBudget.Reservation reservation;
   private boolean finished;
+  private boolean probeSucceeded;
 
   /** {@code onFinished} gets the task that completes {@code future}. */
   StoreOperation(
@@ -115,8 +124,10 @@ final class StoreOperation<T> {
     finish(() -> future.completeExceptionally(error));
   }
 
-  void failAsTimeout(String problem) {
-    fail(new OrgledgerException(Reason.TIMEOUT, "cannot " + description + ": " + problem, null));
+  void failAsTimeout(String problem, boolean limitedToKey) {
+    fail(
+        new OrgledgerException(
+            Reason.TIMEOUT, "cannot " + description + ": " + problem, null, limitedToKey));
   }
 
   void failAsCorrupt(@Nullable String problem) {
@@ -139,7 +150,18 @@ final class StoreOperation<T> {
   }
 
   private Scheduler.Cancellable scheduleTimeout() {
-    return scheduler.schedule(timeout.toNanos(), this::expire);
+    probeSucceeded = false;
+    return scheduler.schedule(timeout.toNanos() / 2, this::probeStore);
+  }
+
+  /** Distinguishes an outage from a failure of one key's objects, before the timeout expires. */
+  private void probeStore() {
+    timeoutTimer = scheduler.schedule(timeout.toNanos() / 2, this::expire);
+    if (readKey != null) {
+      session.client.get(
+          GetRequest.of(ObjectNames.getAbsentName(ObjectNames.getHeadName(readKey))),
+          absent -> probeSucceeded = true);
+    }
   }
 
   private void expire() {
@@ -149,7 +171,7 @@ final class StoreOperation<T> {
     }
     session.retired = true;
     long timeoutMillis = timeout.toMillis();
-    failAsTimeout("the store gave no usable answer for " + timeoutMillis + " ms");
+    failAsTimeout("the store gave no usable answer for " + timeoutMillis + " ms", probeSucceeded);
   }
 
   private void finish(Runnable completion) {
@@ -160,6 +182,7 @@ final class StoreOperation<T> {
       timeoutTimer.cancel();
       reservation.release();
       readMemory.release();
+      cleanupAction.run();
       onFinished.accept(completion);
     }
   }

@@ -21,11 +21,13 @@ final class StoreSession {
   private static final int PRELOAD_HEAP_DIVISOR = 16;
 
   /** Keys are seldom read twice, and the pages in use are pinned. */
-  private static final StateSettings STATE_SETTINGS = StateSettings.DEFAULT.withCacheBytes(8 << 20);
+  static final StateSettings STATE_SETTINGS = StateSettings.DEFAULT.withCacheBytes(8 << 20);
 
+  final ObjectStore store;
   final StoreClient client;
   final StateStore states;
   final StoredKeyLoader loader;
+  final ChallengeIssuer challenges;
   final Comparator<String> listingOrder;
 
   private final BooleanSupplier isStopped;
@@ -37,11 +39,13 @@ final class StoreSession {
   boolean retired;
 
   StoreSession(Scheduler scheduler, ObjectStore store, BooleanSupplier isStopped) {
+    this.store = store;
     this.isStopped = isStopped;
     listingOrder =
         Comparator.comparingInt(store::getShardIndex).thenComparing(Comparator.naturalOrder());
     client =
         new StoreClient(store, scheduler, () -> !isStopped() && (!retired || operationCount > 0));
+    challenges = new ChallengeIssuer(scheduler, client);
     states = new PagedStateStore(scheduler, client, client, new Metrics(), STATE_SETTINGS);
     loader =
         new StoredKeyLoader(

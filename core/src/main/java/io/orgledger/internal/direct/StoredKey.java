@@ -15,6 +15,14 @@ import org.jspecify.annotations.Nullable;
 final class StoredKey {
   private static final int MAX_RESTART_COUNT = 19;
 
+  /**
+   * The restarts after which a scan spools pages: if its entries exceed its memory, and in any
+   * case.
+   */
+  private static final int LARGE_SPOOL_RESTART_COUNT = 2;
+
+  private static final int SPOOL_RESTART_COUNT = 8;
+
   /** The ids of about 3 s at 50,000 writes a second; older runs last long enough to be streamed. */
   private static final long MAX_PRELOADED_ID_BYTES = 4 << 20;
 
@@ -49,7 +57,8 @@ final class StoredKey {
       String key,
       Consumer<StoredKey> onLoaded,
       Set<String> absentPages,
-      PagePins preloadedPages) {}
+      PagePins preloadedPages,
+      @Nullable PageSpool spool) {}
 
   private StoredKey(Reading reading, StoredKeyLoader.@Nullable Loaded loaded) {
     this.reading = reading;
@@ -66,12 +75,14 @@ final class StoredKey {
    * version, whenever a read finds that a checkpoint has deleted one of its pages.
    */
   static void load(StoreOperation<?> operation, String key, Consumer<StoredKey> onLoaded) {
-    load(new Reading(operation, key, onLoaded, new HashSet<>(), new PagePins()));
+    operation.readKey = key;
+    load(new Reading(operation, key, onLoaded, new HashSet<>(), new PagePins(), null));
   }
 
   private static void load(Reading reading) {
-    reading.operation.session.loader.load(
-        reading.key, reading.operation.readMemory, result -> handleLoad(reading, result));
+    PageSpool spool = reading.spool;
+    StoredKeyLoader loader = spool == null ? reading.operation.session.loader : spool.loader;
+    loader.load(reading.key, reading.operation.readMemory, result -> handleLoad(reading, result));
   }
 
   private static void handleLoad(Reading reading, StoredKeyLoader.Result result) {
@@ -91,15 +102,35 @@ final class StoredKey {
   /**
    * Runs {@code next}, which reads the whole key. If an earlier pass lost a page to a checkpoint,
    * first loads the short-lived pages in parallel. Pages are immutable, so those that a later
-   * version still references are kept across passes, and each pass has fewer to load.
+   * version still references are kept across passes, and each pass has fewer to load. If memory is
+   * not enough for that, they go to a {@link PageSpool}.
    */
   void preloadPages(Runnable next) {
     if (reading.absentPages.isEmpty()) {
       next.run();
       return;
     }
-    long reservedBytes =
-        reading.operation.reservePreloadBytes(MAX_PRELOADED_ID_BYTES + state.getStateBytes());
+    StoreOperation<?> operation = reading.operation;
+    if (reading.spool != null) {
+      reading.spool.copyPages(state, failure -> finishLoad(failure, next));
+      return;
+    }
+    long requiredBytes = MAX_PRELOADED_ID_BYTES + state.getStateBytes();
+    long reservedBytes = operation.reservePreloadBytes(requiredBytes);
+    if (reading.absentPages.size()
+        >= (reservedBytes < requiredBytes ? LARGE_SPOOL_RESTART_COUNT : SPOOL_RESTART_COUNT)) {
+      var spool = new PageSpool(operation);
+      operation.cleanupAction = spool::close;
+      load(
+          new Reading(
+              operation,
+              reading.key,
+              reading.onLoaded,
+              reading.absentPages,
+              new PagePins(),
+              spool));
+      return;
+    }
     long idBytes = Math.min(reservedBytes, MAX_PRELOADED_ID_BYTES);
     pinPages(reservedBytes - idBytes, idBytes, next);
   }
@@ -172,24 +203,28 @@ final class StoredKey {
   private void loadPages(PagePins pins, Runnable onLoaded) {
     state.loadPages(
         pins,
-        result -> {
-          if (!reading.operation.isActive()) {
-            return;
-          }
-          if (!(result instanceof KeyState.PageFailure failure)) {
-            reading.operation.reportProgress();
-            onLoaded.run();
-          } else if (failure.absent() && reading.absentPages.size() == MAX_RESTART_COUNT) {
-            reading.operation.failAsTimeout(
-                "checkpoints deleted a page during each of "
-                    + (MAX_RESTART_COUNT + 1)
-                    + " passes; read the key while it gets fewer writes");
-          } else if (failure.absent() && reading.absentPages.add(failure.reason())) {
-            // Only a page that a head still references after it was found absent is lost.
-            load(reading);
-          } else {
-            reading.operation.failAsCorrupt(failure.reason());
-          }
-        });
+        result ->
+            finishLoad(result instanceof KeyState.PageFailure failure ? failure : null, onLoaded));
+  }
+
+  private void finishLoad(KeyState.@Nullable PageFailure failure, Runnable onLoaded) {
+    if (!reading.operation.isActive()) {
+      return;
+    }
+    if (failure == null) {
+      reading.operation.reportProgress();
+      onLoaded.run();
+    } else if (failure.absent() && reading.absentPages.size() == MAX_RESTART_COUNT) {
+      reading.operation.failAsTimeout(
+          "checkpoints deleted a page during each of "
+              + (MAX_RESTART_COUNT + 1)
+              + " passes; read the key while it gets fewer writes",
+          /* limitedToKey= */ true);
+    } else if (failure.absent() && reading.absentPages.add(failure.reason())) {
+      // Only a page that a head still references after it was found absent is lost.
+      load(reading);
+    } else {
+      reading.operation.failAsCorrupt(failure.reason());
+    }
   }
 }

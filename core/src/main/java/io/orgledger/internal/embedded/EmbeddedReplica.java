@@ -103,6 +103,7 @@ public final class EmbeddedReplica implements Replica {
       throw e;
     }
     running = replica;
+    replica.monitorImports(this);
   }
 
   @Override

@@ -23,6 +23,7 @@ public interface Environment {
    *
    * @param openSeparateStore returns the first shard for another loop, without a request
    * @param firstRound returns the lowest round of a new key, or 0 unless the cluster is restored
+   * @param hasImportMarkers false if an earlier release created the cluster
    * @param address the host:port that peers connect to
    * @param serveClients lets remote clients submit to an engine
    * @param closeNetwork flushes the last messages; blocks
@@ -33,6 +34,7 @@ public interface Environment {
       Function<EventLoop, ObjectStore> openSeparateStore,
       String clusterId,
       LongSupplier firstRound,
+      boolean hasImportMarkers,
       Network network,
       String address,
       Consumer<Engine> serveClients,

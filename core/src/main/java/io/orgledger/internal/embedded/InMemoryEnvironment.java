@@ -3,6 +3,7 @@ package io.orgledger.internal.embedded;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.base.Scheduler.Cancellable;
 import io.orgledger.internal.network.Network;
 import io.orgledger.internal.proto.PeerMessage;
 import io.orgledger.internal.runtime.EventLoop;
@@ -67,6 +68,7 @@ public final class InMemoryEnvironment implements Environment {
         this::openStore,
         CLUSTER_ID,
         () -> 0,
+        /* hasImportMarkers= */ true,
         endpoint,
         address,
         engine -> {},

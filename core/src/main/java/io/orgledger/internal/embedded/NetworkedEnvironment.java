@@ -103,6 +103,7 @@ public final class NetworkedEnvironment implements Environment {
         bucket::openFirstShard,
         bucket.getClusterId(),
         () -> peerKeys.getClusterRecord().getFirstRound(),
+        bucket.getRecord().getImportsMarked(),
         network,
         NetUtil.toSocketAddressString(advertised.host(), port),
         engine -> network.serveClients(engine, clientAccess),

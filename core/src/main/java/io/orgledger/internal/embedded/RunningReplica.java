@@ -25,6 +25,7 @@ import io.orgledger.internal.runtime.PendingFutures;
 import io.orgledger.internal.runtime.ResultCallbacks;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.StoreClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -118,7 +119,7 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
       long commandTimeoutNanos = settings.commandTimeout().toNanos();
       var runs = new RunSupervisor(containment.guard(), quarantine, commandTimeoutNanos);
       watchdog = new Watchdog(loop, runs, commandTimeoutNanos, metrics, this);
-      pausedImports = new PausedImportMonitor(adapters.scheduler(), adapters.store(), metrics);
+      pausedImports = new PausedImportMonitor(metrics);
     } catch (RuntimeException e) {
       loop.close();
       throw e;
@@ -147,7 +148,24 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
           null);
     }
     adapters.serveClients().accept(engine);
-    loop.execute(pausedImports::pollMarkers);
+  }
+
+  /** Starts the work for imported keys, which sends its queries through {@code replica}. */
+  void monitorImports(Replica replica) {
+    loop.execute(
+        () -> {
+          var markers =
+              new ImportMarkers(
+                  adapters.scheduler(),
+                  new StoreClient(adapters.store(), adapters.scheduler(), () -> true),
+                  replica,
+                  engine::getView);
+          pausedImports.pollMarkers(markers);
+          new DueImportMonitor(markers).pollMarkers();
+          if (!adapters.hasImportMarkers()) {
+            new UnmarkedImportScan(markers).continueScan();
+          }
+        });
   }
 
   private void refreshStoreClock() {

@@ -44,6 +44,9 @@ public final class ImportedState extends StateTransaction implements ImportTrans
   /** Leaves half of the versions for later writes. */
   private static final long MAX_IMPORTED_VERSION = StateSettings.MAX_VERSION / 2;
 
+  /** An imported key cannot reach it: that takes 22 years at 50,000 writes a second. */
+  private static final long MAX_RESTORED_VERSION = StateSettings.MAX_VERSION / 4 * 3;
+
   /** A batch copies its values. */
   private static final int SCAN_BATCH_SIZE = 4;
 
@@ -61,6 +64,7 @@ public final class ImportedState extends StateTransaction implements ImportTrans
   private ErasureMark erasure = ErasureMark.getDefaultInstance();
   private ErasureMark completedErasure = ErasureMark.getDefaultInstance();
   private @Nullable Long contentHash;
+  private @Nullable Long previousContentHash;
   private boolean pauseChosen;
   private boolean hasRestoreMark;
   private boolean restoring;
@@ -76,7 +80,9 @@ public final class ImportedState extends StateTransaction implements ImportTrans
   public record Content(
       ImageFactory imageFactory,
       long contentHash,
-      boolean paused,
+      long previousContentHash,
+      long version,
+      long nextDueMillis,
       @Nullable Iterable<StoredRequest> rejections,
       long entryHeapBytes) {}
 
@@ -111,11 +117,20 @@ public final class ImportedState extends StateTransaction implements ImportTrans
 
   @Override
   public void setVersion(long version) {
-    if (version < 1 || version > MAX_IMPORTED_VERSION) {
+    setVersion(version, MAX_IMPORTED_VERSION);
+  }
+
+  private void setVersion(long version, long maxVersion) {
+    if (version < 1 || version > maxVersion) {
       throw new IllegalArgumentException(
-          "version must be from 1 to " + MAX_IMPORTED_VERSION + ", got " + version);
+          "version must be from 1 to " + maxVersion + ", got " + version);
     }
     this.version = version;
+  }
+
+  @Override
+  public void restoreVersion(long version) {
+    setVersion(version, MAX_RESTORED_VERSION);
   }
 
   @Override
@@ -130,8 +145,13 @@ public final class ImportedState extends StateTransaction implements ImportTrans
   }
 
   @Override
+  public void setPreviousContentHash(long contentHash) {
+    previousContentHash = contentHash;
+  }
+
+  @Override
   public void setRequestFloorMillis(long requestFloorMillis) {
-    this.requestFloorMillis = requestFloorMillis;
+    this.requestFloorMillis = Math.max(this.requestFloorMillis, requestFloorMillis);
   }
 
   @Override
@@ -244,7 +264,10 @@ public final class ImportedState extends StateTransaction implements ImportTrans
     }
   }
 
-  /** Sets whether the key gets {@link StoredNames#RESTORED}, which the content hash omits. */
+  /**
+   * Sets whether the key gets {@link StoredNames#RESTORED} and {@link StoredNames#RESTORE_PAUSE},
+   * which the content hash omits.
+   */
   public void setRestoreMark(boolean isRestore) {
     hasRestoreMark = isRestore;
   }
@@ -256,16 +279,22 @@ public final class ImportedState extends StateTransaction implements ImportTrans
             && listAllOutboxEntries(NameRange.ALL, 1).isEmpty())) {
       setPaused(true);
     }
-    long nextDueMillis = computeNextDueMillis();
-    boolean paused = isPaused();
-    close();
-    List<StateEntry> entries = new ArrayList<>();
-
-    for (Mutation mutation : overlay.getMutations()) {
-      if (mutation.value() != null) {
-        entries.add(new StateEntry(mutation.name(), mutation.value()));
-      }
+    long hash =
+        contentHash != null
+            ? contentHash
+            : ImportedRecords.callWithRelativeTimes(this, () -> hashContent(listWrittenEntries()));
+    // A key whose every version is a rejection stays vacant, so that a later import can replace it.
+    boolean vacant =
+        requestCount >= version && !hasAppliedRequest && listWrittenEntries().isEmpty();
+    // The edits that an operator repeats after a restore may add work that is already due.
+    if (hasRestoreMark && !vacant && (!pauseChosen || isPaused())) {
+      setPaused(true);
+      overlay.set(StoredNames.PAUSED, StoredNames.RESTORE_PAUSE);
     }
+    ImportedRecords.moveToOutboxQueues(this);
+    long nextDueMillis = computeNextDueMillis();
+    close();
+    List<StateEntry> entries = listWrittenEntries();
     if (maxRequestVersion > version) {
       throw new IllegalArgumentException(
           "a request has version " + maxRequestVersion + ", above the key's version " + version);
@@ -277,9 +306,6 @@ public final class ImportedState extends StateTransaction implements ImportTrans
               + ", above the key's version "
               + version);
     }
-    long hash = contentHash != null ? contentHash : hashContent(entries);
-    // A key whose every version is a rejection stays vacant, so that a later import can replace it.
-    boolean vacant = entries.isEmpty() && requestCount >= version && !hasAppliedRequest;
     if (!vacant) {
       if (hasRestoreMark) {
         entries.add(0, new StateEntry(StoredNames.RESTORED, ByteString.EMPTY));
@@ -299,9 +325,21 @@ public final class ImportedState extends StateTransaction implements ImportTrans
                 erasure,
                 completedErasure),
         hash,
-        paused,
+        requireNonNullElse(previousContentHash, hash),
+        version,
+        nextDueMillis,
         vacant ? listAllRequests() : null,
         overlay.getWrittenBytes() + (long) ENTRY_HEAP_BYTES * entries.size());
+  }
+
+  private List<StateEntry> listWrittenEntries() {
+    List<StateEntry> entries = new ArrayList<>();
+    for (Mutation mutation : overlay.getMutations()) {
+      if (mutation.value() != null) {
+        entries.add(new StateEntry(mutation.name(), mutation.value()));
+      }
+    }
+    return entries;
   }
 
   private Iterable<StoredRequest> listAllRequests() {

@@ -48,6 +48,10 @@ public class StateReader implements StateView {
     entries = new EntryTable(overlay);
   }
 
+  final long getNextDueMillis() {
+    return state.getNextDueMillis();
+  }
+
   @Override
   public String getKey() {
     return key;

@@ -24,6 +24,7 @@ import io.orgledger.internal.state.StoredRequest;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -83,8 +84,12 @@ class StateTransaction extends StateReader implements Transaction {
   @Override
   public void clearKey() {
     ByteString importHash = overlay.get(StoredNames.IMPORT_HASH);
+    boolean hasRestorePause = StoredNames.RESTORE_PAUSE.equals(overlay.get(StoredNames.PAUSED));
     LedgerCounters counters = LedgerCounters.findCounters(this);
     overlay.clear();
+    if (hasRestorePause) {
+      overlay.set(StoredNames.PAUSED, StoredNames.RESTORE_PAUSE);
+    }
     if (counters != null) {
       counters.putAfterErasure(entries);
     }
@@ -231,7 +236,11 @@ class StateTransaction extends StateReader implements Transaction {
 
   @Override
   public void setPaused(boolean paused) {
-    overlay.set(StoredNames.PAUSED, paused ? ByteString.EMPTY : null);
+    overlay.set(
+        StoredNames.PAUSED,
+        paused
+            ? Objects.requireNonNullElse(overlay.get(StoredNames.PAUSED), ByteString.EMPTY)
+            : null);
     dueTimeChanged = true;
   }
 
@@ -255,7 +264,9 @@ class StateTransaction extends StateReader implements Transaction {
     checkWriteSize();
   }
 
-  /** Stores a lone entry as format 1 did, so that a repeated import has the same content hash. */
+  /**
+   * Stores a lone entry as format 1 did, which is the form that an import's content hash covers.
+   */
   final void putOutboxEntry(OutboxEntry entry) {
     if (DueTable.OUTBOX.find(overlay, entry.id()) != null) {
       putOutboxEntry(entry, /* delayStartMillis= */ 0);

@@ -1,5 +1,6 @@
 package io.orgledger.internal.execution;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Limits;
 import io.orgledger.api.Namespace;
@@ -21,6 +22,9 @@ final class StoredNames {
 
   /** Present while timers and outbox entries are paused. */
   static final String PAUSED = "\0b";
+
+  /** The value of {@link #PAUSED} from a restore until the first resume. It survives a clear. */
+  static final ByteString RESTORE_PAUSE = ByteString.copyFromUtf8("r");
 
   static final String TIMER_QUEUE_PREFIX = "\0c";
   static final String SHARED_OUTBOX_QUEUE_PREFIX = "\0d";

@@ -10,7 +10,6 @@ import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
-import io.orgledger.internal.store.StoreClient;
 import java.util.HexFormat;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -56,8 +55,7 @@ public final class BucketChecker {
       boolean collects,
       Consumer<Finding> onFinding) {
     this.parallelism = parallelism;
-    run =
-        new CheckRun(scheduler, new StoreClient(store, scheduler, () -> true), collects, onFinding);
+    run = new CheckRun(scheduler, store, collects, onFinding);
     logs = new LogChecker(run);
     keys = new KeyChecker(run, logs, memoryBytes);
   }
@@ -80,14 +78,14 @@ public final class BucketChecker {
         () -> checkFrame(ObjectNames.CLOCK, ObjectFormat.CLOCK, ClockRecord.parser(), onDone);
     Runnable checkQuarantine =
         () ->
-            checkFrames(
+            checkFrame(
                 ObjectNames.QUARANTINE,
                 ObjectFormat.QUARANTINE,
                 QuarantineRecord.parser(),
                 checkClock);
     Runnable checkChallenge =
         () ->
-            checkFrames(
+            checkFrame(
                 ObjectNames.CHALLENGE, ObjectFormat.CHALLENGE, Challenge.parser(), checkQuarantine);
     Runnable checkGenerations =
         () ->

@@ -2,6 +2,7 @@ package io.orgledger.internal.fsck;
 
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.StoreClient;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class CheckRun {
   final Scheduler scheduler;
   final StoreClient store;
+  private final UnreadableObjects unreadableObjects;
   private final boolean collects;
   private final Consumer<Finding> onFinding;
   long keyCount;
@@ -25,14 +27,21 @@ final class CheckRun {
   long deletedCount;
   long damageCount;
 
-  CheckRun(Scheduler scheduler, StoreClient store, boolean collects, Consumer<Finding> onFinding) {
+  CheckRun(
+      Scheduler scheduler, ObjectStore objects, boolean collects, Consumer<Finding> onFinding) {
     this.scheduler = scheduler;
-    this.store = store;
+    unreadableObjects =
+        new UnreadableObjects(
+            objects, scheduler, (name, reason) -> report(Finding.Kind.UNREADABLE, name, reason));
+    store = new StoreClient(unreadableObjects, scheduler, () -> true);
     this.collects = collects;
     this.onFinding = onFinding;
   }
 
   void report(Finding.Kind kind, String objectName, String detail) {
+    if (unreadableObjects.isUnreadable(objectName)) {
+      return;
+    }
     if (kind.isDamage()) {
       damageCount++;
     }

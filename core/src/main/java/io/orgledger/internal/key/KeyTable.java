@@ -210,7 +210,7 @@ public final class KeyTable {
     checkpointer.scheduleIdExpiry(held, state);
     evictor.addKey(held);
     timers.updateKey(held);
-    pausedKeys.addKey(held, /* imported= */ event.getCause().equals("imported"));
+    pausedKeys.addKey(held, /* mayHaveMarker= */ !event.getCause().equals("released"));
     checkpointer.addKey(held);
     format1Erasures.addKey(held, state);
     eraser.updateKey(held);

@@ -26,13 +26,13 @@ final class PausedKeys {
     metrics.setGauge("paused_keys", keys::size);
   }
 
-  /**
-   * Adds a key at its takeover. If that follows an import, this count replaces the key's marker.
-   */
-  void addKey(HeldKey held, boolean imported) {
+  /** Adds a key at its takeover. Once a log lists the key, this count replaces its marker. */
+  void addKey(HeldKey held, boolean mayHaveMarker) {
     updateKey(held);
-    if (imported && isPaused(held)) {
-      store.deleteGarbage(List.of(ObjectNames.getPauseMarkerName(held.getKey())));
+    if (mayHaveMarker && isPaused(held)) {
+      held.getListing()
+          .runAfterAcquire(
+              () -> store.deleteGarbage(List.of(ObjectNames.getPauseMarkerName(held.getKey()))));
     }
   }
 

@@ -85,6 +85,7 @@ final class ClusterLayout {
         .setClusterId(clusterId)
         .setShardIndex(index)
         .setShardCount(shards.size())
+        .setImportsMarked(true)
         .setShardId(random.nextLong());
   }
 

@@ -10,22 +10,29 @@ import java.util.List;
 
 /** Finds the replicas of a cluster through its bucket. */
 public final class MemberAddresses {
+  /**
+   * The id of a cluster, and the peer addresses of all its logs that are not retired, also of dead
+   * ones.
+   */
+  public record Listing(String clusterId, List<String> addresses) {}
+
   private MemberAddresses() {}
 
-  /** Returns the peer addresses of all logs that are not retired, also of dead ones. Blocks. */
-  public static List<String> listAddresses(StoreLocation location) {
+  /** Blocks. */
+  public static Listing listAddresses(StoreLocation location) {
     List<String> addresses = new ArrayList<>();
     try (EventLoop loop = new EventLoop(error -> {})) {
-      var store = Bucket.openReadOnly(loop, location, new Metrics()).getStore();
+      Bucket bucket = Bucket.openReadOnly(loop, location, new Metrics());
       for (String name :
-          new BlockingShard(store, location.toString()).listNames(ObjectNames.MEMBER_PREFIX)) {
+          new BlockingShard(bucket.getStore(), location.toString())
+              .listNames(ObjectNames.MEMBER_PREFIX)) {
         try {
           addresses.add(MemberCodec.parseObjectName(name).address());
         } catch (CorruptObjectException notMember) {
           // Replicas skip such an object too, and fsck reports it.
         }
       }
+      return new Listing(bucket.getClusterId(), addresses);
     }
-    return addresses;
   }
 }

@@ -74,6 +74,11 @@ public final class Transport {
     context.runOnContext(unused -> scheduleTick());
   }
 
+  /** Accepts only replicas of {@code expectedId}. Must precede the first connection. */
+  public void setClusterId(long expectedId) {
+    clusterId = expectedId;
+  }
+
   /** Parses {@code HOST:PORT}, where an IPv6 host is in brackets. */
   public static SocketAddress parseAddress(String parameter, String address) {
     HostAndPort parsed = HostAndPort.parseAuthority(address, -1);

@@ -11,7 +11,10 @@ import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.proto.WarmHint;
 import io.orgledger.internal.store.CorruptObjectException;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -184,6 +187,12 @@ public interface KeyState {
    * Records misses without throwing: load them and repeat the call until there are none.
    */
   void pinPages(long maxEntryBytes, long maxIdBytes, PagePins pins);
+
+  /**
+   * Finds the names of this version's pages, and the failures by name. Reads only the pages that
+   * reference others.
+   */
+  void findPages(BiConsumer<Set<String>, Map<String, PageFailure>> callback);
 
   /** Returns a version up to which all writes are saved rejections, whose ids may have expired. */
   long findVacantVersion();

@@ -12,11 +12,20 @@ import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.proto.WarmHint;
+import io.orgledger.internal.state.KeyState.Checkpoint;
+import io.orgledger.internal.state.KeyState.CheckpointResult;
+import io.orgledger.internal.state.KeyState.LoadResult;
+import io.orgledger.internal.state.KeyState.Loaded;
+import io.orgledger.internal.state.KeyState.PageFailure;
+import io.orgledger.internal.state.KeyState.RequestBatch;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -468,6 +477,12 @@ final class PagedKeyState implements KeyState {
     beginRead(pins);
     searchFormat1Erasure(pins);
     return idReader.scan(cursor, pins);
+  }
+
+  @Override
+  public void findPages(BiConsumer<Set<String>, Map<String, PageFailure>> callback) {
+    PageAuditor.findPages(
+        pages, key, layout, audit -> callback.accept(audit.reachableNames(), audit.failures()));
   }
 
   @Override

@@ -29,6 +29,8 @@ public final class ObjectNames {
   public static final String MEMBER_PREFIX = "members/";
   public static final String GENERATION_PREFIX = "generations/";
   public static final String PAUSE_MARKER_PREFIX = "paused/";
+  public static final String DUE_MARKER_PREFIX = "due/";
+  public static final String IMPORT_SCAN = "import-scan";
   public static final String PEER_KEY_PREFIX = "peer-keys/";
 
   /** The consecutive slots of a stream that one reservation names. */
@@ -89,17 +91,27 @@ public final class ObjectNames {
     return isHeadName(headName) ? parseHeadName(headName) : null;
   }
 
+  /** Returns a name that no object has, in the shard of the object {@code name}. */
+  public static String getAbsentName(String name) {
+    return name.substring(0, Math.min(name.length() - 1, name.indexOf('/') + 1 + HASH_DIGITS))
+        + ".absent";
+  }
+
   public static String getPauseMarkerName(String key) {
     return PAUSE_MARKER_PREFIX + encodeText(key);
   }
 
-  public static boolean isPauseMarkerName(String name) {
-    return name.startsWith(PAUSE_MARKER_PREFIX)
-        && isHeadName(HEAD_PREFIX + name.substring(PAUSE_MARKER_PREFIX.length()));
+  public static String getDueMarkerName(String key) {
+    return DUE_MARKER_PREFIX + encodeText(key);
   }
 
-  public static String parsePauseMarkerName(String name) {
-    return parseHeadName(HEAD_PREFIX + name.substring(PAUSE_MARKER_PREFIX.length()));
+  /** Returns the keys of the markers among {@code names}, which start with {@code prefix}. */
+  public static List<String> parseMarkerNames(String prefix, List<String> names) {
+    return names.stream()
+        .map(name -> HEAD_PREFIX + name.substring(prefix.length()))
+        .filter(ObjectNames::isHeadName)
+        .map(ObjectNames::parseHeadName)
+        .toList();
   }
 
   /** Returns the prefix of all pages of {@code key}, and of no other object. */

@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Empty;
+import io.orgledger.api.Entry;
+import io.orgledger.api.KeyVisitor;
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.OrgledgerException.Reason;
+import io.orgledger.api.OutboxEntry;
 import io.orgledger.api.Query;
 import io.orgledger.api.QueryResult;
+import io.orgledger.api.SavedRequest;
 import io.orgledger.api.StoreAccessSettings;
 import io.orgledger.api.StoreWriter.ImportStatus;
+import io.orgledger.api.Timer;
 import io.orgledger.internal.store.InMemoryObjectStore;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
@@ -23,6 +28,7 @@ import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -93,6 +99,52 @@ class StoreFaultTest {
             });
 
     assertFailure(result, Reason.TIMEOUT, "each of 20 passes");
+  }
+
+  @Test
+  void scansKeyWhosePagesAreDeletedDuringEveryPass() {
+    List<Map<String, Found>> versions = new ArrayList<>();
+    for (int count = 0; count < 25; count++) {
+      objects.clear();
+      importValue(VALUE_BYTES + count);
+      versions.add(Map.copyOf(objects));
+    }
+    List<Integer> lengths = new ArrayList<>();
+    var passCount = new AtomicInteger();
+    KeyVisitor visitor =
+        new KeyVisitor() {
+          @Override
+          public void onStart(long round, long version, boolean paused, long floorMillis) {
+            objects.clear();
+            objects.putAll(versions.get(passCount.getAndIncrement()));
+          }
+
+          @Override
+          public void onEntry(Entry entry) {
+            lengths.add(entry.value().length);
+          }
+
+          @Override
+          public void onTimer(Timer timer) {}
+
+          @Override
+          public void onOutboxEntry(OutboxEntry entry) {}
+
+          @Override
+          public void onRequest(SavedRequest request) {}
+        };
+
+    CompletableFuture<Void> scan =
+        workers.submit(
+            "scan",
+            operation -> {
+              operation.session.freePreloadBytes = 0;
+              StoredKey.load(
+                  operation, "acme", stored -> new KeyScan(operation, stored, visitor).start());
+            });
+
+    assertThat(scan).succeedsWithin(TIMEOUT);
+    assertThat(lengths).containsExactly(VALUE_BYTES + passCount.get() - 2);
   }
 
   @Test

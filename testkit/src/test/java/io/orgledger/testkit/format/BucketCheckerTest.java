@@ -11,10 +11,16 @@ import io.orgledger.internal.fsck.Finding.Kind;
 import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ForwardingObjectStore;
+import io.orgledger.internal.store.InMemoryObjectStore;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.internal.store.ObjectStore.Failed;
+import io.orgledger.internal.store.ObjectStore.FailureKind;
 import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.cluster.ClusterSettings;
 import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
@@ -23,6 +29,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -224,6 +232,36 @@ class BucketCheckerTest {
 
     assertThat(checkCount[0]).isGreaterThan(10);
     assertThat(findings).isNotEmpty().noneMatch(finding -> finding.kind().isDamage());
+  }
+
+  @Test
+  void namesEachObjectWhoseGetsFail() {
+    for (String name : List.of(HEAD, listNames(ObjectNames.getPagePrefix(KEY)).get(0))) {
+      SimulatedProcess process = bucket.world.startProcess("fsck " + name);
+      ObjectStore store =
+          new ForwardingObjectStore(
+              new InMemoryObjectStore(bucket.objects, process::execute, 1000)) {
+            @Override
+            public void get(GetRequest request, Consumer<GetResult> callback) {
+              delegate.get(
+                  request,
+                  result ->
+                      callback.accept(
+                          request.name().equals(name)
+                              ? new Failed(FailureKind.TRANSIENT, "500")
+                              : result));
+            }
+          };
+      List<Finding> findings = new ArrayList<>();
+      var finished = new AtomicBoolean();
+      new BucketChecker(process, store, 1, 64 << 20, true, findings::add)
+          .start(() -> finished.set(true));
+
+      bucket.world.runFor(Duration.ofSeconds(50));
+
+      assertThat(finished).isTrue();
+      assertThat(findings).containsExactly(new Finding(Kind.UNREADABLE, name, "500"));
+    }
   }
 
   @Test

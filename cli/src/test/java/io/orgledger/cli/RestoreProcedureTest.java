@@ -1,0 +1,209 @@
+package io.orgledger.cli;
+
+import static io.orgledger.cli.TestDeployment.expectJson;
+import static io.orgledger.cli.TestDeployment.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.orgledger.api.Codec;
+import io.orgledger.api.Entry;
+import io.orgledger.api.StoreWriter;
+import io.orgledger.emulator.admin.FaultRule;
+import io.orgledger.emulator.admin.RequestType;
+import io.orgledger.harness.ExpectedFailure;
+import io.orgledger.internal.store.ObjectNames;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.security.MessageDigest;
+import java.time.Instant;
+import java.util.HexFormat;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The steps of "Backup and restore" in docs/operations.md. */
+@Timeout(60)
+class RestoreProcedureTest extends RestoreFixture {
+  private static final String ORG = "/v1/orgs/acme";
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void runsNoRepeatedJobBeforeTheResume(boolean isErased) throws Exception {
+    Instant now = Instant.now();
+    source.startReplica();
+    source.postEvent("acme", "exported", 0, now);
+    exportSource();
+    expectJson(0, importBackup());
+    target.startReplica();
+
+    if (isErased) {
+      target.sendRequest("DELETE", ORG, "");
+    }
+    target.sendRequest(
+        "PUT",
+        ORG + "/jobs/j",
+        "{'run_at':'%s','action':{'type':'invoice','currency':'USD','usage':{'unit_prices':{'m':1}}}}"
+            .formatted(now));
+    assertThat(target.requestJson("GET", ORG + "/jobs/j", "").get("status").asText())
+        .isEqualTo("paused");
+    target.postEvent("acme", "resent", 100, now.minusSeconds(3600));
+    expectJson(0, target.runCommand("resume", "--json", "--all"));
+
+    waitUntil(() -> !target.requestJson("GET", ORG + "/invoices", "").get("invoices").isEmpty());
+    assertThat(target.requestJson("GET", ORG + "/invoices", "").at("/invoices/0/total").asInt())
+        .isEqualTo(100);
+  }
+
+  @Test
+  void keepsTheWritesAfterAnErasureThatIsInTheBackup() throws Exception {
+    source.startReplica();
+    source.sendRequest("DELETE", ORG, "");
+    source.postEvent("acme", "e", 50, Instant.now());
+    exportSource();
+    expectJson(0, importBackup());
+    target.startReplica();
+
+    assertThat(target.requestJson("DELETE", ORG, "").get("version").asInt()).isEqualTo(1);
+
+    assertThat(target.requestJson("GET", ORG + "/usage", "").at("/meters/m/total").asInt())
+        .isEqualTo(50);
+  }
+
+  @Test
+  void repeatsTheRestoreOfRejectionsAfterAWrite() throws Exception {
+    source.startReplica();
+    source.sendRequest("POST", ORG + "/invoices/i/pay", "");
+    exportSource();
+    expectJson(0, importBackup());
+    target.startReplica();
+    target.postEvent("acme", "e", 1, Instant.now());
+
+    assertThat(expectJson(0, importBackup()).get("already_imported_orgs").asInt()).isEqualTo(1);
+  }
+
+  @Test
+  void refusesAnExportWithAnAddedMigrationLine() throws IOException {
+    expectJson(0, source.importText("{'org':'acme'}"));
+    exportSource();
+
+    CommandResult result = target.importText("{'org':'added'}\n" + Files.readString(backup));
+
+    assertThat(result.err()).contains("line 1: the line has no checksum", "nothing was imported");
+  }
+
+  @Test
+  void exportsTheOtherOrganizationsWhileOneObjectFails() throws IOException {
+    expectJson(0, source.importText("{'org':'acme'}\n{'org':'globex'}"));
+    var admin = source.emulator.createAdminClient();
+    long faultId =
+        admin.addFault(
+            FaultRule.of(FaultRule.Action.ERROR).withNamePattern(ObjectNames.getHeadName("acme")));
+
+    JsonNode totals =
+        expectJson(1, source.runCommand("export", "--json", "--timeout=4s", backup.toString()));
+
+    assertThat(totals.path("exported_orgs").asInt()).isEqualTo(1);
+    assertThat(importBackup().err()).contains("the export is incomplete");
+    admin.removeFault(faultId);
+    expectJson(0, source.runCommand("export", "--json", "--resume", backup.toString()));
+    assertThat(expectJson(0, importBackup()).get("created_orgs").asInt()).isEqualTo(2);
+    assertThat(source.runCommand("export", "--resume", backup.toString()).err())
+        .contains("already exists");
+  }
+
+  @Test
+  void stopsTheExportWhileAllHeadsFail() throws IOException {
+    expectJson(0, source.importText("{'org':'acme'}"));
+    source
+        .emulator
+        .createAdminClient()
+        .addFault(
+            FaultRule.of(FaultRule.Action.ERROR)
+                .withMethod(RequestType.GET)
+                .withNamePattern("heads/"));
+
+    assertThat(source.runCommand("export", "--timeout=1s", backup.toString()).exitCode())
+        .isEqualTo(1);
+    assertThat(backup).doesNotExist();
+  }
+
+  @Test
+  @ExpectedFailure(message = "the number after the restore")
+  void issuesNoInvoiceNumberAgain() throws Exception {
+    source.startReplica();
+    source.postEvent("acme", "e", 1, Instant.now());
+    exportSource();
+    int issuedNumber = createInvoice(source, "acme", "january");
+    expectJson(0, importBackup());
+    target.startReplica();
+
+    assertThat(createInvoice(target, "acme", "february"))
+        .as("the number after the restore")
+        .isGreaterThan(issuedNumber);
+  }
+
+  @Test
+  @ExpectedFailure(message = "the exit code without the other lines")
+  void refusesAFormat1ExportWithMissingLines() throws IOException {
+    assertThat(importFormat1Org("ledger").exitCode())
+        .as("the exit code without the other lines")
+        .isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedFailure(message = "the id that format 1 sends")
+  void repeatsTheWebhookIdOfFormat1() throws Exception {
+    expectJson(0, importFormat1Org("erased"));
+    target.startReplica();
+    String cause = "6 erasedinvoice " + createInvoice(target, "erased", "i") + " 1 i";
+    target.sendRequest("POST", "/v1/orgs/erased/invoices/i/collect", "");
+
+    byte[] digest = MessageDigest.getInstance("SHA-256").digest(cause.getBytes(UTF_8));
+    assertThat(
+            target
+                .requestJson("GET", "/v1/orgs/erased/deliveries", "")
+                .get("deliveries")
+                .get(0)
+                .get("id")
+                .asText())
+        .as("the id that format 1 sends")
+        .isEqualTo("msg_" + HexFormat.of().formatHex(digest, 0, 16));
+  }
+
+  @Test
+  @ExpectedFailure(message = "the first invoice number")
+  void ignoresAFormat1ApplicationEntryNamedN() throws Exception {
+    try (StoreWriter writer = StoreWriter.open(target.getLocation())) {
+      writer
+          .importKey(
+              "acme",
+              content -> content.restoreFormat1Entry(new Entry("N", Codec.LONG.encode(41L))))
+          .join();
+    }
+    target.startReplica();
+
+    assertThat(createInvoice(target, "acme", "i")).as("the first invoice number").isEqualTo(1);
+  }
+
+  private CommandResult importFormat1Org(String org) throws IOException {
+    Files.write(
+        backup,
+        Files.readAllLines(DamagedExportTest.FORMAT_1_EXPORT).stream()
+            .filter(line -> line.startsWith("{\"org\":\"" + org))
+            .toList());
+    return importBackup();
+  }
+
+  private static int createInvoice(TestDeployment deployment, String org, String id)
+      throws Exception {
+    return deployment
+        .requestJson(
+            "POST",
+            "/v1/orgs/" + org + "/invoices",
+            "{'id':'" + id + "','currency':'USD','lines':[{'amount':5}]}")
+        .get("number")
+        .asInt();
+  }
+}

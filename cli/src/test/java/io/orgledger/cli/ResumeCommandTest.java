@@ -1,0 +1,96 @@
+package io.orgledger.cli;
+
+import static io.orgledger.cli.TestDeployment.expectJson;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.api.Pauses;
+import io.orgledger.api.Replica;
+import io.orgledger.api.StoreReader;
+import io.orgledger.internal.embedded.EmbeddedReplica;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.ledger.Ledger;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class ResumeCommandTest extends RestoreFixture {
+  private static final String LINE =
+      "{'org':'%s','jobs':[{'id':'j','cron':'@monthly','action':{'type':'webhook'}}]}\n";
+
+  @BeforeEach
+  void importOrgs() throws IOException {
+    expectJson(0, target.importText(LINE.formatted("acme") + LINE.formatted("globex")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "--cluster-id=0123456789abcdef",
+        "--except=acme,globex",
+        "--except=acme,globex --store=s3://ledger/test"
+      })
+  void resumesNothingWithAWrongFlag(String flags) throws Exception {
+    target.startReplica();
+
+    CommandResult result = target.runCommand(("resume --all " + flags).split(" ", -1));
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.err()).containsPattern("belongs to cluster|names no organization");
+    assertThat(listPausedOrgs()).hasSize(2);
+  }
+
+  @Test
+  void sendsNothingToAnotherClusterAtAMembersAddress() throws IOException {
+    expectJson(0, source.importText(LINE.formatted("acme")));
+    Replica stopped = startReplica(source, "127.0.0.1:0");
+    String address = stopped.getAddress();
+    ((EmbeddedReplica) stopped).abort();
+
+    try (Replica replica = startReplica(target, address)) {
+      assertThat(replica.getAddress()).isEqualTo(address);
+      assertThat(source.runCommand("resume", "--all").exitCode()).isEqualTo(1);
+      assertThat(listPausedOrgs()).hasSize(2);
+    }
+  }
+
+  @Test
+  void resumesTheOthersIfOneOrganizationIsDamaged() throws Exception {
+    GoldenFleetTest.putObjects(
+        target, Map.of(ObjectNames.getHeadName("damaged"), ByteString.copyFromUtf8("not a head")));
+
+    try (Replica replica = startReplica(target, "127.0.0.1:0")) {
+      expectJson(
+          0, target.runCommand("resume", "--json", "--all", "--except=damaged", "--except=acme"));
+      assertThat(listPausedOrgs()).containsExactly("acme");
+      expectJson(1, target.runCommand("resume", "--json", "--all", "--except=acme"));
+      assertThatThrownBy(() -> Pauses.resumeAll(replica)).hasMessageContaining("key damaged");
+      assertThat(listPausedOrgs()).isEmpty();
+    }
+  }
+
+  private List<String> listPausedOrgs() {
+    try (StoreReader reader = StoreReader.open(target.getLocation())) {
+      return Pauses.selectPaused(reader, List.of("acme", "globex"));
+    }
+  }
+
+  private static Replica startReplica(TestDeployment deployment, String address) {
+    Replica replica =
+        Replica.newBuilder()
+            .setStore(deployment.getLocation())
+            .setListenAddress(address)
+            .setApiToken(TestDeployment.TOKEN)
+            .addApplication(Ledger.newApplication())
+            .build();
+    replica.start();
+    return replica;
+  }
+}

@@ -1,0 +1,78 @@
+package io.orgledger.internal.fsck;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.store.ForwardingObjectStore;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * Ends the retries for an object whose gets fail while its shard answers others. It reports the
+ * object, and returns a body that no decoder accepts, so the check continues as for a corrupt one.
+ */
+final class UnreadableObjects extends ForwardingObjectStore {
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final Found INVALID_OBJECT =
+      new Found(ByteString.copyFromUtf8("the store does not return this object"), "unreadable");
+
+  private final Scheduler scheduler;
+  private final BiConsumer<String, String> onUnreadable;
+  private final Map<String, Long> firstFailureNanosByName = new HashMap<>();
+  private final Set<String> unreadableNames = new HashSet<>();
+
+  /** Passes each such object's name and last failure to {@code onUnreadable}, once. */
+  UnreadableObjects(
+      ObjectStore store, Scheduler scheduler, BiConsumer<String, String> onUnreadable) {
+    super(store);
+    this.scheduler = scheduler;
+    this.onUnreadable = onUnreadable;
+  }
+
+  boolean isUnreadable(String name) {
+    return unreadableNames.contains(name);
+  }
+
+  @Override
+  public void get(GetRequest request, Consumer<GetResult> callback) {
+    String name = request.name();
+    Long firstFailureNanos = firstFailureNanosByName.get(name);
+    if (isUnreadable(name)) {
+      scheduler.execute(() -> callback.accept(INVALID_OBJECT));
+    } else if (firstFailureNanos == null
+        || scheduler.getNanos() - firstFailureNanos < TIMEOUT_NANOS) {
+      sendAttempt(request, /* isLast= */ false, callback);
+    } else {
+      delegate.get(
+          GetRequest.of(ObjectNames.getAbsentName(name)),
+          probe -> {
+            // The time of an outage does not count.
+            firstFailureNanosByName.remove(name);
+            sendAttempt(request, /* isLast= */ !(probe instanceof Failed), callback);
+          });
+    }
+  }
+
+  private void sendAttempt(GetRequest request, boolean isLast, Consumer<GetResult> callback) {
+    String name = request.name();
+    delegate.get(
+        request,
+        result -> {
+          if (!(result instanceof Failed failure) || failure.kind() == FailureKind.THROTTLED) {
+            firstFailureNanosByName.remove(name);
+          } else if (isLast && !isUnreadable(name)) {
+            onUnreadable.accept(name, failure.reason());
+            unreadableNames.add(name);
+          } else {
+            firstFailureNanosByName.putIfAbsent(name, scheduler.getNanos());
+          }
+          callback.accept(result);
+        });
+  }
+}

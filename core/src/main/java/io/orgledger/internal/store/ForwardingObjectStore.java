@@ -1,0 +1,37 @@
+package io.orgledger.internal.store;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The base of a store that changes only gets. */
+public abstract class ForwardingObjectStore implements ObjectStore {
+  protected final ObjectStore delegate;
+
+  protected ForwardingObjectStore(ObjectStore delegate) {
+    this.delegate = delegate;
+  }
+
+  @Override
+  public void put(
+      String name, ByteString body, PutCondition condition, Consumer<PutResult> callback) {
+    delegate.put(name, body, condition, callback);
+  }
+
+  @Override
+  public void list(
+      String prefix, @Nullable String continuationToken, Consumer<ListResult> callback) {
+    delegate.list(prefix, continuationToken, callback);
+  }
+
+  @Override
+  public void delete(List<String> names, Consumer<DeleteResult> callback) {
+    delegate.delete(names, callback);
+  }
+
+  @Override
+  public long getClockMillis() {
+    return delegate.getClockMillis();
+  }
+}
