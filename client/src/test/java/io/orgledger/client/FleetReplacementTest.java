@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
+import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Write;
 import io.orgledger.api.WriteResult.Status;
+import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
+import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.runtime.ClientAccess;
 import io.orgledger.internal.runtime.ClientAccess.Level;
 import java.io.IOException;
@@ -18,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,6 +65,30 @@ class FleetReplacementTest {
         assertThat(submitWrite(client, "org-" + index, Duration.ofMillis(1500)))
             .isEqualTo(Status.SAVED);
       }
+    }
+  }
+
+  @Test
+  void usesSeedWhileOnlyKnownMemberIsCutOff() {
+    var cutOff =
+        new ScriptedReplica(
+            2, "127.0.0.1", "a", new ClientAccess(null, null, request -> Level.API));
+    cutOff.handler =
+        (request, callback) ->
+            callback.accept(
+                Messages.createError(Response.Status.STATUS_UNAVAILABLE, ErrorCodes.CUT_OFF, ""));
+    // The client must not learn of the seed's member from its first connection.
+    seed.view = cutOff.view;
+    var savingHandler = seed.handler;
+    seed.handler = cutOff.handler;
+    try (var client = OrgledgerClient.newBuilder().addSeed(seed.member.address()).build()) {
+      assertThat(submitWrite(client, "first", Duration.ofSeconds(2))).isNotEqualTo(Status.SAVED);
+      seed.view = new View(List.of(seed.member));
+      seed.handler = savingHandler;
+
+      assertThat(submitWrite(client, "second", Duration.ofSeconds(10))).isEqualTo(Status.SAVED);
+    } finally {
+      cutOff.loop.close();
     }
   }
 

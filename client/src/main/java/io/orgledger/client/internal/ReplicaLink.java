@@ -84,6 +84,7 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
   private ClientFrame.@Nullable Builder batch;
   private int batchBytes;
   private long unansweredBytes;
+  private long receivedBytes;
   private int silentTickCount;
   private int lingerTickCount;
   private int newSilenceTickCount;
@@ -203,6 +204,10 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
    * replica.
    */
   void runTick() {
+    if (updateReceivedBytes()) {
+      // A large response is in transit.
+      silentTickCount = 0;
+    }
     newSilenceTickCount = Math.max(0, newSilenceTickCount - 1);
     lingerTickCount =
         silentTickCount >= SILENCE_TICK_COUNT
@@ -256,6 +261,7 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
     }
     lastFrameNanos = loop.getNanos();
     silentTickCount = 0;
+    updateReceivedBytes();
     unansweredBytes = 0;
     pingPending = false;
     silent = false;
@@ -293,6 +299,13 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
     lostCalls.forEach((attemptId, call) -> router.handleResponse(call, attemptId, lost));
   }
 
+  /** Returns whether bytes of a frame have arrived since the last call. */
+  private boolean updateReceivedBytes() {
+    long previousBytes = receivedBytes;
+    receivedBytes = connection == null ? 0 : connection.getReceivedBytes();
+    return receivedBytes > previousBytes;
+  }
+
   private void transitionTo(State newState) {
     if (state == newState) {
       return;
@@ -314,6 +327,7 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
 
   private void openConnection() {
     connection = connector.connect(address, this);
+    receivedBytes = 0;
     silentTickCount = 0;
     unansweredBytes = 0;
     sendPing();

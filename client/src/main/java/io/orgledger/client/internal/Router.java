@@ -3,6 +3,7 @@ package io.orgledger.client.internal;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.base.Backoff;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.placement.Member;
@@ -35,6 +36,9 @@ final class Router {
   /** Without any frame for this long, all known members may be gone. A ping is answered earlier. */
   private static final int SEED_TICK_COUNT = 6;
 
+  /** How long one consultation of the seeds keeps their connections open. */
+  private static final int SEED_CONSULTATION_TICK_COUNT = 20;
+
   private static final int BYPASS_COUNT = 16;
   private static final int MIN_DIVERTED_REPLICAS = 2;
   private static final int REPLICAS_PER_DIVERTED = 100;
@@ -60,6 +64,10 @@ final class Router {
   /** The ticks with pending attempts since the last frame that showed no unknown view. */
   private int unconfirmedTickCount;
 
+  /** A replica that is cut off answers, but its view lacks the members that could serve. */
+  private boolean isSeedViewNeeded;
+
+  private int remainingSeedTickCount;
   private String lastProblem = "";
 
   Router(Scheduler loop, Connector connector, CallTable calls, List<String> seeds) {
@@ -117,13 +125,20 @@ final class Router {
       calls.completeCall(call, response);
     } else if (call.currentAttemptId == attemptId) {
       call.currentAttemptId = Call.NO_ATTEMPT;
+      if (isSlow(call) || response.getErrorCode().equals(ErrorCodes.CUT_OFF)) {
+        isSeedViewNeeded = true;
+      }
       scheduleRetry(call);
     }
   }
 
+  private boolean isSlow(Call call) {
+    return loop.getNanos() - call.firstAttemptNanos >= SLOW_CALL_NANOS;
+  }
+
   private void scheduleRetry(Call call) {
     int retryCount = call.failureCount++;
-    if (loop.getNanos() - call.firstAttemptNanos < SLOW_CALL_NANOS) {
+    if (!isSlow(call)) {
       loop.schedule(
           RETRY_NANOS.sampleDelay(retryCount, loop.getRandom()),
           () -> dispatchCalls(List.of(call)));
@@ -207,7 +222,12 @@ final class Router {
     if (needsSeeds) {
       seeds.forEach(this::getLink);
     }
-    if (unconfirmedTickCount == SEED_TICK_COUNT) {
+    boolean startsConsultation = isSeedViewNeeded && remainingSeedTickCount == 0;
+    isSeedViewNeeded = false;
+    remainingSeedTickCount =
+        startsConsultation ? SEED_CONSULTATION_TICK_COUNT : Math.max(0, remainingSeedTickCount - 1);
+    boolean keepsSeeds = needsSeeds || remainingSeedTickCount > 0;
+    if (unconfirmedTickCount == SEED_TICK_COUNT || startsConsultation) {
       seeds.forEach(seed -> getLink(seed).requestFrame());
     }
     // Map.copyOf has another order in each JVM, so a simulation could not be replayed.
@@ -215,7 +235,7 @@ final class Router {
         .forEach(
             (address, link) -> {
               boolean isNeeded =
-                  liveAddresses.contains(address) || (needsSeeds && seeds.contains(address));
+                  liveAddresses.contains(address) || (keepsSeeds && seeds.contains(address));
               if (!isNeeded && link.isIdle()) {
                 linksByAddress.remove(address);
                 link.close();

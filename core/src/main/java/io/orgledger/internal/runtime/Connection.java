@@ -70,8 +70,10 @@ public final class Connection<T> implements FrameChannel {
   private final List<Outgoing> unsentMessages = new ArrayList<>();
   private final Queue<Outgoing> unsentLargeMessages = new ArrayDeque<>();
   private boolean writingLargeMessage;
-  private @Nullable FrameSocket socket;
   private boolean finishing;
+
+  /** Volatile for {@link #getReceivedBytes}. */
+  private volatile @Nullable FrameSocket socket;
 
   /**
    * The memory of the connections to peers, or to clients. Input is needed to finish requests, so
@@ -174,6 +176,12 @@ public final class Connection<T> implements FrameChannel {
               }
               writeUnsentMessages();
             });
+  }
+
+  @Override
+  public long getReceivedBytes() {
+    FrameSocket source = socket;
+    return source == null ? 0 : source.getReceivedBytes();
   }
 
   @Override

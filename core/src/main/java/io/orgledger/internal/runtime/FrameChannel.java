@@ -10,6 +10,11 @@ public interface FrameChannel {
   /** Sends the queued messages now. */
   void flush();
 
+  /** Returns the bytes of frames received so far, including those of an incomplete one. */
+  default long getReceivedBytes() {
+    return 0;
+  }
+
   /** Closes without sending what is queued. The listener is notified after this call returns. */
   void close(String reason);
 }

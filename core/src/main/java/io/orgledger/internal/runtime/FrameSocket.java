@@ -19,6 +19,7 @@ import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,7 @@ final class FrameSocket {
   private final Promise<String> closeReason = Promise.promise();
   private final ByteBuffer header = ByteBuffer.allocate(Integer.BYTES);
   private final ByteBuffer trailer = ByteBuffer.allocate(Integer.BYTES);
+  private final AtomicLong receivedBytes = new AtomicLong();
   private @Nullable ByteBuffer frame;
   private MemoryBudget.@Nullable Account frameAccount;
   private MemoryBudget.@Nullable Reservation frameReservation;
@@ -101,6 +103,11 @@ final class FrameSocket {
     return closeReason.future();
   }
 
+  /** See {@link FrameChannel#getReceivedBytes}. Any thread. */
+  long getReceivedBytes() {
+    return receivedBytes.get();
+  }
+
   void setFrameHandler(FrameHandler frameHandler) {
     this.frameHandler = frameHandler;
   }
@@ -113,6 +120,7 @@ final class FrameSocket {
   void setAuthenticated(int maxFrameBytes) {
     this.maxFrameBytes = maxFrameBytes;
     authenticated = true;
+    receivedBytes.set(0);
     onAuthenticated.run();
     awaitingAnswer = false;
     waitTickCount = 0;
@@ -232,6 +240,7 @@ final class FrameSocket {
         }
         if (frame != null) {
           acknowledgementDue = true;
+          receivedBytes.addAndGet(Math.min(frame.remaining(), bytes.readableBytes()));
           if (fillBuffer(frame, bytes) && fillBuffer(trailer, bytes)) {
             byte[] completeFrame = frame.array();
             frame = null;
