@@ -158,7 +158,7 @@ public final class LogEngine implements Engine {
             "pinned_pages");
 
     stateStore.setLogConfirmation(uploads);
-    writeSizeLimit = new WriteSizeLimit(scheduler, metrics);
+    writeSizeLimit = new WriteSizeLimit(scheduler, store, metrics);
     stateStore.setMaxWriteBytes(writeSizeLimit::getMaxWriteBytes);
     history =
         new RoundHistory(
@@ -173,6 +173,7 @@ public final class LogEngine implements Engine {
             runner,
             router,
             history,
+            writeSizeLimit,
             settings.ownership(),
             memory,
             metrics);

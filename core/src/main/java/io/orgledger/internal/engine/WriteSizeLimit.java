@@ -2,23 +2,41 @@ package io.orgledger.internal.engine;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Problem;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.key.WriteSizeProbe;
+import io.orgledger.internal.state.StateSettings;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.internal.store.ObjectStore.Failed;
+import io.orgledger.internal.store.ObjectStore.FailureKind;
+import io.orgledger.internal.store.ObjectStore.PutCondition;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
 
 /**
- * Limits writes after the store has refused the size of a log object. That refusal ends the log, so
- * the write that caused it must not end the next one too.
+ * Limits writes after the store has refused the size of an object. The refusal of a log object ends
+ * the log, so a write of a new size first waits for the put of a temporary object of that size.
  */
-final class WriteSizeLimit {
+final class WriteSizeLimit implements WriteSizeProbe {
+  private static final ByteString PROBE_BLOCK = ByteString.copyFrom(new byte[64 << 10]);
+
   /** Afterwards a write finds out whether an operator has raised the store's limit. */
   private static final long DURATION_NANOS = MINUTES.toNanos(1);
 
   private final Scheduler scheduler;
+  private final ObjectStore store;
+  private final List<Runnable> probeCallbacks = new ArrayList<>();
+  private long probedBytes = StateSettings.LARGE_INPUT_BYTES;
   private long refusedBytes;
   private long refusalNanos;
 
-  WriteSizeLimit(Scheduler scheduler, Metrics metrics) {
+  WriteSizeLimit(Scheduler scheduler, ObjectStore store, Metrics metrics) {
+    this.store = store;
     this.scheduler = scheduler;
     metrics
         .getProblems()
@@ -31,7 +49,42 @@ final class WriteSizeLimit {
             });
   }
 
+  @Override
+  public boolean needsProbe(int inputBytes) {
+    return inputBytes > probedBytes && getMaxWriteBytes() > probedBytes;
+  }
+
+  @Override
+  public void startProbe(int inputBytes, Runnable onEnded) {
+    probeCallbacks.add(onEnded);
+    if (probeCallbacks.size() > 1) {
+      return;
+    }
+    // One eighth saves a probe for each slightly larger input, and one covers the log's encoding.
+    long coveredBytes = Math.min(inputBytes + inputBytes / 8L, getMaxWriteBytes());
+    int blockCount = (int) ((coveredBytes + coveredBytes / 8) / PROBE_BLOCK.size());
+    ByteString body = ByteString.copyFrom(Collections.nCopies(blockCount, PROBE_BLOCK));
+    String name =
+        ObjectNames.PROBE_PREFIX + HexFormat.of().toHexDigits(scheduler.getRandom().nextLong());
+    store.put(
+        name,
+        body,
+        PutCondition.IF_ABSENT,
+        result -> {
+          if (result instanceof Failed failure && failure.kind() == FailureKind.TOO_LARGE) {
+            recordRefusal(body.size());
+          } else {
+            // Any other failure says nothing about the size, and the commit retries it.
+            probedBytes = coveredBytes;
+            store.delete(List.of(name), deleted -> {});
+          }
+          probeCallbacks.forEach(scheduler::execute);
+          probeCallbacks.clear();
+        });
+  }
+
   void recordRefusal(long objectBytes) {
+    probedBytes = StateSettings.LARGE_INPUT_BYTES;
     refusedBytes = objectBytes;
     refusalNanos = scheduler.getNanos();
   }
@@ -42,7 +95,7 @@ final class WriteSizeLimit {
   }
 
   String describeRefusal() {
-    return "the store or its proxy has refused a log object of %d bytes as too large"
+    return "the store or its proxy has refused an object of %d bytes as too large"
         .formatted(refusedBytes);
   }
 

@@ -13,6 +13,7 @@ import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.PageMissException;
 import io.orgledger.internal.state.PagePins;
 import io.orgledger.internal.state.RequestLookup;
+import io.orgledger.internal.state.StateSettings;
 import io.orgledger.internal.state.WriteRefusedException;
 import io.orgledger.internal.state.WriteTooLargeException;
 import java.util.Optional;
@@ -160,8 +161,15 @@ final class RequestRunner {
           ErrorCodes.OVERLOADED,
           "the replica has no memory for the write");
     } catch (WriteTooLargeException e) {
+      // A final error would make callers drop small writes, which any working store accepts.
+      boolean isFinal =
+          request.getInput().size() > StateSettings.LARGE_INPUT_BYTES && !command.isReserved();
       return Outcomes.createError(
-          Status.STATUS_UNAVAILABLE, round, state, ErrorCodes.LIMIT_EXCEEDED, e.getMessage());
+          isFinal ? Status.STATUS_REJECTED : Status.STATUS_UNAVAILABLE,
+          round,
+          state,
+          ErrorCodes.LIMIT_EXCEEDED,
+          e.getMessage());
     } catch (RejectedException e) {
       // Nobody retries the library's own requests after a rejection.
       if (command.isReserved() || !ErrorCodes.isSavedRejection(Writes.truncateError(e.getCode()))) {

@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
+import io.orgledger.api.Empty;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Replica;
 import io.orgledger.api.RequestId;
+import io.orgledger.api.Write;
 import io.orgledger.api.WriteResult;
 import io.orgledger.emulator.Emulator;
 import io.orgledger.emulator.EmulatorOptions;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A proxy in front of the store starts to answer 413 while a replica runs. */
 @Timeout(60)
 class SizeLimitTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final String LARGE_VALUE = "x".repeat(2_200_000);
   private static final Command<String, Long> PUT =
       Command.of(
@@ -30,32 +34,63 @@ class SizeLimitTest {
             return transaction.add("count", 1);
           });
 
+  private static final Command<Empty, Long> PUT_LARGE =
+      Command.of(
+          "put_large",
+          1,
+          Codec.EMPTY,
+          Codec.LONG,
+          (transaction, none) -> PUT.execute(transaction, LARGE_VALUE));
+
+  @TempDir private Path directory;
+
   @Test
-  void failsOnlyTheWriteThatIsTooLarge(@TempDir Path directory) throws Exception {
+  void rejectsLargeInputWithoutSeal() throws Exception {
+    checkRefusal(
+        Write.of("org", RequestId.of("large"), PUT, LARGE_VALUE), WriteResult.Status.REJECTED, 0);
+  }
+
+  @Test
+  void failsOnlyTheWriteThatIsTooLarge() throws Exception {
+    checkRefusal(
+        Write.of("org", RequestId.of("large"), PUT_LARGE, Empty.INSTANCE),
+        WriteResult.Status.UNAVAILABLE,
+        1);
+  }
+
+  private void checkRefusal(
+      Write<Long> largeWrite, WriteResult.Status expectedStatus, long expectedSealCount)
+      throws Exception {
     try (var emulator = Emulator.start(new EmulatorOptions(directory, "ledger").setThreadCount(1));
         var proxy = new StoreProxy(emulator.getEndpoint(), Long.MAX_VALUE, etag -> etag);
         Replica replica =
-            JoinTest.newBuilder(proxy.getEndpoint().toString(), "a").addCommand(PUT).build()) {
+            JoinTest.newBuilder(proxy.getEndpoint().toString(), "a")
+                .addCommand(PUT)
+                .addCommand(PUT_LARGE)
+                .build()) {
       replica.start();
       assertThat(putValue(replica, "before", "small").requireValue()).isEqualTo(1);
       proxy.setMaxBodyBytes(1 << 20);
 
-      assertThat(putValue(replica, "large", LARGE_VALUE).errorMessage()).contains("too large");
+      assertThat(replica.submit(largeWrite, TIMEOUT).join().errorMessage()).contains("too large");
 
       assertThat(putValue(replica, "after", "small").requireValue()).isEqualTo(2);
-      assertThat(putValue(replica, "large", LARGE_VALUE))
+      assertThat(replica.submit(largeWrite, TIMEOUT).join())
           .extracting(WriteResult::status, WriteResult::errorCode)
-          .containsExactly(WriteResult.Status.UNAVAILABLE, ErrorCodes.LIMIT_EXCEEDED);
-      assertThat(replica.getMetrics().join())
-          .containsEntry("seals_total{reason=\"unhealthy\"}", 1L);
+          .containsExactly(expectedStatus, ErrorCodes.LIMIT_EXCEEDED);
+      assertThat(replica.getMetrics().join().getOrDefault("seals_total{reason=\"unhealthy\"}", 0L))
+          .isEqualTo(expectedSealCount);
 
       // A new process has no write size limit, and the refusal must not have used the request id.
       proxy.setMaxBodyBytes(Long.MAX_VALUE);
       replica.close();
       try (Replica successor =
-          JoinTest.newBuilder(proxy.getEndpoint().toString(), "b").addCommand(PUT).build()) {
+          JoinTest.newBuilder(proxy.getEndpoint().toString(), "b")
+              .addCommand(PUT)
+              .addCommand(PUT_LARGE)
+              .build()) {
         successor.start();
-        assertThat(putValue(successor, "large", LARGE_VALUE).requireValue()).isEqualTo(3);
+        assertThat(successor.submit(largeWrite, TIMEOUT).join().requireValue()).isEqualTo(3);
       }
     }
   }
