@@ -59,7 +59,11 @@ public final class Application {
     /** Registers a command, for requests and timers. Several versions may share a name. */
     public Builder addCommand(Command<?, ?> command) {
       checkUnregistered(commands, command);
-      commands.forEach(other -> checkAliases(command, other));
+      for (Command<?, ?> other : commands) {
+        checkAliases(command, other);
+        checkHashCodes(command, other);
+        checkHashCodes(other, command);
+      }
       commands.add(command);
       return this;
     }
@@ -116,6 +120,18 @@ public final class Application {
         if (other.getAliases().contains(alias)) {
           throw new IllegalArgumentException(
               "alias " + alias + " of " + command + " already belongs to " + other);
+        }
+      }
+    }
+
+    /** A request hash has only the hash code of a name, and stored hashes cannot change. */
+    private static void checkHashCodes(Command<?, ?> first, Command<?, ?> second) {
+      String hashedName = first.getHashedName();
+      for (String name : second.listNames()) {
+        if (name.hashCode() == hashedName.hashCode() && !first.listNames().contains(name)) {
+          throw new IllegalArgumentException(
+              "command names %s and %s have the same hashCode, so their requests would be duplicates; give both commands another first alias"
+                  .formatted(hashedName, name));
         }
       }
     }

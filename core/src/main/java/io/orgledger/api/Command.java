@@ -166,15 +166,22 @@ public final class Command<I, R> extends Operation<I, R> {
         requestHasher == null
             ? Hashing.xxh3_64().hashBytesToLong(encodedInput)
             : requestHasher.applyAsLong(getInputCodec().decode(encodedInput));
-    return Stream.concat(Stream.of(getName()), aliases.stream())
-        .map(name -> combineHash(name, contentHash))
-        .toList();
+    return listNames().stream().map(name -> combineHash(name, contentHash)).toList();
+  }
+
+  List<String> listNames() {
+    return Stream.concat(Stream.of(getName()), aliases.stream()).toList();
+  }
+
+  /** Returns the name that identifies a new request. */
+  String getHashedName() {
+    return aliases.isEmpty() ? getName() : aliases.get(0);
   }
 
   /** Returns the hash with which a new request is saved. */
   long computeRequestHash(I input, byte[] encodedInput) {
     return combineHash(
-        aliases.isEmpty() ? getName() : aliases.get(0),
+        getHashedName(),
         requestHasher == null
             ? Hashing.xxh3_64().hashBytesToLong(encodedInput)
             : requestHasher.applyAsLong(input));

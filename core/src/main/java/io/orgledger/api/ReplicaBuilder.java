@@ -151,8 +151,9 @@ public final class ReplicaBuilder {
 
   /**
    * Sets the executor that completes futures and calls listeners and outbox handlers. Its {@code
-   * execute} must not block. The caller shuts it down. Default: a pool of daemon threads, one for
-   * each processor and at least 4, and another such pool for the handler of each outbox.
+   * execute} must not block. What it refuses runs on a pool of daemon threads. The caller shuts it
+   * down. Default: a pool of daemon threads, one for each processor and at least 4, and another
+   * such pool for the handler of each outbox.
    */
   public ReplicaBuilder setCallbackExecutor(Executor callbackExecutor) {
     this.callbackExecutor = callbackExecutor;
@@ -169,7 +170,9 @@ public final class ReplicaBuilder {
     return this;
   }
 
-  /** Sets how long {@link Replica#start} waits to join. Default: 60 seconds. */
+  /**
+   * Sets how long {@link Replica#start} waits to open the store and to join. Default: 60 seconds.
+   */
   public ReplicaBuilder setStartTimeout(Duration startTimeout) {
     this.startTimeout = Arguments.checkPositive("startTimeout", startTimeout);
     return this;

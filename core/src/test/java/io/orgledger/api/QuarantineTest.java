@@ -170,6 +170,45 @@ class QuarantineTest {
   }
 
   @Test
+  void quarantineAfterExitsExpiresLaterWithEachExit() {
+    fault = () -> {};
+    addProvisionalEntry(/* processId= */ 2, Duration.ofMinutes(2));
+    addProvisionalEntry(/* processId= */ 4, Duration.ofMinutes(1));
+    Replica replica = addReplica();
+
+    save(replica, KEY, faulty, Empty.INSTANCE);
+    assertThat(cluster.getQuarantine().listItems()).isEmpty();
+
+    addProvisionalEntry(/* processId= */ 6, Duration.ofMinutes(1));
+    cluster.stop(replica);
+    replica = addReplica();
+    assertThat(submitFaulty(replica).errorCode()).isEqualTo(ErrorCodes.QUARANTINED);
+
+    cluster.stop(replica);
+    cluster.advanceClock(Duration.ofHours(1));
+    save(addReplica(), KEY, faulty, Empty.INSTANCE);
+  }
+
+  @Test
+  void blockingRequestHashOfAliasIsQuarantined() {
+    Command<Long, Long> renamed =
+        Command.of("renamed", 1, Codec.LONG, Codec.LONG, ADD::execute)
+            .withAlias(ADD.getName())
+            .withRequestHash(
+                amount -> {
+                  waitForInterrupt();
+                  return amount;
+                });
+    Replica replica =
+        cluster.addReplica(builder -> builder.setCommandTimeout(SHORT_TIMEOUT).addCommand(renamed));
+    replica.submit(KEY, RequestId.of("id"), ADD, 1L).join().requireValue();
+
+    assertThat(replica.submit(KEY, RequestId.of("id"), ADD, 2L).join().errorCode())
+        .isEqualTo(ErrorCodes.QUARANTINED);
+    waitForItem("renamed");
+  }
+
+  @Test
   void blockedReplicaIsNotReadyAndTimesOutRequests() {
     fault = unblocked::join;
     Replica replica = addReplica();

@@ -1,17 +1,15 @@
 package io.orgledger.internal.direct;
 
-import static java.util.Objects.requireNonNull;
-
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.OrgledgerException.Reason;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.base.Throwables;
 import io.orgledger.internal.head.ReadReservation;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -91,7 +89,7 @@ final class StoreOperation<T> {
         scheduler::execute,
         granted -> {
           reservation = granted;
-          resume(null, next);
+          resume(next);
         });
   }
 
@@ -102,18 +100,26 @@ final class StoreOperation<T> {
 
   /** Runs {@code callback} on the callback executor with no timeout, then {@code next} here. */
   void runCallback(Runnable callback, Runnable next) {
-    resumeAfter(CompletableFuture.runAsync(callback, callbackExecutor), next);
+    runCallback(
+        () -> {
+          callback.run();
+          return next;
+        },
+        Runnable::run);
   }
 
   <R> void runCallback(Supplier<R> callback, Consumer<R> next) {
-    CompletableFuture<R> result = CompletableFuture.supplyAsync(callback, callbackExecutor);
-    resumeAfter(result, () -> next.accept(result.join()));
-  }
-
-  private void resumeAfter(CompletableFuture<?> callback, Runnable next) {
     timeoutTimer.cancel();
-    var unused =
-        callback.whenComplete((result, error) -> scheduler.execute(() -> resume(error, next)));
+    callbackExecutor.execute(
+        () -> {
+          try {
+            R result = callback.get();
+            scheduler.execute(() -> resume(() -> next.accept(result)));
+          } catch (Throwable error) {
+            Throwable printable = Throwables.toPrintable(error);
+            scheduler.execute(() -> fail(printable));
+          }
+        });
   }
 
   void complete(@Nullable T value) {
@@ -134,10 +140,8 @@ final class StoreOperation<T> {
     fail(new OrgledgerException(Reason.CORRUPT, "cannot " + description + ": " + problem, null));
   }
 
-  private void resume(@Nullable Throwable error, Runnable next) {
-    if (error != null) {
-      fail(error instanceof CompletionException ? requireNonNull(error.getCause()) : error);
-    } else if (isActive()) {
+  private void resume(Runnable next) {
+    if (isActive()) {
       reportProgress();
       next.run();
     } else {

@@ -19,7 +19,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,23 +67,35 @@ public final class NetworkedEnvironment implements Environment {
   /** Returns the access rules in which only registered, unrestricted operations are open to all. */
   public static ClientAccess createClientAccess(
       Application application, @Nullable String apiToken, @Nullable String adminToken) {
-    Map<String, ClientAccess.Level> levels = new HashMap<>();
+    Set<String> adminNames = new HashSet<>();
+    Map<String, Set<Integer>> versionsByName = new HashMap<>();
     for (Command<?, ?> command : application.getCommands()) {
       Consumer<String> addName =
           command.isAdminOnly()
-              ? name -> levels.put(name, ClientAccess.Level.ADMIN)
-              : name -> levels.putIfAbsent(name, ClientAccess.Level.API);
+              ? adminNames::add
+              : name ->
+                  versionsByName
+                      .computeIfAbsent(name, unused -> new HashSet<>())
+                      .add(command.getVersion());
       addName.accept(command.getName());
       command.getAliases().forEach(addName);
     }
-    // A name that this replica lacks may be admin-only at the holder, which runs another release.
     return new ClientAccess(
         apiToken,
         adminToken,
-        request ->
-            request.getKind() == Request.Kind.KIND_WRITE
-                ? levels.getOrDefault(request.getOperation(), ClientAccess.Level.INTERNAL)
-                : ClientAccess.Level.API);
+        request -> {
+          if (request.getKind() != Request.Kind.KIND_WRITE) {
+            return ClientAccess.Level.API;
+          }
+          if (adminNames.contains(request.getOperation())) {
+            return ClientAccess.Level.ADMIN;
+          }
+          // What this replica lacks may be admin-only at the holder, which runs another release.
+          Set<Integer> versions = versionsByName.getOrDefault(request.getOperation(), Set.of());
+          return versions.contains(request.getOperationVersion())
+              ? ClientAccess.Level.API
+              : ClientAccess.Level.INTERNAL;
+        });
   }
 
   @Override

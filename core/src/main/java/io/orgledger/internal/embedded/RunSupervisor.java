@@ -8,7 +8,7 @@ import io.orgledger.internal.proto.QuarantineEntry;
 import io.orgledger.internal.quarantine.Run;
 import io.orgledger.internal.quarantine.RunAccountant;
 import io.orgledger.internal.quarantine.RunGuard;
-import java.util.Arrays;
+import io.orgledger.internal.runtime.Callbacks;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,7 +110,7 @@ final class RunSupervisor {
   private void recordExit() {
     Run run = guard.findCurrentRun();
     Throwable stack = getProbe().captureStack();
-    if (run != null && Arrays.stream(stack.getStackTrace()).anyMatch(RunSupervisor::isExitCall)) {
+    if (run != null && Callbacks.hasExitCall(stack.getStackTrace())) {
       recorder.addEntry(run, "exited the JVM", stack);
     }
     recorder.waitUntilStored();
@@ -118,11 +118,6 @@ final class RunSupervisor {
 
   private ThreadProbe getProbe() {
     return requireNonNull(probe);
-  }
-
-  private static boolean isExitCall(StackTraceElement frame) {
-    return frame.getClassName().equals(Runtime.class.getName())
-        && frame.getMethodName().equals("exit");
   }
 
   private static void changeExitHook(Runnable change) {

@@ -95,7 +95,9 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
     loop = environment.createLoop(error -> fail("internal error: " + error, error));
     Containment containment;
     try {
-      adapters = environment.openAdapters(loop, metrics, memory);
+      adapters =
+          new AdapterOpener(() -> environment.openAdapters(loop, metrics, memory))
+              .waitForAdapters(settings);
       var factory =
           new EngineFactory(adapters.scheduler(), adapters.store(), adapters.network(), metrics);
       MembershipSettings membership =

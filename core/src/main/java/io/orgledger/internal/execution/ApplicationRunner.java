@@ -83,7 +83,7 @@ public final class ApplicationRunner implements OperationRunner {
             settings.isRestored(),
             commands,
             queries,
-            new RenamedCommands(application.getCommands()));
+            new RenamedCommands(application.getCommands(), containment));
     dueWork =
         new DueWorkRunner(
             scheduler,

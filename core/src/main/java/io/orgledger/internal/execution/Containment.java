@@ -30,18 +30,7 @@ public record Containment(QuarantineTable quarantine, RunGuard guard) {
   public <R> QueryResult<R> runStoreQuery(
       String key, String operation, Supplier<QueryResult<R>> query) {
     try {
-      checkNotQuarantined(key, operation);
-      guard.startRun(key, operation);
-      QueryResult<R> result;
-      try {
-        result = query.get();
-      } finally {
-        guard.endRun();
-      }
-      if (guard.consumeAbort(/* elapsedNanos= */ Long.MAX_VALUE) != null) {
-        checkNotQuarantined(key, operation);
-      }
-      return result;
+      return runFunction(key, operation, query);
     } catch (QuarantinedException e) {
       return new QueryResult<>(
           QueryResult.Status.UNAVAILABLE,
@@ -50,6 +39,20 @@ public record Containment(QuarantineTable quarantine, RunGuard guard) {
           null,
           ErrorCodes.QUARANTINED,
           String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Throws {@link QuarantinedException} if {@code function} may not run, or was aborted. */
+  <R> R runFunction(String key, String operation, Supplier<R> function) {
+    checkNotQuarantined(key, operation);
+    guard.startRun(key, operation);
+    try {
+      return function.get();
+    } finally {
+      guard.endRun();
+      if (guard.consumeAbort(/* elapsedNanos= */ Long.MAX_VALUE) != null) {
+        checkNotQuarantined(key, operation);
+      }
     }
   }
 

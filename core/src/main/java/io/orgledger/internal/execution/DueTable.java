@@ -64,7 +64,8 @@ final class DueTable<T extends MessageLite> {
   }
 
   @Nullable T find(EntryOverlay overlay, String id) {
-    ByteString value = overlay.get(recordPrefix + StoredNames.checkName(idDescription, id));
+    ByteString value =
+        overlay.get(recordPrefix + StoredNames.checkQualifiedName(idDescription, id));
     return value == null ? null : parseRecord(value);
   }
 

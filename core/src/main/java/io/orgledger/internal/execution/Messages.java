@@ -13,8 +13,10 @@ import io.orgledger.api.RequestId;
 import io.orgledger.api.Write;
 import io.orgledger.api.WriteResult;
 import io.orgledger.internal.base.Text;
+import io.orgledger.internal.base.Throwables;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -85,9 +87,18 @@ public final class Messages {
 
   /** Returns what the caller learns when the function of {@code operation} throws. */
   public static RejectedException toRejection(Operation<?, ?> operation, Throwable error) {
-    return error instanceof RejectedException rejection
-        ? rejection
-        : new RejectedException(ErrorCodes.COMMAND_FAILED, operation + " threw " + error);
+    try {
+      if (error instanceof RejectedException rejection) {
+        // A copy, since a subclass can override both methods.
+        return new RejectedException(
+            Objects.toString(rejection.getCode(), ""),
+            Objects.toString(rejection.getMessage(), ""));
+      }
+      return new RejectedException(ErrorCodes.COMMAND_FAILED, operation + " threw " + error);
+    } catch (Throwable failure) {
+      return new RejectedException(
+          ErrorCodes.COMMAND_FAILED, operation + " threw " + error.getClass().getName());
+    }
   }
 
   public static Response createError(Response.Status status, String code, String message) {
@@ -165,10 +176,15 @@ public final class Messages {
     try {
       R value = decoder.apply(response.getResult().toByteArray());
       return result.create(status, round, version, value, "", "");
-    } catch (RuntimeException e) {
+    } catch (Throwable error) {
       // The status must survive: a saved write is saved whatever the caller's codec does.
       return result.create(
-          status, round, version, null, ErrorCodes.UNDECODABLE_RESULT, e.toString());
+          status,
+          round,
+          version,
+          null,
+          ErrorCodes.UNDECODABLE_RESULT,
+          Throwables.toPrintable(error).toString());
     }
   }
 

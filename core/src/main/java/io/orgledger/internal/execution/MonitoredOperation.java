@@ -11,6 +11,7 @@ import io.orgledger.internal.base.Invariants.InvariantViolationException;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Text;
+import io.orgledger.internal.base.Throwables;
 import io.orgledger.internal.quarantine.Run;
 import io.orgledger.internal.state.PagePins;
 import java.util.function.BiFunction;
@@ -151,7 +152,10 @@ final class MonitoredOperation<V extends StateReader> {
     if (scheduler.getNanos() - nextFailureLogNanos >= 0) {
       nextFailureLogNanos = scheduler.getNanos() + LOG_INTERVAL_NANOS;
       LOG.warn(
-          "{} threw on key \"{}\"; nothing was changed", operation, Text.escapeForLog(key), error);
+          "{} threw on key \"{}\"; nothing was changed",
+          operation,
+          Text.escapeForLog(key),
+          Throwables.toPrintable(error));
     }
   }
 

@@ -14,6 +14,7 @@ import io.orgledger.api.RequestId;
 import io.orgledger.api.Write;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.base.Throwables;
 import io.orgledger.internal.execution.OutboxTransitions.Attempt;
 import io.orgledger.internal.proto.AttemptReport;
 import io.orgledger.internal.proto.Request;
@@ -252,7 +253,7 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
       try {
         deliver(attempt.binding());
       } catch (Throwable error) {
-        scheduler.execute(() -> finish(null, error));
+        failAttempt(error);
       }
     }
 
@@ -272,11 +273,29 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
       binding
           .handler()
           .deliver(delivery)
-          .thenApply(answer -> ByteString.copyFrom(binding.outbox().answerCodec().encode(answer)))
-          .whenComplete((answer, error) -> scheduler.execute(() -> finish(answer, error)));
+          .whenComplete((answer, error) -> handleAnswer(binding.outbox(), answer, error));
     }
 
-    private void finish(@Nullable ByteString answer, @Nullable Throwable error) {
+    private <A> void handleAnswer(Outbox<?, A> outbox, A answer, @Nullable Throwable error) {
+      try {
+        if (error == null) {
+          ByteString encoded = ByteString.copyFrom(outbox.answerCodec().encode(answer));
+          scheduler.execute(() -> finish(encoded, ""));
+        } else {
+          Throwable cause = error instanceof CompletionException ? error.getCause() : null;
+          failAttempt(cause == null ? error : cause);
+        }
+      } catch (Throwable failure) {
+        failAttempt(failure);
+      }
+    }
+
+    private void failAttempt(Throwable error) {
+      String description = Throwables.toPrintable(error).toString();
+      scheduler.execute(() -> finish(null, description));
+    }
+
+    private void finish(@Nullable ByteString answer, String error) {
       boolean expired = released;
       release();
       if (answer != null) {
@@ -288,8 +307,7 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
         }
         submitReport(report.build());
       } else if (!expired) {
-        Throwable cause = error instanceof CompletionException ? error.getCause() : error;
-        reportError(String.valueOf(cause));
+        reportError(error);
       }
     }
 

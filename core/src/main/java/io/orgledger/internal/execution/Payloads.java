@@ -2,6 +2,7 @@ package io.orgledger.internal.execution;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.api.ErrorCodes;
+import io.orgledger.api.Limits;
 import io.orgledger.api.RejectedException;
 import io.orgledger.internal.proto.StoredOutboxEntry;
 import io.orgledger.internal.proto.StoredTimer;
@@ -54,14 +55,17 @@ final class Payloads {
         : timer.getInput();
   }
 
-  /** Like {@link #storeMessage}. Most timers never fail, so only a failed one is divided. */
+  /**
+   * Like {@link #storeMessage}. Most timers never fail, so only a failed one is divided, or one
+   * that exceeds the limit of an entry.
+   */
   static @Nullable StoredTimer storeInput(
       EntryOverlay overlay,
       String id,
       @Nullable StoredTimer previous,
       @Nullable StoredTimer timer) {
     if (timer != null
-        && timer.getFailureCount() > 0
+        && (timer.getFailureCount() > 0 || timer.getSerializedSize() > Limits.MAX_VALUE_BYTES)
         && timer.getInput().size() > MAX_INLINE_BYTES) {
       overlay.set(StoredNames.TIMER_INPUT_PREFIX + id, timer.getInput());
       return timer.toBuilder().clearInput().setSeparateInput(true).build();

@@ -3,6 +3,7 @@ package io.orgledger.internal.execution;
 import io.orgledger.api.Command;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.RejectedException;
+import io.orgledger.internal.base.Throwables;
 import io.orgledger.internal.proto.Request;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,8 +14,10 @@ import java.util.List;
  */
 final class RenamedCommands {
   private final List<Command<?, ?>> commands;
+  private final Containment containment;
 
-  RenamedCommands(List<Command<?, ?>> allCommands) {
+  RenamedCommands(List<Command<?, ?>> allCommands, Containment containment) {
+    this.containment = containment;
     commands = allCommands.stream().filter(command -> !command.getAliases().isEmpty()).toList();
   }
 
@@ -25,15 +28,22 @@ final class RenamedCommands {
       if (command.getVersion() == request.getOperationVersion()
           && (command.getName().equals(request.getOperation())
               || command.getAliases().contains(request.getOperation()))) {
-        try {
-          hashes.addAll(command.computeRequestHashes(request.getInput().toByteArray()));
-        } catch (Throwable error) {
-          // Errors too, since they would stop each next holder.
-          throw new RejectedException(
-              ErrorCodes.COMMAND_FAILED, "the request hash of " + command + " threw " + error);
-        }
+        hashes.addAll(
+            containment.runFunction(
+                request.getKey(), command.getName(), () -> computeHashes(command, request)));
       }
     }
     return hashes;
+  }
+
+  private static List<Long> computeHashes(Command<?, ?> command, Request request) {
+    try {
+      return command.computeRequestHashes(request.getInput().toByteArray());
+    } catch (Throwable error) {
+      // Errors too, since they would stop each next holder.
+      throw new RejectedException(
+          ErrorCodes.COMMAND_FAILED,
+          "the request hash of " + command + " threw " + Throwables.toPrintable(error));
+    }
   }
 }

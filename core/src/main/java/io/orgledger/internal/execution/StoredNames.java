@@ -112,6 +112,17 @@ final class StoredNames {
     return name;
   }
 
+  /** Like {@link #checkName}, but the qualifier of a namespace does not count toward the limit. */
+  static String checkQualifiedName(String parameter, String name) {
+    if (name.startsWith(Namespace.QUALIFIER_PREFIX)
+        && countBytes(parameter, name) > Limits.MAX_NAME_BYTES) {
+      checkName(
+          parameter, name.substring(name.indexOf('/', Namespace.QUALIFIER_PREFIX.length()) + 1));
+      return name;
+    }
+    return checkName(parameter, name);
+  }
+
   /** Returns a range bound of any length, or rejects the request if it is malformed. */
   static String checkBound(String bound) {
     countBytes("range bound", bound);

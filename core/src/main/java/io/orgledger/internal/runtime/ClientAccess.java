@@ -11,7 +11,7 @@ public final class ClientAccess {
 
   final @Nullable String apiToken;
   final @Nullable String adminToken;
-  final Function<Request, Level> requiredLevel;
+  public final Function<Request, Level> requiredLevel;
 
   /**
    * In increasing order of privilege. No client has {@code INTERNAL}, which covers unknown names.

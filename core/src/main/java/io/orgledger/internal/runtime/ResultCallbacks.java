@@ -3,6 +3,7 @@ package io.orgledger.internal.runtime;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -14,13 +15,16 @@ public final class ResultCallbacks {
   /** Polling keeps signals off the path of every result. */
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
 
+  /** Reading a stack needs a safepoint. */
+  private static final int POLLS_PER_EXIT_CHECK = 100;
+
   private static final long EXECUTOR_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
   private final Set<Task> queuedTasks = ConcurrentHashMap.newKeySet();
   private final AtomicInteger unfinishedCount = new AtomicInteger();
 
-  /** The number of tasks on the current thread's stack. */
-  private final ThreadLocal<Integer> nestingDepth = ThreadLocal.withInitial(() -> 0);
+  /** The number of tasks on each thread's stack, unless it is 0. */
+  private final Map<Thread, Integer> nestingDepths = new ConcurrentHashMap<>();
 
   private volatile boolean closed;
 
@@ -34,23 +38,30 @@ public final class ResultCallbacks {
 
   /** Continues the current callback in a task of its own, which a close then waits for as well. */
   public void continueOn(Executor executor, Runnable callback) {
-    Callbacks.execute(executor, nestingDepth.get() == 0 ? callback : addTask(callback));
+    Callbacks.execute(
+        executor, nestingDepths.containsKey(Thread.currentThread()) ? addTask(callback) : callback);
   }
 
   /**
-   * Blocks until all callbacks have returned, except those that are in this method. If the
-   * executors run none for 5 s, this thread runs the rest: an executor may have dropped its queue,
-   * or this may be its only thread.
+   * Blocks until all callbacks have returned, except those that are in this method or in {@link
+   * System#exit}, which waits for the shutdown hook that may be calling this. If the executors run
+   * none for 5 s, this thread runs the rest: an executor may have dropped its queue, or this may be
+   * its only thread.
    */
   public void close() {
     closed = true;
-    int ownCount = nestingDepth.get();
+    int ownCount = nestingDepths.getOrDefault(Thread.currentThread(), 0);
     unfinishedCount.addAndGet(-ownCount);
     boolean interrupted = false;
     long progressNanos = System.nanoTime();
     int previousCount = 0;
-    for (int count = unfinishedCount.get(); count > 0; count = unfinishedCount.get()) {
-      if (count != previousCount || count != queuedTasks.size()) {
+    int pollCount = 0;
+    int exitingCount = 0;
+    for (int count = unfinishedCount.get(); count > exitingCount; count = unfinishedCount.get()) {
+      if (++pollCount % POLLS_PER_EXIT_CHECK == 0) {
+        exitingCount = countExitingTasks();
+      }
+      if (count != previousCount || count - exitingCount != queuedTasks.size()) {
         previousCount = count;
         progressNanos = System.nanoTime();
       } else if (System.nanoTime() - progressNanos > EXECUTOR_TIMEOUT_NANOS) {
@@ -65,6 +76,13 @@ public final class ResultCallbacks {
     if (interrupted) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private int countExitingTasks() {
+    return nestingDepths.entrySet().stream()
+        .filter(entry -> Callbacks.hasExitCall(entry.getKey().getStackTrace()))
+        .mapToInt(Map.Entry::getValue)
+        .sum();
   }
 
   private Task addTask(Runnable callback) {
@@ -87,12 +105,12 @@ public final class ResultCallbacks {
       if (!queuedTasks.remove(this)) {
         return;
       }
-      int depth = nestingDepth.get();
-      nestingDepth.set(depth + 1);
+      nestingDepths.merge(Thread.currentThread(), 1, Integer::sum);
       try {
         callback.run();
       } finally {
-        nestingDepth.set(depth);
+        nestingDepths.computeIfPresent(
+            Thread.currentThread(), (thread, depth) -> depth == 1 ? null : depth - 1);
         unfinishedCount.decrementAndGet();
       }
     }

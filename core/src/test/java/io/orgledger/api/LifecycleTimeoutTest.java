@@ -1,0 +1,69 @@
+package io.orgledger.api;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.orgledger.harness.ChildProcess;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ForkJoinPool;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The start and the close end although the store or a callback never returns. */
+class LifecycleTimeoutTest {
+  static final class ExitingApplication {
+    public static void main(String[] arguments) {
+      Replica replica = InMemoryCluster.start(Counters.APPLICATION, 1).getReplica(0);
+      Runtime.getRuntime().addShutdownHook(new Thread(replica::close));
+      replica.submitAll(
+          List.of(Write.of("acme", RequestId.random(), Counters.ADD, 1L)),
+          Counters.TIMEOUT,
+          ForkJoinPool.commonPool(),
+          (index, result) -> System.exit(3));
+    }
+  }
+
+  @Test
+  void shutdownHookClosesReplicaAfterExitInCallback(@TempDir Path directory) throws Exception {
+    var builder =
+        new ProcessBuilder(
+            System.getProperty("java.home") + "/bin/java",
+            "-XX:TieredStopAtLevel=1",
+            "-cp",
+            System.getProperty("java.class.path"),
+            ExitingApplication.class.getName());
+    var process = new ChildProcess(builder, directory.resolve("log"));
+    try {
+      assertThat(process.getExitCode().get(30, SECONDS)).isEqualTo(3);
+    } finally {
+      process.sendKill();
+    }
+  }
+
+  @Test
+  void startTimeoutCoversStoreThatDoesNotAnswer() throws Exception {
+    try (var store = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        Replica replica =
+            Replica.newBuilder()
+                .setStore(
+                    StoreLocation.newBuilder()
+                        .addUrl("s3://ledger")
+                        .addEndpoint("http://127.0.0.1:" + store.getLocalPort())
+                        .build())
+                .setListenAddress("127.0.0.1:0")
+                .setStartTimeout(Duration.ofMillis(300))
+                .build()) {
+      long startNanos = System.nanoTime();
+
+      assertThatThrownBy(replica::start).isInstanceOf(OrgledgerException.class);
+
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isLessThan(Duration.ofSeconds(15));
+    }
+  }
+}

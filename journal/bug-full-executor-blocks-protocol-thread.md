@@ -1,0 +1,11 @@
+# A full executor ran callbacks on the protocol thread
+
+Found by the library tester, a model. With a bounded queue, slow callbacks stalled the replica.
+
+**Cause.** `Callbacks.execute` ran a refused task on its caller, as `CallerRunsPolicy` does too.
+
+**Fix.** Such a task goes to a shared pool. A direct executor such as `Runnable::run` still runs inline, since its user asked for that.
+
+**Cost.** The executor's bound no longer limits the concurrent callbacks.
+
+**Test.** `CallbackFailureTest`.
