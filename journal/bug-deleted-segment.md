@@ -6,5 +6,6 @@
 - **Fix.** A scan lists the stream's slots, so it also finds the segments behind a long gap. If a batch is missing before a stored one, it lists again, since a read can
   overtake a put. A gap that remains under an unchanged root is damage, and the log is not sealed. A deleted segment whose batches a later one repeats loses nothing.
   The deletion of the last segments leaves no evidence.
+- **A failed attempt.** The fence first reported the gap of a root that had been replaced, which 3 of 1,500 seeds showed. It now reads the root itself.
 - **Cost.** One LIST for each scan, in a store read of an attached log and in a fence by tombstones.
 - **Test.** `StreamScenarioTest.reportsDeletedSegmentsInsteadOfLosingLaterWrites`.

@@ -145,16 +145,7 @@ final class LogSealer {
             storeClient,
             new SlotScan.Callback(
                 batches -> putSeal(logId, expected, batches, reason, callback),
-                // The segments of a replaced root may have been collected.
-                damage ->
-                    readRoot(
-                        logId,
-                        expected,
-                        status ->
-                            callback.accept(
-                                status.equals(expected)
-                                    ? reportUnreadable(logId, damage)
-                                    : status))));
+                damage -> callback.accept(reportUnreadable(logId, damage))));
   }
 
   private void putSeal(

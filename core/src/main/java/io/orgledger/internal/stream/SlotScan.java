@@ -40,8 +40,7 @@ public final class SlotScan {
 
   private final StoreClient store;
   private final AttachmentId attachment;
-  private final long startSlot;
-  private final long rootLastBatch;
+  private final Root root;
   private final Set<Long> segmentSlots = new HashSet<>();
   private final TreeSet<Long> tombstoneSlots = new TreeSet<>();
   private final TreeMap<Long, StreamBatch> batches = new TreeMap<>();
@@ -58,9 +57,8 @@ public final class SlotScan {
   public SlotScan(StoreClient store, Root root) {
     this.store = store;
     attachment = root.getAttachment();
-    startSlot = root.getStartSlot();
-    rootLastBatch = root.getLastBatch();
-    gapSlot = startSlot;
+    this.root = root;
+    gapSlot = root.getStartSlot();
   }
 
   /** Reads the slots up to {@code WINDOW - 1} past the first one without a segment. */
@@ -78,7 +76,7 @@ public final class SlotScan {
                     .map(ObjectNames::parseSlotName)
                     .filter(Objects::nonNull)
                     .mapToLong(ObjectNames.SlotName::slotNumber)
-                    .filter(slot -> slot >= startSlot),
+                    .filter(slot -> slot >= root.getStartSlot()),
                 this::getSlot,
                 callback,
                 next));
@@ -115,7 +113,7 @@ public final class SlotScan {
   }
 
   private long findFirstMissingBatch() {
-    long batchNumber = rootLastBatch + 1;
+    long batchNumber = root.getLastBatch() + 1;
     while (batches.containsKey(batchNumber)) {
       batchNumber++;
     }
@@ -156,7 +154,7 @@ public final class SlotScan {
         Math.min(firstSlot, tombstoneSlots.isEmpty() ? firstSlot : tombstoneSlots.first())
             + StreamFormat.WINDOW;
     if (firstSlot >= endSlot) {
-      checkForGap(callback, () -> callback.onBatches().accept(List.copyOf(batches.values())));
+      finishFence(callback);
     } else {
       requestSlots(
           LongStream.range(firstSlot, endSlot),
@@ -164,6 +162,24 @@ public final class SlotScan {
           callback,
           () -> fillSlots(endSlot, callback));
     }
+  }
+
+  /** The segments of a replaced root may have been collected, and its seal will be rejected. */
+  private void finishFence(Callback callback) {
+    Runnable reportBatches = () -> callback.onBatches().accept(List.copyOf(batches.values()));
+    Consumer<String> onDamage =
+        reason ->
+            StreamFormat.readRoot(
+                store,
+                root.getLogId(),
+                storedRoot -> {
+                  if (root.equals(storedRoot)) {
+                    callback.onDamage().accept(reason);
+                  } else {
+                    reportBatches.run();
+                  }
+                });
+    checkForGap(new Callback(callback.onBatches(), onDamage), reportBatches);
   }
 
   /** Runs {@code request} for those {@code slots} whose contents are unknown. */
