@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import io.orgledger.emulator.admin.AdminClient;
 import io.orgledger.emulator.admin.FaultRule;
 import io.orgledger.emulator.admin.FaultRule.Action;
+import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.testkit.cluster.LocalCluster;
 import io.orgledger.testkit.cluster.LocalStore;
 import io.orgledger.testkit.cluster.ProcessSettings;
@@ -132,6 +133,35 @@ class Format1ProcessTest {
     }
     assertThat(readBucket()).isEqualTo(objects);
     assertThat(runNewCommand("fsck").exitCode()).isZero();
+  }
+
+  @Test
+  void refusesUpgradeBesideReplicaWithLongCommitInterval() throws Exception {
+    List<String> command =
+        addStoreFlags(
+            oldLauncher,
+            "replica",
+            "--name=old",
+            "--http=127.0.0.1:0",
+            "--warm-up=false",
+            "--commit-interval-ms=600000");
+    Path logFile = directory.resolve("old.log");
+    Process process =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(logFile.toFile())
+            .start();
+    try {
+      waitUntil(() -> Files.readString(logFile).contains("joined"));
+      Path importFile = Files.writeString(directory.resolve("orgs.jsonl"), "{\"org\":\"new\"}\n");
+
+      assertThat(runNewCommand("import", importFile.toString()).err())
+          .contains("such as old at ", "stop all of them");
+
+      assertThat(ObjectFormat.isFormat1(readBucket().get("cluster"))).isTrue();
+    } finally {
+      process.destroyForcibly().waitFor();
+    }
   }
 
   @Test

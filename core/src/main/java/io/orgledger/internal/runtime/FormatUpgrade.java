@@ -53,7 +53,10 @@ final class FormatUpgrade {
   /** A replica polls for challenges at this interval. */
   private static final long CHALLENGE_INTERVAL_MILLIS = 1000;
 
-  private static final int UNANSWERED_CHALLENGE_COUNT = 4;
+  private static final int UNANSWERED_CHALLENGE_COUNT = 5;
+
+  /** A replica with a commit interval of under 500 ms advances its root within this many. */
+  private static final int COMMIT_CHALLENGE_COUNT = 2;
 
   private static final long SEAL_TIMEOUT_SECONDS = 30;
 
@@ -98,8 +101,11 @@ final class FormatUpgrade {
     Map<Member, Long> sequences = readSequences();
     Set<Member> advancedMembers = new HashSet<>();
     int unansweredCount = 0;
+    long absentLogId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+    String challengeEtag = null;
     while (!sequences.isEmpty() && unansweredCount++ < UNANSWERED_CHALLENGE_COUNT) {
-      issueChallenge();
+      challengeEtag =
+          issueChallenge(unansweredCount > COMMIT_CHALLENGE_COUNT ? absentLogId : 0, challengeEtag);
       Map<Member, Long> previousSequences = sequences;
       sequences = readSequences();
       Set<String> runningNames = new TreeSet<>();
@@ -113,33 +119,68 @@ final class FormatUpgrade {
         }
       }
       if (!runningNames.isEmpty()) {
-        throw Futures.newFailure(
-            "cannot upgrade "
-                + store
-                + " from storage format 1 to 2 while replicas of the earlier release are running,"
-                + " such as "
-                + runningNames.iterator().next()
-                + ": stop all of them first");
+        throw createRefusal(runningNames.iterator().next());
       }
     }
   }
 
-  private void issueChallenge() {
+  private RuntimeException createRefusal(String runningReplica) {
+    return Futures.newFailure(
+        "cannot upgrade "
+            + store
+            + " from storage format 1 to 2 while replicas of the earlier release are running,"
+            + " such as "
+            + runningReplica
+            + ": stop all of them first");
+  }
+
+  /**
+   * Puts a challenge, waits for one poll, and fails if a replica has put a challenge of its own.
+   *
+   * <p>The commit that answers a challenge waits for the replica's commit interval, which has no
+   * limit. But a replica monitors a live challenger, and challenges a silent one without a commit.
+   *
+   * @param absentLogId the log id of a challenger that does not exist; 0 asks only for a commit
+   * @param previousEtag the result of the previous call; null for the first
+   */
+  private @Nullable String issueChallenge(long absentLogId, @Nullable String previousEtag) {
+    // No key is placed on a draining member, and a sealed one is ignored.
+    MemberRecord.State state =
+        absentLogId == 0 ? MemberRecord.State.SEALED : MemberRecord.State.DRAINING;
     Challenge challenge =
         Challenge.newBuilder()
-            // Replicas look up only a live challenger.
-            .setChallenger(MemberRecord.newBuilder().setState(MemberRecord.State.SEALED))
+            .setChallenger(MemberRecord.newBuilder().setLogId(absentLogId).setState(state))
             .setNonce(new SecureRandom().nextLong())
             .build();
     store.putObject(
         ObjectNames.CHALLENGE,
         ObjectFormat.CHALLENGE.encodeInFormat1(challenge),
-        PutCondition.NONE);
+        previousEtag == null ? PutCondition.NONE : PutCondition.replacing(previousEtag));
     try {
       Thread.sleep(CHALLENGE_INTERVAL_MILLIS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw Futures.newFailure("interrupted during the upgrade of " + store);
+    }
+    if (!(store.getObject(ObjectNames.CHALLENGE) instanceof Found found)) {
+      return null;
+    }
+    checkChallenger(found.body());
+    return found.etag();
+  }
+
+  private void checkChallenger(ByteString body) {
+    try {
+      MemberRecord challenger =
+          ObjectFormat.CHALLENGE
+              .decode(ObjectNames.CHALLENGE, body, Challenge.parser())
+              .getChallenger();
+      // The challenge of a concurrent upgrade has no name.
+      if (ObjectFormat.isFormat1(body) && !challenger.getName().isEmpty()) {
+        throw createRefusal(challenger.getName() + " at " + challenger.getAddress());
+      }
+    } catch (CorruptObjectException e) {
+      LOG.warn("the format upgrade replaces a damaged challenge: {}", e.getMessage());
     }
   }
 
