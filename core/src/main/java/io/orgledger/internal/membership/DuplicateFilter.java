@@ -1,13 +1,16 @@
 package io.orgledger.internal.membership;
 
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Accepts each sequence number of each pair of sender and target log at most once. */
 final class DuplicateFilter {
-  /** A message that this many later ones have overtaken is dropped. */
-  static final int WINDOW_SIZE = 1024;
+  /**
+   * Beyond this many ranges of missing messages, the oldest count as lost. A large message on a
+   * slow link is one range, however many others overtake it.
+   */
+  private static final int MAX_GAP_COUNT = 512;
 
   /** The least recently used pair is forgotten, which takes thousands of replica restarts. */
   private static final int MAX_PAIR_COUNT = 8192;
@@ -17,8 +20,19 @@ final class DuplicateFilter {
   private record LogPair(long senderLogId, long targetLogId) {}
 
   private static final class Window {
-    final BitSet received = new BitSet(WINDOW_SIZE);
+    /** The first and last sequence number of each range that has not arrived. */
+    final TreeMap<Long, Long> gaps = new TreeMap<>();
+
     long highestSequence;
+
+    void addGap(long firstSequence, long lastSequence) {
+      if (firstSequence <= lastSequence) {
+        gaps.put(firstSequence, lastSequence);
+      }
+      if (gaps.size() > MAX_GAP_COUNT) {
+        gaps.pollFirstEntry();
+      }
+    }
   }
 
   /** Returns whether the message is new, and records it. */
@@ -28,18 +42,18 @@ final class DuplicateFilter {
     if (windows.size() > MAX_PAIR_COUNT) {
       windows.remove(windows.keySet().iterator().next());
     }
-    if (sequence <= window.highestSequence - WINDOW_SIZE) {
+    if (sequence > window.highestSequence) {
+      window.addGap(window.highestSequence + 1, sequence - 1);
+      window.highestSequence = sequence;
+      return true;
+    }
+    Map.Entry<Long, Long> gap = window.gaps.floorEntry(sequence);
+    if (gap == null || gap.getValue() < sequence) {
       return false;
     }
-    for (long count = Math.min(WINDOW_SIZE, sequence - window.highestSequence);
-        count > 0;
-        count--) {
-      window.received.clear(Math.floorMod(sequence - count + 1, WINDOW_SIZE));
-    }
-    window.highestSequence = Math.max(window.highestSequence, sequence);
-    int index = Math.floorMod(sequence, WINDOW_SIZE);
-    boolean isNew = !window.received.get(index);
-    window.received.set(index);
-    return isNew;
+    window.gaps.remove(gap.getKey());
+    window.addGap(gap.getKey(), sequence - 1);
+    window.addGap(sequence + 1, gap.getValue());
+    return true;
   }
 }

@@ -13,6 +13,11 @@ public interface Network {
   /** Sends {@code message} to {@code address} (host:port), or drops it if that queue is full. */
   void send(String address, PeerMessage message);
 
+  /** Returns whether a rotation of the peer keys may be interrupting the connections. */
+  default boolean isRotatingKeys() {
+    return false;
+  }
+
   /** Receives messages and connection failures. */
   interface Listener {
     void onMessage(PeerMessage message);

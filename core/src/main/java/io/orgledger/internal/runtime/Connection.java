@@ -12,6 +12,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -62,6 +64,7 @@ public final class Connection<T> implements FrameChannel {
   private final Promise<Void> closed = Promise.promise();
 
   private final Queue<Delivery> deliveries = new ConcurrentLinkedQueue<>();
+  private final Set<Object> unwrittenResendKeys = ConcurrentHashMap.newKeySet();
 
   // Protocol thread.
   private List<Outgoing> turnMessages = new ArrayList<>();
@@ -97,7 +100,10 @@ public final class Connection<T> implements FrameChannel {
   }
 
   private record Outgoing(
-      MessageLite message, MemoryBudget.Reservation reservation, boolean large) {}
+      MessageLite message,
+      MemoryBudget.Reservation reservation,
+      boolean large,
+      @Nullable Object resendKey) {}
 
   /** A call of the listener. {@code byteCount} is positive. */
   private record Delivery(long byteCount, Runnable call) {}
@@ -139,6 +145,14 @@ public final class Connection<T> implements FrameChannel {
 
   @Override
   public boolean send(MessageLite message) {
+    return send(message, null);
+  }
+
+  /** Also drops {@code message} while one with an equal {@code resendKey} is not fully written. */
+  boolean send(MessageLite message, @Nullable Object resendKey) {
+    if (resendKey != null && unwrittenResendKeys.contains(resendKey)) {
+      return false;
+    }
     int sizeBytes = message.getSerializedSize();
     boolean isLarge = sizeBytes > LARGE_MESSAGE_BYTES;
     if (sizeBytes > MAX_FRAME_BYTES || queuedBytes.get() > MAX_QUEUED_BYTES) {
@@ -157,7 +171,10 @@ public final class Connection<T> implements FrameChannel {
     if (turnMessages.isEmpty()) {
       loop.execute(this::flush);
     }
-    turnMessages.add(new Outgoing(message, reservation, isLarge));
+    if (resendKey != null) {
+      unwrittenResendKeys.add(resendKey);
+    }
+    turnMessages.add(new Outgoing(message, reservation, isLarge, resendKey));
     return true;
   }
 
@@ -268,10 +285,14 @@ public final class Connection<T> implements FrameChannel {
   private void writeMessages(FrameSocket target, List<Outgoing> messages, Runnable onWritten) {
     List<MessageLite> frames = new ArrayList<>(messages.size());
     List<MemoryBudget.Reservation> reservations = new ArrayList<>(messages.size());
+    List<Object> resendKeys = new ArrayList<>();
     long smallBytes = 0;
     for (Outgoing outgoing : messages) {
       frames.add(outgoing.message());
       reservations.add(outgoing.reservation());
+      if (outgoing.resendKey() != null) {
+        resendKeys.add(outgoing.resendKey());
+      }
       smallBytes += outgoing.large() ? 0 : outgoing.reservation().getByteCount();
     }
     long releasedBytes = smallBytes;
@@ -291,6 +312,7 @@ public final class Connection<T> implements FrameChannel {
         result -> {
           queuedBytes.addAndGet(-releasedBytes);
           reservations.forEach(MemoryBudget.Reservation::release);
+          resendKeys.forEach(unwrittenResendKeys::remove);
           onWritten.run();
         });
   }

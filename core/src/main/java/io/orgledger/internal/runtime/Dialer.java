@@ -6,6 +6,7 @@ import io.netty.channel.ConnectTimeoutException;
 import io.orgledger.internal.runtime.Connection.CloseCause;
 import io.vertx.core.Future;
 import io.vertx.core.internal.ContextInternal;
+import io.vertx.core.internal.resolver.NameResolver;
 import io.vertx.core.net.SocketAddress;
 import java.net.ConnectException;
 import java.net.InetAddress;
@@ -27,6 +28,7 @@ final class Dialer {
   private static final long ATTEMPT_DELAY_MILLIS = 250;
 
   private final ContextInternal context;
+  private final NameResolver resolver;
   private final Connection<?> connection;
   private final Function<SocketAddress, Future<FrameSocket>> socketOpener;
   private final Handshake.Initiator initiator;
@@ -40,12 +42,13 @@ final class Dialer {
 
   /** {@code clusterCheck} returns whether a replica with a given cluster id may be used. */
   Dialer(
-      ContextInternal context,
+      EventLoop loop,
       Connection<?> connection,
       Function<SocketAddress, Future<FrameSocket>> socketOpener,
       Handshake.Initiator initiator,
       LongPredicate clusterCheck) {
-    this.context = context;
+    context = loop.getNetworkContext();
+    resolver = loop.getPeerResolver();
     this.connection = connection;
     this.socketOpener = socketOpener;
     this.initiator = initiator;
@@ -83,9 +86,7 @@ final class Dialer {
   }
 
   private Future<List<SocketAddress>> resolveAddresses(SocketAddress address) {
-    return context
-        .owner()
-        .nameResolver()
+    return resolver
         .resolveAll(address.host())
         .expecting(resolved -> !resolved.isEmpty())
         .map(

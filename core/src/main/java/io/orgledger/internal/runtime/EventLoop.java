@@ -9,9 +9,11 @@ import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
+import io.vertx.core.dns.AddressResolverOptions;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.internal.VertxInternal;
+import io.vertx.core.internal.resolver.NameResolver;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.SplittableRandom;
@@ -39,6 +41,7 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
   private static final long CLOSE_TIMEOUT_MILLIS = 5_000;
 
   private final VertxInternal vertx;
+  private final NameResolver peerResolver;
   private final EventExecutor protocolExecutor;
   private final ContextInternal storeContext;
   private final ContextInternal networkContext;
@@ -95,6 +98,7 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
     networkContext = vertx.createEventLoopContext();
     // Log ids and nonces come from this generator, so its seed must not depend on the clock.
     random = new SplittableRandom(new SecureRandom().nextLong());
+    peerResolver = new NameResolver(vertx, new AddressResolverOptions().setCacheMaxTimeToLive(0));
   }
 
   @Override
@@ -224,6 +228,13 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
 
   ContextInternal getStoreContext() {
     return storeContext;
+  }
+
+  /**
+   * Returns a resolver without a cache, since a restarted replica's name moves to a new address.
+   */
+  NameResolver getPeerResolver() {
+    return peerResolver;
   }
 
   ContextInternal getNetworkContext() {

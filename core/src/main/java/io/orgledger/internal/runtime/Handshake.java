@@ -84,7 +84,7 @@ final class Handshake {
                                 isPublished
                                     ? Future.succeededFuture(clusterId)
                                     : Future.failedFuture(UNKNOWN_PEER_KEY)))
-                .onFailure(refusal -> keys.requestRefresh())
+                .onFailure(refusal -> keys.recordRefusal())
                 .onComplete(result);
           });
       return result.future();

@@ -42,6 +42,9 @@ public final class PeerKeys {
   private static final long MIN_REFRESH_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long DELETE_TIMEOUT_MILLIS = 500;
 
+  /** Peers that have rotated refuse this process until its new key is stored. */
+  private static final long PUT_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(200);
+
   /** Unauthenticated callers cause lookups, which must leave store connections for the commits. */
   private static final int MAX_RUNNING_LOOKUP_COUNT = 64;
 
@@ -63,6 +66,9 @@ public final class PeerKeys {
   private volatile ClusterRecord cluster;
   private volatile PeerIdentity identity;
   private volatile boolean closed;
+
+  /** The time of the latest sign of a rotation. */
+  private volatile long rotationNanos = System.nanoTime() - POLL_INTERVAL_NANOS;
 
   private PeerKeys(
       EventLoop loop, ObjectStore store, ClusterRecord cluster, PeerIdentity identity) {
@@ -136,6 +142,17 @@ public final class PeerKeys {
     }
   }
 
+  /** Notes that a peer and this process have not accepted each other's keys. */
+  void recordRefusal() {
+    rotationNanos = System.nanoTime();
+    requestRefresh();
+  }
+
+  /** Returns whether this process or a peer may still lack a key of the new epoch. Any thread. */
+  boolean isRotating() {
+    return System.nanoTime() - rotationNanos < POLL_INTERVAL_NANOS;
+  }
+
   /** Deletes this process's key, and blocks for a short time. Not on the event loop. */
   void close() {
     closed = true;
@@ -171,10 +188,12 @@ public final class PeerKeys {
           if (result instanceof Found) {
             finishRefresh(next);
           } else {
-            client.put(
+            client.compareAndSwap(
                 next.getObjectName(),
                 next.encodeObject(),
-                () -> runOnNetworkThread(() -> finishRefresh(next)));
+                /* expectedEtag= */ null,
+                PUT_HEDGE_DELAY_NANOS,
+                swap -> runOnNetworkThread(() -> finishRefresh(next)));
           }
         });
   }
@@ -198,6 +217,7 @@ public final class PeerKeys {
     if (next.epoch != identity.epoch) {
       LOG.info("the peer keys were rotated: published {}", next.getObjectName());
       identity = next;
+      rotationNanos = System.nanoTime();
       lookups.clear();
       List.copyOf(sockets).forEach(socket -> socket.close("the peer keys were rotated"));
     }

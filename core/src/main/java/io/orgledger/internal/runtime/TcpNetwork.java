@@ -9,6 +9,7 @@ import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.engine.Engine;
 import io.orgledger.internal.network.Network;
+import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.PeerMessage;
 import io.orgledger.internal.runtime.Connection.CloseCause;
 import io.orgledger.internal.runtime.Handshake.Policy;
@@ -35,10 +36,14 @@ import org.jspecify.annotations.Nullable;
  * An answer then needs no second handshake, and carries the acknowledgements of TCP and {@link
  * FrameSocket}. Pings and acks never do that, since they must prove that the advertised address
  * works.
+ *
+ * <p>Bulk messages have a second connection to each address. On a slow link they take seconds, and
+ * pings that waited behind them would indicate a partition.
  */
 public final class TcpNetwork implements Network, AutoCloseable {
   private static final int ACCEPT_BACKLOG = 4_096;
   private static final int CLOSE_TIMEOUT_SECONDS = 1;
+  private static final int MIN_BULK_MESSAGE_BYTES = 64 << 10;
 
   /** The heap of a connection with TLS. A heap of 512 MB allows 1,600 concurrent handshakes. */
   private static final int HANDSHAKE_BYTES = 16 << 10;
@@ -53,6 +58,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
   private final ConnectionLimiter handshakeLimiter;
   private final boolean isLoopback;
   private final Map<String, Connection<PeerMessage>> connectionsByAddress = new HashMap<>();
+  private final Map<String, Connection<PeerMessage>> bulkConnectionsByAddress = new HashMap<>();
   private final Map<Long, PeerListener> listenersByLogId = new HashMap<>();
 
   /** The accepted connections, by the address that their peer advertises. */
@@ -66,6 +72,9 @@ public final class TcpNetwork implements Network, AutoCloseable {
   private final Metrics.Counter failureCounter;
   private volatile @Nullable Listener listener;
   private volatile @Nullable Policy clientPolicy;
+
+  /** Identifies all attempts of one forward, or all answers to them. */
+  private record ResendKey(long senderLogId, long targetLogId, long forwardId, boolean isAnswer) {}
 
   private TcpNetwork(
       EventLoop loop,
@@ -87,7 +96,8 @@ public final class TcpNetwork implements Network, AutoCloseable {
     sentByteCounter = metrics.getCounter("peer_bytes_sent_total");
     droppedCounter = metrics.getCounter("peer_messages_dropped_total");
     failureCounter = metrics.getCounter("peer_connection_failures_total");
-    metrics.setGauge("peer_connections", connectionsByAddress::size);
+    metrics.setGauge(
+        "peer_connections", () -> connectionsByAddress.size() + bulkConnectionsByAddress.size());
 
     tlsContext = tls == null ? null : createTlsContext(loop, address, tls);
     handshakeLimiter =
@@ -146,7 +156,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
   @Override
   public void send(String address, PeerMessage message) {
     Connection<PeerMessage> connection = selectConnection(address, message);
-    if (connection.send(message)) {
+    if (connection.send(message, isBulk(message) ? findResendKey(message) : null)) {
       sentCounter.increment();
       sentByteCounter.add(message.getSerializedSize());
       if (isPingOrAck(message)) {
@@ -157,7 +167,40 @@ public final class TcpNetwork implements Network, AutoCloseable {
     }
   }
 
+  @Override
+  public boolean isRotatingKeys() {
+    return peerKeys.isRotating();
+  }
+
+  private static boolean isBulk(PeerMessage message) {
+    return message.hasOwnership() && message.getSerializedSize() >= MIN_BULK_MESSAGE_BYTES;
+  }
+
+  /** Returns null unless {@code message} has one forward or one answer, and nothing else. */
+  private static @Nullable ResendKey findResendKey(PeerMessage message) {
+    OwnershipMessage body = message.getOwnership();
+    if (body.getForwardsCount() + body.getAnswersCount() != 1
+        || body.toBuilder().clearForwards().clearAnswers().build().getSerializedSize() > 0) {
+      return null;
+    }
+    boolean isAnswer = body.getAnswersCount() == 1;
+    return new ResendKey(
+        message.getSender().getLogId(),
+        message.getTargetLogId(),
+        isAnswer ? body.getAnswers(0).getForwardId() : body.getForwards(0).getForwardId(),
+        isAnswer);
+  }
+
   private Connection<PeerMessage> selectConnection(String address, PeerMessage message) {
+    if (isBulk(message)) {
+      return bulkConnectionsByAddress.computeIfAbsent(
+          address,
+          unused -> {
+            PeerListener bulkListener = new PeerListener(address, null);
+            bulkListener.carriesBulk = true;
+            return bulkListener.connection;
+          });
+    }
     PeerListener latest =
         message.hasOwnership() && message.getDestinationAddress().isEmpty()
             ? listenersByLogId.get(message.getTargetLogId())
@@ -260,6 +303,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
 
     private @Nullable String senderAddress;
     private long senderLogId;
+    private volatile boolean carriesBulk;
 
     /** Connects to {@code address}, or awaits an accepted socket if it is null. */
     PeerListener(@Nullable String address, @Nullable InetAddress sourceIpAddress) {
@@ -275,7 +319,11 @@ public final class TcpNetwork implements Network, AutoCloseable {
 
     @Override
     public PeerMessage decodeFrame(byte[] frame) throws IOException {
-      return PeerMessage.parseFrom(frame);
+      PeerMessage message = PeerMessage.parseFrom(frame);
+      if (message.hasOwnership() && frame.length >= MIN_BULK_MESSAGE_BYTES) {
+        carriesBulk = true;
+      }
+      return message;
     }
 
     @Override
@@ -289,7 +337,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
         senderAddress = message.getSender().getAddress();
         acceptedByAddress.put(senderAddress, this);
       }
-      if (message.hasOwnership() && !message.getRelayed()) {
+      if (message.hasOwnership() && !message.getRelayed() && !carriesBulk) {
         listenersByLogId.remove(senderLogId, this);
         senderLogId = message.getSender().getLogId();
         listenersByLogId.put(senderLogId, this);
@@ -308,6 +356,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
         return;
       }
       connectionsByAddress.remove(address, connection);
+      bulkConnectionsByAddress.remove(address, connection);
       failureCounter.increment();
       if (cause == CloseCause.DENIED || cause == CloseCause.UNREACHABLE) {
         warningLog.logWarning("cannot connect to peer {}: {}", address, reason);

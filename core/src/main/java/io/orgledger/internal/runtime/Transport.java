@@ -103,7 +103,7 @@ public final class Transport {
     context.runOnContext(
         unused -> {
           addConnection(connection);
-          new Dialer(context, connection, this::openSocket, initiator, this::checkClusterId)
+          new Dialer(loop, connection, this::openSocket, initiator, this::checkClusterId)
               .connect(address, knownIpAddress);
         });
     return connection;

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class DuplicateFilterTest {
   @Test
-  void acceptsExactlyFirstArrivalsWithinWindow() {
+  void acceptsExactlyFirstArrivals() {
     DuplicateFilter filter = new DuplicateFilter();
     SplittableRandom random = new SplittableRandom(1);
     Set<Long> seen = new HashSet<>();
@@ -19,11 +19,25 @@ class DuplicateFilterTest {
 
     for (int step = 0; step < 100_000; step++) {
       long sequence = highest + (step % 5000 == 0 ? 3000 : random.nextInt(-1200, 60));
-      boolean expected = sequence > highest - DuplicateFilter.WINDOW_SIZE && seen.add(sequence);
+      boolean expected = seen.add(sequence);
 
       assertThat(filter.acceptMessage(1, 2, sequence)).isEqualTo(expected);
       highest = Math.max(highest, sequence);
     }
+  }
+
+  @Test
+  void acceptsLateMessageUntilTooManyOthersAreMissing() {
+    DuplicateFilter filter = new DuplicateFilter();
+    for (long sequence = 3; sequence < 100_000; sequence++) {
+      filter.acceptMessage(1, 2, sequence);
+    }
+    assertThat(filter.acceptMessage(1, 2, 1)).isTrue();
+
+    for (long sequence = 100_000; sequence < 102_000; sequence += 2) {
+      filter.acceptMessage(1, 2, sequence);
+    }
+    assertThat(filter.acceptMessage(1, 2, 2)).isFalse();
   }
 
   @Test

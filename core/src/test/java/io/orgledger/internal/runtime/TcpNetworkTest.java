@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import io.orgledger.api.TlsSettings;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.network.Network;
 import io.orgledger.internal.proto.ClusterRecord;
+import io.orgledger.internal.proto.Forward;
 import io.orgledger.internal.proto.HandshakeChallenge;
 import io.orgledger.internal.proto.HandshakeResult;
 import io.orgledger.internal.proto.MemberRecord;
@@ -276,6 +278,66 @@ class TcpNetworkTest {
   }
 
   @Test
+  void deliversSmallMessagesAndDropsResendsWhileLargeFrameWaits() throws Exception {
+    Peer sender = new Peer(bucket, null, false);
+    Peer receiver = new Peer(bucket, null, false);
+    MemoryBudget.Account input = getLargeInputAccount(receiver);
+    MemoryBudget.Reservation otherFrames = input.createReservation();
+    otherFrames.resize(receiver.memory.getWorkLimitBytes());
+    PeerMessage large =
+        createMessage(20 << 20).toBuilder()
+            .mergeFrom(createOwnershipMessage(1, 2))
+            .setOwnership(
+                OwnershipMessage.newBuilder().addForwards(Forward.newBuilder().setForwardId(7)))
+            .build();
+    PeerMessage ping = PeerMessage.newBuilder().setPing(Ping.getDefaultInstance()).build();
+    sender.sendMessages(receiver.address, List.of(large, large));
+    while (input.getRefusalCount() == 0) {
+      Thread.sleep(1);
+    }
+
+    sender.sendMessages(receiver.address, List.of(ping, createOwnershipMessage(1, 2)));
+
+    assertThat(receiver.events.poll(10_000, MILLISECONDS)).isEqualTo(ping);
+    assertThat(receiver.events.take()).isEqualTo(createOwnershipMessage(1, 2));
+    otherFrames.release();
+    assertThat(receiver.events.take().equals(large)).isTrue();
+    assertThat(getDroppedCount(sender)).isEqualTo(1);
+  }
+
+  private static MemoryBudget.Account getLargeInputAccount(Peer peer) {
+    return peer.memory
+        .getAccount("peer_input", MemoryBudget.Priority.RECLAIM)
+        .getLargeItemAccount();
+  }
+
+  private static long getDroppedCount(Peer peer) throws Exception {
+    CompletableFuture<Long> count = new CompletableFuture<>();
+    peer.loop.execute(
+        () -> count.complete(peer.metrics.getValues().get("peer_messages_dropped_total")));
+    return count.get();
+  }
+
+  @Test
+  @ExpectedFailure(message = "the event after a replaced frame")
+  void rejectsFrameThatProxyReplacesAfterRelayingHandshake() throws Exception {
+    Peer sender = new Peer(bucket, null, false);
+    Peer receiver = new Peer(bucket, null, false);
+    // Eight zero bytes are an empty frame with a valid checksum.
+    String proxyAddress =
+        startProxy(
+            receiver,
+            new CopyOnWriteArrayList<>(),
+            bytes -> bytes.length() > 300 ? Buffer.buffer(new byte[8]) : bytes);
+
+    sender.sendMessages(proxyAddress, List.of(createMessage(400)));
+
+    assertThat(receiver.events.poll(10_000, MILLISECONDS))
+        .as("the event after a replaced frame")
+        .isNull();
+  }
+
+  @Test
   void closesAConnectionThatDamagesAFrame() throws Exception {
     Peer sender = new Peer(bucket, null, false);
     Peer receiver = new Peer(bucket, null, false);
@@ -322,11 +384,8 @@ class TcpNetworkTest {
         .resize(sender.memory.getWorkLimitBytes());
     PeerMessage large = createMessage(17 << 20);
     sender.sendMessages(receiver.address, List.of(large, large, large));
-    CompletableFuture<Long> droppedCount = new CompletableFuture<>();
-    sender.loop.execute(
-        () -> droppedCount.complete(sender.metrics.getValues().get("peer_messages_dropped_total")));
 
-    assertThat(droppedCount.get()).isEqualTo(1);
+    assertThat(getDroppedCount(sender)).isEqualTo(1);
     receiver.events.take();
     receiver.events.take();
     sender.sendMessages(receiver.address, List.of(createMessage(1)));
@@ -337,11 +396,7 @@ class TcpNetworkTest {
   void readsALargeFrameOnlyOnceItsMemoryIsReserved() throws Exception {
     Peer sender = new Peer(bucket, null, false);
     Peer receiver = new Peer(bucket, null, false);
-    MemoryBudget.Account input =
-        receiver
-            .memory
-            .getAccount("peer_input", MemoryBudget.Priority.RECLAIM)
-            .getLargeItemAccount();
+    MemoryBudget.Account input = getLargeInputAccount(receiver);
     MemoryBudget.Reservation otherFrames = input.createReservation();
     otherFrames.resize(receiver.memory.getWorkLimitBytes());
     PeerMessage large = createMessage(4 << 20);
