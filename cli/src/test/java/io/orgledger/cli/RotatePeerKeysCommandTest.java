@@ -6,6 +6,9 @@ import com.google.protobuf.ByteString;
 import io.orgledger.api.Empty;
 import io.orgledger.api.Replica;
 import io.orgledger.api.WriteResult;
+import io.orgledger.emulator.admin.AdminClient;
+import io.orgledger.emulator.admin.FaultRule;
+import io.orgledger.emulator.admin.RequestType;
 import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
@@ -18,9 +21,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class RotatePeerKeysCommandTest {
@@ -29,14 +33,22 @@ class RotatePeerKeysCommandTest {
   private final List<Replica> replicas = new ArrayList<>();
   private int writeCount;
 
-  @Test
-  void replacesEveryKeyWithoutAFailedWriteOrASeal(@TempDir Path directory) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesEveryKeyWithoutAFailedWriteOrASeal(boolean delaysPuts, @TempDir Path directory)
+      throws Exception {
     try (var deployment = new TestDeployment(directory);
         Replica first = startReplica(deployment);
         Replica second = startReplica(deployment);
         Replica third = startReplica(deployment)) {
       saveEvents();
       List<String> oldKeys = listKeyNames(deployment);
+      if (delaysPuts) {
+        // The oldest rule applies, so only the first replica's key is stored at once.
+        AdminClient admin = deployment.emulator.createAdminClient();
+        admin.addFault(createPutDelay(1).withMaxCount(1));
+        admin.addFault(createPutDelay(1500));
+      }
 
       assertThat(deployment.runCommand("rotate-peer-keys").exitCode()).isZero();
       do {
@@ -60,6 +72,12 @@ class RotatePeerKeysCommandTest {
                   .getPeerSecret())
           .isEmpty();
     }
+  }
+
+  private static FaultRule createPutDelay(long delayMillis) {
+    return FaultRule.ofDelay(Duration.ofMillis(delayMillis))
+        .withMethod(RequestType.PUT)
+        .withNamePattern(ObjectNames.PEER_KEY_PREFIX);
   }
 
   private Replica startReplica(TestDeployment deployment) {

@@ -33,6 +33,9 @@ final class CommitPacer {
 
   private static final long MAX_SPILL_WAIT_NANOS = MILLISECONDS.toNanos(25);
 
+  /** Monitors seal a root that stays unchanged for 0.8 s, whatever the commit interval. */
+  private static final long MAX_REQUESTED_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
   private static final double AVERAGE_WEIGHT = 0.1;
 
   private final LogSettings settings;
@@ -83,6 +86,11 @@ final class CommitPacer {
       interval = Math.max(interval, Math.min(2 * interval, targetInterval));
     }
     return lastStartNanos + interval - nowNanos;
+  }
+
+  /** Returns the latest start, relative to now, of a put that is requested without a write. */
+  long getMaxRequestedDelayNanos(long nowNanos) {
+    return lastStartNanos + MAX_REQUESTED_INTERVAL_NANOS - nowNanos;
   }
 
   private long getBusyIntervalNanos() {

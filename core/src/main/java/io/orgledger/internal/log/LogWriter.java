@@ -236,6 +236,13 @@ public final class LogWriter {
   /** Runs {@code onSaved} when a root put that begins after this call is accepted. */
   public void commitRoot(Runnable onSaved) {
     commitCallbacks.add(onSaved);
+    long nowNanos = scheduler.getNanos();
+    if (timer != null
+        && pacer.getDelayNanos(pendingWrites.size(), nowNanos)
+            > pacer.getMaxRequestedDelayNanos(nowNanos)) {
+      timer.cancel();
+      timer = null;
+    }
     scheduleCommit();
   }
 
@@ -391,8 +398,10 @@ public final class LogWriter {
   }
 
   private long getPacingDelayNanos(long nowNanos) {
+    long maxDelayNanos =
+        commitCallbacks.isEmpty() ? Long.MAX_VALUE : pacer.getMaxRequestedDelayNanos(nowNanos);
     return Math.max(
-        pacer.getDelayNanos(pendingWrites.size(), nowNanos),
+        Math.min(maxDelayNanos, pacer.getDelayNanos(pendingWrites.size(), nowNanos)),
         pacer.getLastStartNanos() + store.getMinPutIntervalNanos(rootName) - nowNanos);
   }
 

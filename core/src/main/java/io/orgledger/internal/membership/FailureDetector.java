@@ -89,7 +89,7 @@ final class FailureDetector {
   }
 
   boolean isSilent(Link link) {
-    return link.refused || link.getSilentTicks(clock.getTick()) >= clock.suspicionTicks;
+    return link.isSilent(clock);
   }
 
   /** See {@link Membership#isSuspected}. A tick earlier than a watch, since it seals nothing. */
@@ -109,9 +109,18 @@ final class FailureDetector {
     lastExtensionTick = clock.getTick();
   }
 
-  boolean areMostPeersSilent() {
-    List<Member> peers = overlay.getPeers();
-    return 2 * peers.stream().filter(peer -> isSilent(links.getLink(peer))).count() > peers.size();
+  /** Returns whether a peer has never answered, although the store has not shown it to be dead. */
+  boolean hasUnreachedPeer() {
+    for (Member peer : overlay.getPeers()) {
+      RootWatch watch = watches.get(peer.logId());
+      boolean isDead =
+          watch != null
+              && (watch.isUnreadable() || watch.getStalledTicks() >= challenge.getAnswerTicks());
+      if (!isDead && links.getLink(peer).lastAckTick == NEVER) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void onTick() {
@@ -255,6 +264,7 @@ final class FailureDetector {
     if (link.refused
         && refusalAckCount != null
         && !watch.hasAdvancedTwice()
+        && isRefusalConclusive(link)
         && reachesHalfOfPeers(refusalAckCount)) {
       return LogSealer.Reason.REFUSED;
     }
@@ -266,6 +276,15 @@ final class FailureDetector {
             - (rank < 0 ? 2 * Overlay.NEIGHBORS_PER_SIDE : rank);
     long waitTicks = watch.isMutual ? clock.sealWaitTicks : challenge.getAnswerTicks();
     return isSilent(link) && stalledTicks >= waitTicks ? LogSealer.Reason.SUSPECTED : null;
+  }
+
+  /** Returns false if the refusal may come from a firewall, or from an outdated DNS record. */
+  private boolean isRefusalConclusive(Link link) {
+    boolean mayHaveOtherAddress =
+        link.lastAckTick == NEVER
+            && clock.getTicksSince(link.lastNeighborPingTick) <= MUTUAL_PING_TICKS;
+    return !mayHaveOtherAddress
+        && overlay.getPeers().stream().map(links::getLink).noneMatch(Link::isFirewalled);
   }
 
   /** A replica behind a rejecting firewall sees every peer refuse, and must not seal them all. */

@@ -54,6 +54,10 @@ public final class GossipMembership implements Membership {
   private static final long JOIN_TIMEOUT_NANOS = SECONDS.toNanos(20);
 
   private static final String CUT_OFF_FAULT = "it is cut off from its peers";
+  private static final String NO_CONTACT_FAULT =
+      CUT_OFF_FAULT
+          + " since its start: check the firewall, the advertised addresses and the TLS settings;"
+          + " turning TLS on or off needs a stop of all replicas";
 
   private sealed interface Phase {}
 
@@ -98,6 +102,7 @@ public final class GossipMembership implements Membership {
   private Phase phase = new Inactive();
   private boolean cutOff;
   private boolean hasOpenedLog;
+  private boolean hasLoadedView;
   private boolean viewLoaded;
   private boolean draining;
 
@@ -192,7 +197,7 @@ public final class GossipMembership implements Membership {
     if (phase instanceof SelfSealing sealing) {
       return sealing.cause();
     }
-    return cutOff ? CUT_OFF_FAULT : health.getFault();
+    return cutOff ? describeCutOff() : health.getFault();
   }
 
   @Override
@@ -285,6 +290,10 @@ public final class GossipMembership implements Membership {
     stopAfterSeal(LogSealer.Reason.LEFT, onLeft);
   }
 
+  private String describeCutOff() {
+    return hasLoadedView ? CUT_OFF_FAULT : NO_CONTACT_FAULT;
+  }
+
   private void listProblems(Consumer<Problem> sink) {
     BiConsumer<Problem.Kind, @Nullable String> addProblem =
         (kind, cause) -> {
@@ -355,7 +364,9 @@ public final class GossipMembership implements Membership {
       return;
     }
     if (logIds.hasNext()) {
-      sealer.seal(logIds.next(), LogSealer.Reason.SUPERSEDED, () -> sealLogsAndOpen(logIds, self));
+      long logId = logIds.next();
+      sealer.seal(logId, LogSealer.Reason.SUPERSEDED, () -> sealLogsAndOpen(logIds, self));
+      scheduleSuccessorChallenge(logId, self, clock.suspicionTicks);
       return;
     }
     table.merge(self, MemberTable.Source.LISTING);
@@ -366,6 +377,19 @@ public final class GossipMembership implements Membership {
     if (isJoining(self.logId())) {
       getHost().openLog(localMember.getMember(), () -> onLogOpened(self.logId()));
     }
+  }
+
+  /** A seal can lose every compare-and-swap to a busy predecessor, so that must stop by itself. */
+  private void scheduleSuccessorChallenge(long predecessorLogId, Member self, long delayTicks) {
+    scheduler.schedule(
+        delayTicks * clock.tickNanos,
+        () -> {
+          if (isJoining(self.logId()) && table.isLive(predecessorLogId)) {
+            challenge.announceSuccessor(self);
+            // Another challenge may replace this one before the predecessor polls.
+            scheduleSuccessorChallenge(predecessorLogId, self, challenge.getAnswerTicks());
+          }
+        });
   }
 
   private void onLogOpened(long logId) {
@@ -391,7 +415,8 @@ public final class GossipMembership implements Membership {
             detector,
             new PartitionRule(
                 clock, localMember, table, overlay, links, getHost(), detector, stalls),
-            new Standby(clock, localMember, table, gossip, links, settings.standbyNanos())));
+            new Standby(
+                clock, localMember, table, gossip, links, detector, settings.standbyNanos())));
     viewLoaded = false;
     hasOpenedLog = true;
     LOGGER.info(
@@ -423,6 +448,7 @@ public final class GossipMembership implements Membership {
     }
     if (!viewLoaded && serving.standby().knowsStates()) {
       viewLoaded = true;
+      hasLoadedView = true;
       getHost().onViewLoaded();
     }
   }
@@ -453,6 +479,12 @@ public final class GossipMembership implements Membership {
         recordState(localMember.getMember().logId(), Member.State.LEAVING);
       }
     }
+    if (hasOpenedLog && !(phase instanceof Serving) && isStoreLost()) {
+      // Without a log there is no failure detector, but requests are still forwarded.
+      for (Member peer : overlay.getPeers()) {
+        links.monitor(links.getLink(peer), TickClock.PING_INTERVAL_TICKS, /* isNeighbor= */ false);
+      }
+    }
     links.onTick();
     updateCutOff();
   }
@@ -471,7 +503,7 @@ public final class GossipMembership implements Membership {
     serving.detector().onTick();
     Link winner = serving.partitionRule().findWinner();
     if (winner != null) {
-      sealOwnLog(LogSealer.Reason.PARTITION, CUT_OFF_FAULT, winner.logId);
+      sealOwnLog(LogSealer.Reason.PARTITION, describeCutOff(), winner.logId);
       return;
     }
     serving.heartbeat().endTick();
@@ -481,11 +513,21 @@ public final class GossipMembership implements Membership {
     advanceOwnState();
   }
 
+  private boolean isStoreLost() {
+    return phase instanceof Serving
+        ? symptoms.isStoreLost()
+        : symptoms.hasSilentShard(clock.sealWaitTicks);
+  }
+
+  private boolean areMostPeersSilent() {
+    List<Member> peers = overlay.getPeers();
+    return 2 * peers.stream().filter(peer -> links.getLink(peer).isSilent(clock)).count()
+        > peers.size();
+  }
+
   private void updateCutOff() {
     cutOff =
-        (phase instanceof Serving serving
-                && symptoms.isStoreLost()
-                && serving.detector().areMostPeersSilent())
+        (isStoreLost() && areMostPeersSilent())
             || (phase instanceof SelfSealing sealing && sealing.winnerLogId() != 0)
             || (phase instanceof Fenced fenced && fenced.gate().isCutOff());
   }
@@ -563,6 +605,10 @@ public final class GossipMembership implements Membership {
 
   private void fail(String reason) {
     LOGGER.error("replica {} stops: {}", settings.name(), reason);
+    if (phase instanceof Serving) {
+      // Otherwise the seals would compete with this replica's commits.
+      getHost().closeLog();
+    }
     stopAfterSeal(LogSealer.Reason.SUPERSEDED, () -> getHost().onFatalError(reason));
   }
 
@@ -594,7 +640,10 @@ public final class GossipMembership implements Membership {
 
   private void onChallenger(Member challenger) {
     // The challenge object may be years old, so the root decides whether its log still counts.
-    if (challenger.isLive() && table.findMember(challenger.logId()) == null) {
+    // A challenger without a name is that of a format upgrade, and has no log.
+    if (challenger.isLive()
+        && !challenger.name().isEmpty()
+        && table.findMember(challenger.logId()) == null) {
       directory.lookUpLog(challenger.logId(), challenger);
     }
   }

@@ -7,8 +7,8 @@ import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.PeerMessage;
 import io.orgledger.internal.proto.ProbeRequest;
 import io.orgledger.internal.proto.ProbeResult;
-import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.ShardProbe;
+import io.orgledger.internal.store.StoreMonitor;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * lost if this replica takes four times as long as the reference's result took to arrive. That
  * result passes through this replica's network and queues too, so overload delays both sides, and
  * in an outage no peer succeeds. Consecutive losses to one reference are a fault.
+ *
+ * <p>If the shard works but one of its objects keeps failing, the next trials probe that name.
  */
 final class HealthCheck {
   /** The time for a peer to answer, and the least time for this replica's own probe. */
@@ -42,13 +44,18 @@ final class HealthCheck {
 
   private static final class Trial {
     final int shardIndex;
+
+    /** Empty for a trial of the shard as a whole. */
+    final String objectName;
+
     final long startTick;
     final ShardProbe probe;
     final boolean asksPeers;
     long answerTick = NEVER;
     boolean isReferenceImpaired;
 
-    Trial(int shardIndex, long startTick, ShardProbe probe, boolean asksPeers) {
+    Trial(int shardIndex, String objectName, long startTick, ShardProbe probe, boolean asksPeers) {
+      this.objectName = objectName;
       this.shardIndex = shardIndex;
       this.startTick = startTick;
       this.probe = probe;
@@ -58,7 +65,7 @@ final class HealthCheck {
 
   private final TickClock clock;
   private final RandomGenerator random;
-  private final ObjectStore store;
+  private final StoreMonitor store;
   private final LocalMember localMember;
   private final Overlay overlay;
   private final PeerLinks links;
@@ -72,6 +79,7 @@ final class HealthCheck {
   private String lastSymptom = "";
   private int undecidedTrialCount;
   private int faultShardIndex;
+  private String faultObjectName = "";
   private long lastTrialTick = NEVER;
   private long lastLossTick = NEVER;
   private long lastImpairmentTick = NEVER;
@@ -79,7 +87,7 @@ final class HealthCheck {
   HealthCheck(
       TickClock clock,
       RandomGenerator random,
-      ObjectStore store,
+      StoreMonitor store,
       LocalMember localMember,
       Overlay overlay,
       PeerLinks links,
@@ -137,22 +145,23 @@ final class HealthCheck {
       int shardIndex = fault != null ? faultShardIndex : symptoms.takeSuspectShard();
       if (shardIndex >= 0) {
         // Most symptoms are single slow requests, which are not worth the peers' probes.
-        startTrial(shardIndex, /* asksPeers= */ isUrgent);
+        startTrial(shardIndex, fault != null ? faultObjectName : "", /* asksPeers= */ isUrgent);
       }
     }
   }
 
-  private void startTrial(int shardIndex, boolean asksPeers) {
+  private void startTrial(int shardIndex, String objectName, boolean asksPeers) {
     trialCount.increment();
     lastTrialTick = clock.getTick();
-    var probe = new ShardProbe(store, shardIndex, random, () -> {});
-    trial = new Trial(shardIndex, clock.getTick(), probe, asksPeers);
+    var probe = new ShardProbe(store, shardIndex, objectName, random, () -> {});
+    trial = new Trial(shardIndex, objectName, clock.getTick(), probe, asksPeers);
     probe.sendAttempt();
     if (asksPeers) {
       ProbeRequest request =
           ProbeRequest.newBuilder()
               .setTrialId(clock.getTick())
               .setShardIndex(shardIndex)
+              .setObjectName(objectName)
               .setShardSilent(symptoms.isSilent(shardIndex, 0))
               .build();
       for (Member peer : reference == null ? overlay.getPeers() : List.of(reference)) {
@@ -170,14 +179,22 @@ final class HealthCheck {
     if (symptom == null) {
       undecidedTrialCount = 0;
       endTrials();
+      String objectName =
+          current.objectName.isEmpty() ? store.findFailingObject(current.shardIndex) : null;
+      if (objectName != null) {
+        startTrial(current.shardIndex, objectName, /* asksPeers= */ false);
+      }
     } else if (current.answerTick == NEVER || reference == null) {
       if (elapsedTicks >= TRIAL_TICKS) {
-        lastImpairmentTick = clock.getTick();
-        lastSymptom = symptom;
-        undecidedTrialCount++;
+        // An object that fails for every replica impairs only its key.
+        if (current.objectName.isEmpty()) {
+          lastImpairmentTick = clock.getTick();
+          lastSymptom = symptom;
+          undecidedTrialCount++;
+        }
         endTrials();
         if (!current.asksPeers) {
-          startTrial(current.shardIndex, /* asksPeers= */ true);
+          startTrial(current.shardIndex, current.objectName, /* asksPeers= */ true);
         }
       }
     } else if (pauses != null && !current.isReferenceImpaired) {
@@ -200,10 +217,13 @@ final class HealthCheck {
       return symptoms.describeCommitFailure();
     }
     String failure = current.probe.getLastFailure();
-    return "its requests to store shard %d of %d %s"
+    return "its requests to store shard %d of %d%s %s"
         .formatted(
             current.shardIndex + 1,
             store.getShardCount(),
+            current.objectName.isEmpty()
+                ? ""
+                : " under " + current.objectName.substring(0, current.objectName.indexOf('/') + 1),
             failure == null ? "are slow or unanswered" : "fail (" + failure + ")");
   }
 
@@ -214,8 +234,9 @@ final class HealthCheck {
     if (score == FAULT_SCORE) {
       fault = symptom + ", while replica " + winner.name() + " is healthy";
       faultShardIndex = lost.shardIndex;
+      faultObjectName = lost.objectName;
     }
-    startTrial(lost.shardIndex, /* asksPeers= */ true);
+    startTrial(lost.shardIndex, lost.objectName, /* asksPeers= */ true);
   }
 
   private void endTrials() {
@@ -237,10 +258,15 @@ final class HealthCheck {
       return;
     }
     ProbeResult result =
-        ProbeResult.newBuilder().setTrialId(request.getTrialId()).setImpaired(isImpaired).build();
+        ProbeResult.newBuilder()
+            .setTrialId(request.getTrialId())
+            .setImpaired(isImpaired)
+            .setObjectName(request.getObjectName())
+            .build();
     new ShardProbe(
             store,
             request.getShardIndex(),
+            request.getObjectName(),
             random,
             () ->
                 links.send(links.getLink(sender), PeerMessage.newBuilder().setProbeResult(result)))
@@ -248,7 +274,10 @@ final class HealthCheck {
   }
 
   void onProbeResult(Member sender, ProbeResult result) {
-    if (trial != null && trial.startTick == result.getTrialId() && trial.answerTick == NEVER) {
+    if (trial != null
+        && trial.startTick == result.getTrialId()
+        && trial.objectName.equals(result.getObjectName())
+        && trial.answerTick == NEVER) {
       trial.answerTick = clock.getTick();
       trial.isReferenceImpaired = result.getImpaired();
       reference = sender;

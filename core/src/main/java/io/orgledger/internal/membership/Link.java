@@ -42,6 +42,9 @@ final class Link {
   /** Since the last ack, nothing listened at the address, or another process answered there. */
   boolean refused;
 
+  /** The address has refused a connection since the last direct ack. */
+  boolean directRefused;
+
   boolean storeLost;
   long sealWaitExtensionTicks;
 
@@ -53,6 +56,15 @@ final class Link {
 
   boolean isRelayed() {
     return !relayAddress.isEmpty();
+  }
+
+  /** Returns whether the member answers through a relay, although its address refuses. */
+  boolean isFirewalled() {
+    return directRefused && isRelayed() && !refused;
+  }
+
+  boolean isSilent(TickClock clock) {
+    return refused || getSilentTicks(clock.getTick()) >= clock.suspicionTicks;
   }
 
   long getSilentTicks(long tick) {

@@ -52,6 +52,7 @@ final class LivenessChallenge {
   private boolean pollInFlight;
   private long lastPollTick = NEVER;
   private @Nullable String lastEtag;
+  private @Nullable Member successor;
 
   LivenessChallenge(
       Scheduler scheduler,
@@ -82,6 +83,12 @@ final class LivenessChallenge {
   void issueChallenge(Runnable onStored) {
     waitingCallbacks.add(onStored);
     putThrottle.requestRun();
+  }
+
+  /** Names {@code self}, whose log is not open yet, in a challenge, which stops its predecessor. */
+  void announceSuccessor(Member self) {
+    successor = self;
+    issueChallenge(() -> {});
   }
 
   /** Polls for a challenge, which also shows an idle replica that it has lost the store. */
@@ -128,9 +135,12 @@ final class LivenessChallenge {
     List<Runnable> callbacks = waitingCallbacks;
     waitingCallbacks = new ArrayList<>();
     metrics.getCounter("liveness_challenges_total").increment();
+    Member self = localMember.getMember();
+    Member challenger =
+        successor != null && successor.generation() > self.generation() ? successor : self;
     Challenge challenge =
         Challenge.newBuilder()
-            .setChallenger(localMember.getRecord())
+            .setChallenger(MemberCodec.toRecord(challenger))
             .setNonce(scheduler.getRandom().nextLong())
             .build();
     storeClient.put(

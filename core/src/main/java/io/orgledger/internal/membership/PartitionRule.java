@@ -136,7 +136,12 @@ final class PartitionRule {
       }
       // A sample loses to the full count of one slow member. Reporting that would spread to every
       // replica, and all would probe it.
-      if (!overlaps && isConfirmed() && ownCensus.isUnbiased()) {
+      // Its receivers wait for the last suspicion timeout themselves.
+      if (!overlaps
+          && isConfirmed()
+          && ownCensus.isUnbiased()
+          && (links.isReportedWinner(rival.link)
+              || silentTicks >= minSilentTicks - clock.suspicionTicks)) {
         expectedWinner = rival.link;
       }
     }
@@ -147,12 +152,20 @@ final class PartitionRule {
   }
 
   private long getMinSilentTicks(Link rival, int ownCount) {
+    if (links.isRotatingKeys()) {
+      // Every connection is set up again, which waits for store requests of both sides.
+      return COLD_ISOLATED_YIELD_TICKS;
+    }
+    // Links may stall for as long as a process.
+    long toleratedTicks = clock.suspicionTicks + clock.sealWaitTicks;
     if (links.isReportedWinner(rival)) {
-      // The rival had been silent to the reporter for at least the suspicion timeout.
-      return clock.sealWaitTicks - clock.suspicionTicks;
+      // The rival had been silent to the reporter for at least the seal wait.
+      return links.getWinnerReportAgeTicks() >= clock.suspicionTicks
+          ? clock.suspicionTicks
+          : toleratedTicks;
     }
     if (isConfirmed()) {
-      return clock.sealWaitTicks;
+      return toleratedTicks;
     }
     return ownCount == 1 ? COLD_ISOLATED_YIELD_TICKS : COLD_YIELD_TICKS;
   }

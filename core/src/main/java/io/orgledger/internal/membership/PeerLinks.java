@@ -106,6 +106,10 @@ final class PeerLinks {
     return link;
   }
 
+  boolean isRotatingKeys() {
+    return network.isRotatingKeys();
+  }
+
   long getAckCount() {
     return ackCount;
   }
@@ -123,6 +127,10 @@ final class PeerLinks {
 
   boolean isReportedWinner(Link link) {
     return link.logId == reportedWinnerLogId && findReportedWinner() != null;
+  }
+
+  long getWinnerReportAgeTicks() {
+    return clock.getTicksSince(winnerReportTick);
   }
 
   void reportWinner(Link link, long winnerLogId) {
@@ -274,6 +282,7 @@ final class PeerLinks {
       boolean wasSilent = link.getRouteSilentTicks(clock.getTick()) >= RELAY_SEARCH_TICKS;
       link.lastDirectAckTick = clock.getTick();
       link.connectionFailureCount = 0;
+      link.directRefused = false;
       switchRoute(link, Link.DIRECT);
       if (wasSilent && relayed) {
         // Only the way back is cut, so the answers to earlier messages are lost.
@@ -296,6 +305,7 @@ final class PeerLinks {
       boolean isInUse =
           link.mayHaveMessagesInFlight
               || clock.getTicksSince(link.lastPingTick) <= SLOW_INTERVAL_TICKS;
+      link.directRefused |= refused && isTarget;
       if (isTarget && link.isRelayed()) {
         // The direct path is known to be cut, and a ping through the relay tests the member.
         continue;

@@ -7,9 +7,10 @@ import io.orgledger.internal.placement.Member;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * Holds a fenced replica back until it reaches a live member, or the store shows that none is
+ * Holds a fenced replica back until each of its peers answers, or the store shows that it is not
  * running. A replica that rejoined earlier would attract keys that nobody can forward to it.
  */
 final class RejoinGate {
@@ -85,12 +86,19 @@ final class RejoinGate {
     if (clock.getTick() < earliestTick) {
       return false;
     }
-    if (reached || othersAreDead) {
+    if (othersAreDead) {
+      // A fault may delay the join until this result is out of date.
+      othersAreDead = false;
+      checkInProgress = false;
+      return true;
+    }
+    if (reached && selectUnreachedMembers().isEmpty()) {
       return true;
     }
     if (!checkInProgress) {
       checkInProgress = true;
-      directory.listMembers(() -> readBaselines(selectTargets().iterator(), new ArrayList<>()));
+      directory.listMembers(
+          () -> readBaselines(selectUnreachedMembers().iterator(), new ArrayList<>()));
     }
     return false;
   }
@@ -98,6 +106,20 @@ final class RejoinGate {
   private List<Member> selectTargets() {
     Member winner = table.findMember(winnerLogId);
     return winner != null && winner.isLive() ? List.of(winner) : overlay.getPeers();
+  }
+
+  /** A member that no path reaches would seal the next log, or win a partition against it. */
+  private List<Member> selectUnreachedMembers() {
+    return Stream.concat(selectTargets().stream(), overlay.getPeers().stream())
+        .distinct()
+        .filter(
+            member -> {
+              Link link = links.getLink(member);
+              return link.lastAckNumber <= ackCountAtFence
+                  || link.refused
+                  || link.getSilentTicks(clock.getTick()) >= clock.sealWaitTicks;
+            })
+        .toList();
   }
 
   private void readBaselines(Iterator<Member> targets, List<LogSealer.Open> baselines) {
@@ -108,7 +130,7 @@ final class RejoinGate {
           status -> {
             if (status instanceof LogSealer.Ended) {
               // The table has changed, so the targets are chosen again.
-              readBaselines(selectTargets().iterator(), new ArrayList<>());
+              readBaselines(selectUnreachedMembers().iterator(), new ArrayList<>());
               return;
             }
             if (status instanceof LogSealer.Open open) {

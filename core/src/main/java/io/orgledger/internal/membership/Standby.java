@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * compiles and it connects to every member while no write waits for either.
  */
 final class Standby {
-  /** Without an answer in this time, the listed members are dead or are starting too. */
+  /** Members that answer pings, but send no states in this time, are starting too. */
   private static final int MAX_ANSWER_TICKS = 10;
 
   /** The last quarter of the standby is for the handshakes that the last pings start. */
@@ -24,6 +24,7 @@ final class Standby {
   private final MemberTable table;
   private final Gossip gossip;
   private final PeerLinks links;
+  private final FailureDetector detector;
   private final long standbyTicks;
   private final long startTick;
   private final Queue<Long> unconnectedLogIds;
@@ -35,12 +36,14 @@ final class Standby {
       MemberTable table,
       Gossip gossip,
       PeerLinks links,
+      FailureDetector detector,
       long standbyNanos) {
     this.clock = clock;
 
     this.table = table;
     this.gossip = gossip;
     this.links = links;
+    this.detector = detector;
 
     startTick = clock.getTick();
     // Starting after its own position keeps the replicas of one deploy from meeting the same peers.
@@ -57,7 +60,7 @@ final class Standby {
   boolean knowsStates() {
     return gossip.hasStatesOfFleet()
         || table.getRing().size() == 1
-        || clock.getTicksSince(startTick) >= MAX_ANSWER_TICKS;
+        || (clock.getTicksSince(startTick) >= MAX_ANSWER_TICKS && !detector.hasUnreachedPeer());
   }
 
   /** Returns the state that this log should advance to now, or null if it stays. */

@@ -6,17 +6,21 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.orgledger.internal.base.Problem;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.store.ObjectStore.Failed;
+import io.orgledger.internal.store.ObjectStore.FailureKind;
 import io.orgledger.internal.store.ObjectStore.PutCondition;
 import io.orgledger.internal.store.ObjectStore.Rejected;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The store operations whose latest attempt has failed. Those that keep failing are stuck. */
 final class FailingRequests {
   private static final long STUCK_NANOS = SECONDS.toNanos(5);
+  private static final long MIN_FAILING_NANOS = SECONDS.toNanos(1);
 
   /** A lost swap has one rejection for each of its hedges, which may be late. */
   private static final int MIN_REJECTED_ATTEMPT_COUNT = 8;
@@ -61,8 +65,7 @@ final class FailingRequests {
     removeExpired(nowNanos);
     Operation operation = new Operation(method, name);
     Attempts earlier = operations.remove(operation);
-    if ((result instanceof Failed || result instanceof Rejected)
-        && !name.startsWith(ObjectNames.PROBE_PREFIX)) {
+    if ((result instanceof Failed || result instanceof Rejected) && !ShardProbe.isProbeName(name)) {
       operations.put(
           operation,
           earlier != null && Objects.equals(earlier.condition(), condition)
@@ -84,6 +87,32 @@ final class FailingRequests {
             && attempts.lastResult() instanceof Failed failure
         ? failure.reason()
         : null;
+  }
+
+  /** See {@link StoreMonitor#findFailingObject}. */
+  @Nullable String findFailingObject(Predicate<String> nameFilter) {
+    String latestName = null;
+    for (Map.Entry<Operation, Attempts> entry : operations.entrySet()) {
+      Attempts attempts = entry.getValue();
+      if (attempts.lastResult() instanceof Failed failure
+          && (failure.kind() == FailureKind.TRANSIENT || failure.kind() == FailureKind.PERMANENT)
+          && attempts.lastEndNanos() - Math.min(attempts.firstEndNanos(), attempts.lastStartNanos())
+              >= MIN_FAILING_NANOS
+          && blocksKeys(entry.getKey())
+          && nameFilter.test(entry.getKey().name())) {
+        latestName = entry.getKey().name();
+      }
+    }
+    return latestName;
+  }
+
+  /** Excludes puts of roots, since a new log is the remedy for those. */
+  private static boolean blocksKeys(Operation operation) {
+    String name = operation.name();
+    return (operation.method() == Method.GET
+            || (operation.method() == Method.PUT && !ObjectNames.isRootName(name)))
+        && Stream.of(ObjectNames.HEAD_PREFIX, ObjectNames.PAGE_PREFIX, ObjectNames.LOG_PREFIX)
+            .anyMatch(name::startsWith);
   }
 
   void listProblems(Consumer<Problem> sink) {

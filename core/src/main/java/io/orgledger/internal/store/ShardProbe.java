@@ -7,33 +7,59 @@ import io.orgledger.internal.store.ObjectStore.PutCondition;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** A put and a concurrent get of one byte on one shard, whose cost depends on no tenant's data. */
+/**
+ * A put and a concurrent get of one byte on one shard, whose cost depends on no tenant's data.
+ *
+ * <p>Access policies and proxies treat prefixes differently, so a probe can also extend the name of
+ * a failing object. That put has a condition that is never true, and stores nothing.
+ */
 public final class ShardProbe {
   /** Spreads a fleet's probes, since a store limits the overwrites of one object. */
   private static final int OBJECT_COUNT = 16;
 
   private static final ByteString BODY = ByteString.copyFromUtf8("0");
 
+  private static final String SUFFIX = ".probe";
+  private static final PutCondition UNSATISFIABLE =
+      PutCondition.replacing("\"" + "0".repeat(32) + "\"");
+
   private final ObjectStore store;
   private final String name;
+  private final PutCondition condition;
   private final Runnable onSuccess;
   private boolean hasPut;
   private boolean hasRead;
   private @Nullable String lastFailure;
 
-  /** Sends nothing. {@code onSuccess} runs once, when both requests have succeeded. */
-  public ShardProbe(ObjectStore store, int shardIndex, RandomGenerator random, Runnable onSuccess) {
+  /**
+   * Sends nothing. {@code onSuccess} runs once, when both requests have succeeded.
+   *
+   * @param objectName the object whose name the probe extends; empty for the shard as a whole
+   */
+  public ShardProbe(
+      ObjectStore store,
+      int shardIndex,
+      String objectName,
+      RandomGenerator random,
+      Runnable onSuccess) {
     this.store = store;
     this.onSuccess = onSuccess;
     name =
-        ShardPlacement.findProbeName(
-            shardIndex, store.getShardCount(), random.nextInt(OBJECT_COUNT));
+        objectName.isEmpty()
+            ? ShardPlacement.findProbeName(
+                shardIndex, store.getShardCount(), random.nextInt(OBJECT_COUNT))
+            : objectName + SUFFIX;
+    condition = objectName.isEmpty() ? PutCondition.NONE : UNSATISFIABLE;
+  }
+
+  static boolean isProbeName(String name) {
+    return name.startsWith(ObjectNames.PROBE_PREFIX) || name.endsWith(SUFFIX);
   }
 
   /** Sends one more attempt of each request that has not succeeded. */
   public void sendAttempt() {
     if (!hasPut) {
-      store.put(name, BODY, PutCondition.NONE, result -> recordResult(result, /* isPut= */ true));
+      store.put(name, BODY, condition, result -> recordResult(result, /* isPut= */ true));
     }
     if (!hasRead) {
       store.get(GetRequest.of(name), result -> recordResult(result, /* isPut= */ false));

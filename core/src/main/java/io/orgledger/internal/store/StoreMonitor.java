@@ -78,6 +78,13 @@ public final class StoreMonitor implements ObjectStore {
     return failingRequests.findPutFailure(name, sinceNanos);
   }
 
+  /**
+   * Returns a head, page or log object of the shard whose requests have failed for 1 s, or null.
+   */
+  public @Nullable String findFailingObject(int shardIndex) {
+    return failingRequests.findFailingObject(name -> getShardIndex(name) == shardIndex);
+  }
+
   /** Passes the operations that keep failing to {@code sink}. */
   public void listProblems(Consumer<Problem> sink) {
     failingRequests.listProblems(sink);

@@ -2,14 +2,18 @@ package io.orgledger.testkit.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.harness.ExpectedFailure;
+import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.testkit.membership.Seeds.SeededTest;
 import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.cluster.Call;
+import io.orgledger.testkit.simulation.cluster.ClusterSettings;
 import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
 import io.orgledger.testkit.simulation.cluster.ViewFilter;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** Fault cases 13 to 15 as clients of the production engine see them. */
 class EngineFaultTest {
@@ -79,6 +83,78 @@ class EngineFaultTest {
           .allMatch(call -> call.isDone() && !call.isAcknowledged());
       assertThat(isolated.get(0).isReady()).isFalse();
     }
+  }
+
+  @SeededTest
+  void refusesRequestsAfterLosingStoreAndThenPeers(long seed) {
+    LoadedCluster loaded = new LoadedCluster(seed, 3);
+    List<SimulatedReplica> isolated = loaded.replicas.subList(0, 1);
+    PartitionKind.STORE_ONLY.injectFault(loaded.world, loaded.getAddresses(), 1);
+    loaded.runLoad(isolated, Duration.ofSeconds(3));
+    PartitionKind.PEERS_ONLY.injectFault(loaded.world, loaded.getAddresses(), 1);
+    loaded.world.runFor(Duration.ofSeconds(2));
+
+    assertThat(loaded.runLoad(isolated, Duration.ofSeconds(4)))
+        .allMatch(call -> call.isDone() && !call.isAcknowledged());
+
+    loaded.world.getNetwork().heal();
+    loaded.world.runFor(Duration.ofSeconds(2));
+    loaded.assertAcknowledged(loaded.runLoad(isolated, Duration.ofSeconds(1)));
+  }
+
+  @SeededTest
+  void sealsSilentReplicaDespiteLongCommitInterval(long seed) {
+    ClusterSettings defaults = ClusterSettings.DEFAULT;
+    EngineSettings engine =
+        new EngineSettings(
+            defaults.engine().log().withCommitIntervalNanos(Duration.ofSeconds(2).toNanos()),
+            defaults.engine().ownership(),
+            defaults.engine().state());
+    LoadedCluster loaded =
+        new LoadedCluster(
+            seed, 3, 1, new ClusterSettings(engine, defaults.listInterval(), Duration.ZERO));
+    loaded.runLoad(loaded.replicas, Duration.ofSeconds(3));
+
+    loaded.replicas.get(0).getProcess().powerOff();
+    loaded.world.runFor(Duration.ofSeconds(2));
+
+    assertThat(loaded.getSealCount()).isPositive();
+  }
+
+  @SeededTest
+  void joinerIsNotReadyUntilItReachesRunningPeers(long seed) {
+    LoadedCluster loaded = new LoadedCluster(seed, 3);
+    loaded
+        .world
+        .getNetwork()
+        .partition(List.of("first:7000", "second:7000"), loaded.getAddresses());
+    List<SimulatedReplica> joiners =
+        List.of(
+            loaded.cluster.startReplica("first", "first:7000"),
+            loaded.cluster.startReplica("second", "second:7000"));
+
+    for (int step = 0; step < 250; step++) {
+      loaded.world.runFor(Duration.ofMillis(100));
+      assertThat(joiners).noneMatch(SimulatedReplica::isReady);
+    }
+    assertThat(joiners.get(0).getEngine().findUnreadyReason()).contains("TLS");
+
+    loaded.world.getNetwork().heal();
+    loaded.world.runFor(Fleet.RECOVERY_TIMEOUT);
+    loaded.assertEveryWriteSucceeds(joiners);
+  }
+
+  @Test
+  @ExpectedFailure(message = "replicas without the store")
+  void isNotReadyWhileCutOffTogetherWithMostPeers() {
+    LoadedCluster loaded = new LoadedCluster(0, 5);
+    PartitionKind.PEERS_AND_STORE.injectFault(loaded.world, loaded.getAddresses(), 3);
+    loaded.runLoad(loaded.replicas, Fleet.RECOVERY_TIMEOUT);
+    loaded.assertEveryWriteSucceeds(loaded.replicas.subList(3, 5));
+
+    assertThat(loaded.replicas.subList(0, 3))
+        .as("replicas without the store")
+        .noneMatch(SimulatedReplica::isReady);
   }
 
   @SeededTest

@@ -34,6 +34,7 @@ final class Fleet {
 
   boolean loaded;
   long maxViewDelayNanos;
+  private long stallEndNanos;
 
   Fleet(long seed) {
     world = new SimulatedWorld(seed);
@@ -213,6 +214,12 @@ final class Fleet {
                         link -> world.getNanos() + world.getRandom().nextLong(maxDelay.toNanos())));
   }
 
+  /** Runs for {@code millis}, and delays all messages until then. */
+  void stallLinks(long millis) {
+    stallEndNanos = world.getNanos() + MILLISECONDS.toNanos(millis);
+    runForMillis(millis);
+  }
+
   private final class FirewalledNetwork implements Network {
     private final SimulatedProcess process;
     private Listener listener;
@@ -233,6 +240,9 @@ final class Fleet {
         process.schedule(
             MILLISECONDS.toNanos(1),
             () -> listener.onConnectionFailure(address, /* refused= */ true));
+      } else if (world.getNanos() < stallEndNanos) {
+        process.schedule(
+            stallEndNanos - world.getNanos(), () -> process.getNetwork().send(address, message));
       } else {
         process.getNetwork().send(address, message);
       }

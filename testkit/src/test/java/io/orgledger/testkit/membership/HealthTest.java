@@ -2,6 +2,7 @@ package io.orgledger.testkit.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.testkit.membership.Seeds.SeededTest;
 import io.orgledger.testkit.simulation.Machine;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 
 /** A replica gives up its keys if a peer would serve them better, and only then. */
 class HealthTest {
@@ -54,13 +56,72 @@ class HealthTest {
     store.addRule(selectShard(peers.get(0), 0), StoreFault.TIME_OUT, Duration.ZERO);
     store.addRule(selectShard(peers.get(1), 1), StoreFault.TIME_OUT, Duration.ZERO);
 
-    List<Call> calls = new ArrayList<>();
-    for (int index = 0; index < 100; index++) {
-      calls.add(loaded.submitWrite(faulty, LoadedCluster.KEY_COUNT + index));
-    }
+    List<Call> calls = submitWritesToNewKeys(faulty);
 
     loaded.assertAcknowledged(calls);
     assertThat(peers).noneMatch(SimulatedReplica::isReady);
+  }
+
+  @SeededTest
+  void withdrawsReplicaThatIsDeniedHeads(long seed) {
+    startCluster(seed, 3, 1);
+    store.addRule(
+        request ->
+            request.clientAddress().equals(faulty.getAddress())
+                && (seed % 2 == 0
+                    ? request.isPut(ObjectNames.HEAD_PREFIX)
+                    : request.isGet(ObjectNames.HEAD_PREFIX)),
+        StoreFault.FORBID,
+        Duration.ZERO);
+
+    submitWritesToNewKeys(peers.get(0));
+    loaded.runLoad(peers, Fleet.RECOVERY_TIMEOUT);
+
+    loaded.assertAcknowledged(submitWritesToNewKeys(peers.get(0)));
+    assertWithdrawnUntilRepair("under heads/", store::heal);
+  }
+
+  @SeededTest
+  void withdrawsNobodyWhenAllAreDeniedHeads(long seed) {
+    startCluster(seed, 3, 1);
+    store.addRule(
+        request -> request.name().startsWith(ObjectNames.HEAD_PREFIX),
+        StoreFault.FORBID,
+        Duration.ZERO);
+
+    submitWritesToNewKeys(faulty);
+
+    assertAllStayReady();
+  }
+
+  @Test
+  @ExpectedFailure(message = "writes to new keys")
+  void servesEveryKeyWhenEachReplicaLosesAnotherShard() {
+    startCluster(0, 2, 2);
+    store.addRule(selectShard(faulty, 0), StoreFault.TIME_OUT, Duration.ZERO);
+    store.addRule(selectShard(peers.get(0), 1), StoreFault.TIME_OUT, Duration.ZERO);
+    submitWritesToNewKeys(faulty);
+    loaded.runLoad(loaded.replicas, Fleet.RECOVERY_TIMEOUT);
+
+    List<Call> calls = submitWritesToNewKeys(faulty);
+    loaded.world.runFor(Fleet.RECOVERY_TIMEOUT);
+
+    assertThat(loaded.replicas).allMatch(SimulatedReplica::isReady);
+    assertThat(calls).as("writes to new keys").allMatch(Call::isAcknowledged);
+  }
+
+  @Test
+  @ExpectedFailure(message = "writes after 10 s")
+  void servesKeysOfRootThatNobodyCanPut() {
+    startCluster(0, 3, 1);
+    String rootName = ObjectNames.getRootName(faulty.getLogId());
+    store.addRule(request -> request.isPut(rootName), StoreFault.FAIL, Duration.ZERO);
+    loaded.runLoad(peers, Fleet.RECOVERY_TIMEOUT);
+
+    List<Call> calls = loaded.runLoad(peers, Duration.ofSeconds(1));
+    loaded.world.runFor(Fleet.RECOVERY_TIMEOUT);
+
+    assertThat(calls).as("writes after 10 s").allMatch(Call::isAcknowledged);
   }
 
   @SeededTest
@@ -198,6 +259,14 @@ class HealthTest {
     loaded.assertEveryWriteSucceeds(loaded.cluster.getLiveReplicas());
     assertThat(faulty.getHeldKeyCount()).isPositive();
     assertThat(peers).allMatch(peer -> peer.getMetric("fences_total") == 0);
+  }
+
+  private List<Call> submitWritesToNewKeys(SimulatedReplica replica) {
+    List<Call> calls = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      calls.add(loaded.submitWrite(replica, LoadedCluster.KEY_COUNT + index));
+    }
+    return calls;
   }
 
   private void assertAllStayReady() {

@@ -9,6 +9,7 @@ import io.orgledger.internal.placement.View;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.testkit.membership.Seeds.SeededTest;
+import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.StoreRequest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -72,6 +73,27 @@ class LifeCycleTest {
     assertThat(fleet.get(0).fatalError).contains("superseded", fleet.get(0).name);
     assertThat(fleet.getRunningReplicas()).hasSize(3);
     assertThat(Fleet.isConverged(fleet.getRunningReplicas())).isTrue();
+  }
+
+  @SeededTest
+  void replacesPredecessorWhoseCommitsPrecedeEverySeal(long seed) {
+    Fleet fleet = Fleet.start(2 * seed + 1, 1);
+    // Only a sealed root contains a replica's name.
+    fleet
+        .world
+        .getStore()
+        .addRule(
+            request ->
+                request.isPut(ObjectNames.LOG_PREFIX)
+                    && request.body().toStringUtf8().contains(fleet.get(0).name),
+            StoreFault.NONE,
+            Duration.ofMillis(400));
+    FakeReplica successor = fleet.startReplica(fleet.get(0).name, "successor:7000");
+
+    fleet.runForMillis(4000);
+
+    assertThat(fleet.get(0).fatalError).contains("superseded");
+    assertThat(successor.isServing()).isTrue();
   }
 
   @SeededTest

@@ -28,10 +28,14 @@ final class LoadedCluster {
   }
 
   LoadedCluster(long seed, int replicaCount, int shardCount) {
+    this(seed, replicaCount, shardCount, ClusterSettings.DEFAULT);
+  }
+
+  LoadedCluster(long seed, int replicaCount, int shardCount, ClusterSettings settings) {
     world = new SimulatedWorld(seed);
     world.getStore().setShardCount(shardCount);
     world.getStore().setListPageSize(3);
-    cluster = new SimulatedCluster(world, ClusterSettings.DEFAULT);
+    cluster = new SimulatedCluster(world, settings);
     for (int index = 0; index < replicaCount; index++) {
       replicas.add(cluster.startReplica("replica-" + index, "host-" + index + ":7000"));
     }

@@ -2,11 +2,13 @@ package io.orgledger.testkit.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.testkit.membership.Seeds.SeededTest;
 import io.orgledger.testkit.simulation.SimulatedNetwork;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Cut links are relayed, and one side of a partition stays. All times are simulated. */
@@ -159,6 +161,50 @@ class PartitionTest {
 
     fleet.waitUntilAllPairsDeliver(fleet.replicas, RELAY_TIMEOUT);
     fleet.runForMillis(10_000);
+
+    assertThat(fleet.getSealCount()).isZero();
+  }
+
+  @SeededTest
+  void toleratesStallOfAllLinksForOneSecond(long seed) {
+    Fleet fleet = Fleet.start(seed, 3 + (int) seed % 3);
+    for (int round = 0; round < 8; round++) {
+      fleet.stallLinks(1000);
+      fleet.runForMillis(5030);
+    }
+
+    assertThat(fleet.getSealCount()).isZero();
+  }
+
+  @Test
+  void sealsOneEndOfChainOfRefusedLinksOnce() {
+    // The outcome depends on the order of the ring and the phases of the ticks.
+    LongStream.range(0, 24).forEach(PartitionTest::assertOneSealInChain);
+  }
+
+  private static void assertOneSealInChain(long seed) {
+    Fleet fleet = Fleet.start(seed, 4);
+    fleet.world.getStore().setLatency(LatencyModel.S3_EXPRESS);
+    List<String> addresses = fleet.getAddresses(0, 4);
+    fleet.refusedLinks =
+        (source, target) -> Math.abs(addresses.indexOf(source) - addresses.indexOf(target)) > 1;
+
+    fleet.runForMillis(45_000);
+
+    assertThat(fleet.sumMetrics("fences_total")).isEqualTo(1);
+    fleet.refusedLinks = (source, target) -> false;
+    fleet.waitUntilConverged();
+  }
+
+  @SeededTest
+  void keepsJoinerWhoseNameResolvesToOutdatedAddressAtFirst(long seed) {
+    Fleet fleet = Fleet.start(seed, 4);
+    fleet.refusedLinks = (source, target) -> target.equals("moved:7000");
+    fleet.startReplica("moved", "moved:7000");
+    fleet.runForMillis(3000);
+    fleet.refusedLinks = (source, target) -> false;
+
+    fleet.waitUntilConverged();
 
     assertThat(fleet.getSealCount()).isZero();
   }

@@ -1,0 +1,14 @@
+# Replicas with no better peer in reach stay ready (open)
+
+A lead from an earlier list, reproduced in the simulator by a developer, a model.
+
+**Different shards.** Each of two replicas loses another shard. Neither yields, since the other could not serve all its keys
+either. With a third, healthy replica both yield. A fix needs placement by shard, and each log on a shard that its holder reaches;
+it was not attempted.
+
+**Cut off together.** Three of five replicas lose the store and the other two, which take all keys. The three stay ready. All that
+they observe is also true in a store outage with two dead replicas, where they must stay ready, so no local rule is right in both
+cases.
+
+**Test.** `HealthTest.servesEveryKeyWhenEachReplicaLosesAnotherShard` and
+`EngineFaultTest.isNotReadyWhileCutOffTogetherWithMostPeers`, expected failures
