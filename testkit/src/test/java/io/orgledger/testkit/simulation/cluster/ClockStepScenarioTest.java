@@ -20,7 +20,7 @@ class ClockStepScenarioTest {
   @Test
   void firesTimerAfterItsDelayWhenClockReturns() {
     setTimerWithClockAhead();
-    holder.getProcess().jumpClock(Duration.ofDays(-1));
+    scenario.world.advanceWallClocks(Duration.ofDays(-1));
 
     scenario.world.runFor(Duration.ofMillis(2_900));
     assertThat(scenario.audit.getSavedDueMillis(KEY)).isPositive();
@@ -32,6 +32,7 @@ class ClockStepScenarioTest {
   void firesTimerAtSuccessorWhoseClockIsRight() {
     setTimerWithClockAhead();
     holder.getProcess().crash();
+    scenario.world.advanceWallClocks(Duration.ofDays(-1));
     scenario.startReplica("b");
 
     scenario.waitUntil(() -> scenario.audit.getSavedDueMillis(KEY) == 0);
@@ -81,7 +82,7 @@ class ClockStepScenarioTest {
   }
 
   private void setTimerWithClockAhead() {
-    holder.getProcess().jumpClock(Duration.ofDays(1));
+    scenario.world.advanceWallClocks(Duration.ofDays(1));
     scenario.saveWrite(
         holder, scenario.cluster.createWrite(KEY, Action.Kind.SET_TIMER, 0, 3_000, false));
   }
