@@ -7,8 +7,8 @@ The simulator exempted all of that in seeds with large clock jumps, and ran no j
 
 **Cause.** Commands, timers and the outbox read only the holder's wall clock.
 
-**Fix.** They read one `ExecutionClock`. It is the wall clock while the store's is within 5 s, and otherwise the store's. If the store's clock has stepped, by its own
-consecutive readings or against the cluster's clock, the time continues by the monotonic clock. After a gap in monotonic time, timers wait for a response of the store, for up to 10 s.
+**Fix.** They read one `ExecutionClock`. It is the wall clock while the store's is within 5 s, and otherwise the store's. If only the store's clock has stepped, by its own
+consecutive readings or against the cluster's clock, it is the wall clock. Continuing by monotonic time when both differ left one replica apart from its peers, which the simulator found. After a gap in monotonic time, timers wait for a response of the store, for up to 10 s.
 A timestamp that another clock shows in its window gets `unavailable`, also for a minute after a jump of both. A first attempt asked the cluster's clock for that, and delayed
 the final answer for days after a real stop. A retry that either clock shows as too old waits. The simulator's exemptions are deleted.
 

@@ -13,8 +13,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The time of commands, timers and outbox attempts. It is the wall clock while the store's agrees.
- * Otherwise it is the store's, or, if that one has stepped, the previous time plus monotonic time.
- * See journal/bug-wrong-holder-clock.md.
+ * Otherwise it is the store's, unless only that one has stepped against the monotonic clock. See
+ * journal/bug-wrong-holder-clock.md.
  */
 public final class ExecutionClock {
   private static final Logger LOGGER = LoggerFactory.getLogger(ExecutionClock.class);
@@ -85,7 +85,7 @@ public final class ExecutionClock {
       storeStepped =
           (storeStepped || isStoreStep(storeMillis, monotonicMillis))
               && Math.abs(storeMillis - wallMillis) > TOLERANCE_MILLIS
-              && Math.abs(storeMillis - referenceMillis) > TOLERANCE_MILLIS;
+              && Math.abs(wallMillis - referenceMillis) <= TOLERANCE_MILLIS;
       referenceMillis = storeStepped ? referenceMillis : storeMillis;
       lastStoreMillis = storeMillis;
       lastStoreMonotonicMillis = monotonicMillis;

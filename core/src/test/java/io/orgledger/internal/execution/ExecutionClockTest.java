@@ -60,6 +60,16 @@ class ExecutionClockTest implements Scheduler {
   }
 
   @Test
+  void followsStepOfStoreWhileWallClockIsWrong() {
+    wallOffsetMillis = -DAY_MILLIS;
+    startClock();
+
+    storeOffsetMillis = 70_000;
+
+    assertThat(clock.getMillis()).isEqualTo(START_MILLIS + storeOffsetMillis);
+  }
+
+  @Test
   void ignoresStepOfWallClockDuringStoreOutage() {
     startClock();
     isStoreKnown = false;

@@ -2,6 +2,7 @@ package io.orgledger.testkit.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.testkit.simulation.cluster.SimulatedCluster.ClientWrite;
 import io.orgledger.testkit.simulation.model.Action;
@@ -79,6 +80,20 @@ class ClockStepScenarioTest {
     assertThat(scenario.sendWrite(holder, write).getStatus()).isEqualTo(Status.STATUS_UNAVAILABLE);
     scenario.world.advanceWallClocks(Duration.ofDays(-offsetDays));
     assertThat(scenario.sendWrite(holder, write).getStatus()).isEqualTo(Status.STATUS_SAVED);
+  }
+
+  @Test
+  @ExpectedFailure(message = "due time of the unfired timer")
+  void firesNoTimerEarlyDuringBriefJumpOfAllClocks() {
+    scenario.saveWrite(
+        holder, scenario.cluster.createWrite(KEY, Action.Kind.SET_TIMER, 0, 3_600_000, false));
+
+    scenario.world.advanceWallClocks(Duration.ofDays(1));
+    scenario.world.runFor(Duration.ofSeconds(5));
+
+    assertThat(scenario.audit.getSavedDueMillis(KEY))
+        .as("due time of the unfired timer")
+        .isPositive();
   }
 
   private void setTimerWithClockAhead() {
