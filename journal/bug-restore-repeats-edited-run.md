@@ -13,6 +13,11 @@ older export. These times only increase, so a later `run_at` cannot get the id o
 corresponding run; the restore procedure now cancels the job first, which discards or moves the due run.
 
 **Cost.** Jobs and invoices have new fields. A holder of 0ae465f keeps them, and derives ids from the scheduled time as before.
-Schedules that follow the clock, or run in every hour, keep their scheduled times as ids.
+
+
+**Failed attempt.** The first version used the original time even if another run is now scheduled at it. The billing tester showed
+two invoices with one webhook id and one charge, when 0ae465f or an operator created the other run's invoice. Such a run now keeps
+its scheduled time, which leaves a known issue. A manual invoice for a job's next run gets that run's id, and a run is skipped if
+an invoice has its original time. Counting runs in place of mapping times would cover every edit, but needs a record of the used ids.
 
 **Test.** `JobRestoreTest` and `JobPeriodPropertyTest`

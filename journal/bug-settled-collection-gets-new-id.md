@@ -22,6 +22,10 @@ a customer who had fixed their card would not be tried.
 An invoice without a record counts as unanswered since its creation. The two commands have new names, with the old ones as aliases, so
 that an old holder refuses a new replica's request.
 
+The billing tester found two faults in that inference. A provider that compares bodies refused the resent id for good, and after a
+restore the earlier release may already have charged the next id. Such an invoice now needs the confirmation after a restore too, and
+a confirmed `collect` gives it the next id (`LedgerValuesTest`).
+
 | Rejected option | Why |
 | --- | --- |
 | Only a clock check before the send | A pause can follow any check. It is [added too](bug-delayed-webhook-send.md) |

@@ -13,3 +13,6 @@ run are scheduled in the milliseconds after it.
 **Cost.** Each such period counts toward the 100 earlier definitions.
 
 **Test.** `JobPeriodPropertyTest`, which failed at seed 3.
+
+**Failed attempt.** At first a postponed run did not record its date, so a later edit of the time of day billed that date again, and
+`0 */6 * * *` still lost a run. The billing tester found both; `JobEditTest` has a test for each.

@@ -2,18 +2,23 @@ package io.orgledger.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
 import io.orgledger.api.InMemoryCluster;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.WriteResult;
 import io.orgledger.ledger.entry.Transactions;
 import io.orgledger.ledger.invoice.Invoices;
+import io.orgledger.ledger.proto.CollectionResult;
 import io.orgledger.ledger.proto.Condition;
 import io.orgledger.ledger.proto.EntryOperation;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.TransactionRequest;
 import io.orgledger.ledger.proto.UnitPrice;
+import io.orgledger.ledger.storage.Codecs;
+import io.orgledger.ledger.storage.EntryNames;
+import io.orgledger.ledger.storage.LedgerOperations;
 import io.orgledger.ledger.usage.Usage;
 import io.orgledger.ledger.usage.UsageEvent;
 import java.math.BigDecimal;
@@ -92,6 +97,36 @@ class LedgerValuesTest {
                 .requireValue()
                 .getUnpricedMetersCount())
         .isEqualTo(4_999);
+  }
+
+  @Test
+  void collectsDeclinedInvoiceOfEarlierReleaseUnderNewIdOnceConfirmed() {
+    Invoice declined =
+        Invoice.newBuilder()
+            .setId("i")
+            .setNumber(1)
+            .setCurrency("USD")
+            .setTotal(5)
+            .setCreatedAtMillis(System.currentTimeMillis())
+            .setCollectionCount(1)
+            .setCollectionId("first")
+            .setCollectionResult(CollectionResult.COLLECTION_RESULT_DECLINED)
+            .build();
+    cluster
+        .getStoreWriter()
+        .importKey(
+            "acme",
+            content ->
+                content.runInNamespace(
+                    LedgerOperations.NAMESPACE,
+                    () -> {
+                      content.put(EntryNames.ofInvoice(1), Codecs.INVOICE, declined);
+                      content.put(EntryNames.ofInvoiceId("i"), Codec.LONG, 1L);
+                    }))
+        .join();
+
+    assertThat(submitWrite(Invoices.COLLECT_CONFIRMED, "i").requireValue().getCollectionCount())
+        .isEqualTo(2);
   }
 
   private <I, R> WriteResult<R> submitWrite(Command<I, R> command, I input) {

@@ -77,7 +77,8 @@ final class InvoiceCollection {
   private static CollectionRecord.Builder getRecord(InvoiceOrBuilder invoice) {
     return invoice.getCollectionRecord().getWebhookId().equals(invoice.getCollectionId())
         ? invoice.getCollectionRecord().toBuilder()
-        : newRecord(invoice.getCollectionId(), invoice.getCreatedAtMillis());
+        : newRecord(invoice.getCollectionId(), invoice.getCreatedAtMillis())
+            .setIsInferred(invoice.getStatus() != Status.STATUS_COLLECTING);
   }
 
   private static CollectionRecord.Builder newRecord(String webhookId, long timeMillis) {
@@ -102,9 +103,14 @@ final class InvoiceCollection {
     CollectionRecord.Builder record = getRecord(invoice).setIsResent(true);
     Instant firstAttemptTime = Instant.ofEpochMilli(record.getFirstAttemptMillis());
     if (isConfirmed) {
-      return enqueueCollection(transaction, invoice, record);
+      // A provider may refuse an inferred body for as long as it remembers the id.
+      return record.getIsInferred()
+          ? collectUnderNewId(transaction, invoice)
+          : enqueueCollection(transaction, invoice, record);
     }
-    if (isInFuture(transaction, firstAttemptTime)
+    // After the export, the earlier release may have charged the next id.
+    if ((record.getIsInferred() && transaction.isRestored())
+        || isInFuture(transaction, firstAttemptTime)
         || DeduplicationWindow.hasEnded(transaction, firstAttemptTime)) {
       throw DeduplicationWindow.newConfirmationError(record.getWebhookId());
     }

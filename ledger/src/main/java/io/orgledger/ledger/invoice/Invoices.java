@@ -14,6 +14,7 @@ import io.orgledger.api.Query;
 import io.orgledger.api.RejectedException;
 import io.orgledger.api.StateView;
 import io.orgledger.api.Transaction;
+import io.orgledger.ledger.job.JobPeriods;
 import io.orgledger.ledger.proto.CollectionAnswer;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.Invoice.Status;
@@ -49,7 +50,9 @@ public final class Invoices {
           1,
           Codecs.of(InvoiceRequest::parseFrom),
           InvoiceDraft.RESULT_CODEC,
-          (transaction, request) -> createInvoice(transaction, request, /* periodId= */ ""));
+          (transaction, request) ->
+              createInvoice(
+                  transaction, request, JobPeriods.findPeriodId(transaction, request.getId())));
 
   public static final Command<String, Invoice> PAY =
       newOpenInvoiceCommand(

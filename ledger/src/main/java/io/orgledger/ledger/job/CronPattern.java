@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -78,8 +79,15 @@ final class CronPattern {
     return Long.bitCount(minutes) == 1 && Long.bitCount(hours) == 1;
   }
 
-  LocalTime getFirstTimeOfDay() {
-    return LocalTime.of(Long.numberOfTrailingZeros(hours), Long.numberOfTrailingZeros(minutes));
+  boolean hasOneMinute() {
+    return Long.bitCount(minutes) == 1;
+  }
+
+  List<LocalTime> listTimesOfDay() {
+    return IntStream.range(0, 24 * 60)
+        .filter(minute -> containsValue(hours, minute / 60) && containsValue(minutes, minute % 60))
+        .mapToObj(LocalTime.MIDNIGHT::plusMinutes)
+        .toList();
   }
 
   boolean matchesEveryHour() {

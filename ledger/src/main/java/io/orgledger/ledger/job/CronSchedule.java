@@ -135,13 +135,16 @@ public final class CronSchedule {
 
   /** Returns whether {@code time} is the run for {@code localTime}. */
   boolean hasRun(Instant time, LocalDateTime localTime) {
-    return findNextRun(time.minusMillis(1)).equals(Optional.of(time))
-        && getMatchedTime(time).equals(localTime);
+    return isRun(time) && getMatchedTime(time).equals(localTime);
+  }
+
+  boolean isRun(Instant time) {
+    return findNextRun(time.minusMillis(1)).equals(Optional.of(time));
   }
 
   /** Returns whether each matching local time is a period, which has one run in any zone. */
   boolean hasLocalPeriods() {
-    return !followsClock && !pattern.matchesEveryHour();
+    return (!followsClock || pattern.hasOneMinute()) && !pattern.matchesEveryHour();
   }
 
   CronPattern getPattern() {

@@ -50,12 +50,11 @@ final class JobActions {
       Usage.RECORD.execute(transaction, toEvent(job.getEvent(), scheduledTime));
     } else if (job.hasInvoice()) {
       InvoiceRequest request = toInvoiceRequest(job, scheduledTime);
+      String periodId = formatPeriodId(job, scheduledTime, periodTime);
       // An operator may have created this run's invoice manually while the job was failing.
-      if (!Invoices.hasInvoice(transaction, request.getId())) {
-        Invoices.createInvoice(
-            transaction,
-            request,
-            periodTime.equals(scheduledTime) ? "" : formatInvoiceId(job, periodTime));
+      if (!Invoices.hasInvoice(transaction, request.getId())
+          && !hasPeriodInvoice(transaction, periodId)) {
+        Invoices.createInvoice(transaction, request, periodId);
       }
     } else {
       enqueueWebhook(transaction, job, scheduledTime, periodTime);
@@ -95,5 +94,16 @@ final class JobActions {
 
   private static String formatInvoiceId(JobDefinition job, Instant time) {
     return job.getId() + "-" + time;
+  }
+
+  static String formatPeriodId(JobDefinition job, Instant scheduledTime, Instant periodTime) {
+    return periodTime.equals(scheduledTime) ? "" : formatInvoiceId(job, periodTime);
+  }
+
+  /** Returns whether the run has an invoice under the time that it had before an edit. */
+  private static boolean hasPeriodInvoice(Transaction transaction, String periodId) {
+    return !periodId.isEmpty()
+        && Invoices.hasInvoice(transaction, periodId)
+        && Invoices.GET.execute(transaction, periodId).getPeriodId().isEmpty();
   }
 }

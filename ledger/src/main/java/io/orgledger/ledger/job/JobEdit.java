@@ -103,8 +103,8 @@ final class JobEdit {
     boolean keepsPeriods =
         oldCron != null
             && newCron != null
-            && ((oldCron.getPattern().hasOneTimeOfDay() && newCron.getPattern().hasOneTimeOfDay())
-                || (newCron.hasLocalPeriods() && hasEquivalentCron()));
+            && oldCron.getPattern().listTimesOfDay().size()
+                == newCron.getPattern().listTimesOfDay().size();
     if (!keepsPeriods) {
       job.clearPeriodSchedule();
     } else if (!job.hasPeriodSchedule()) {
@@ -166,6 +166,7 @@ final class JobEdit {
         run.isPresent() && !run.get().isAfter(latest);
         run = cron.findNextRun(run.get())) {
       latest = latest.plusMillis(1);
+      newSchedule.findRunDate(run.get()).ifPresent(date -> JobRuns.setLastRunDate(job, date));
       Instant periodTime =
           JobPeriods.getPeriodTime(job.getPeriodSchedule(), newDefinition, run.get());
       job.addEarlierRuns(

@@ -6,6 +6,7 @@ import io.orgledger.ledger.proto.JobDefinition;
 import io.orgledger.ledger.proto.JobOrBuilder;
 import io.orgledger.ledger.proto.WorkStatus;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.Optional;
 
 /** The sequence of a stored job's runs: the due ones of earlier definitions, and then its own. */
@@ -83,7 +84,12 @@ final class JobRuns {
 
   static void setLastRun(Job.Builder job, JobSchedule schedule, Instant run) {
     job.setLastRunAtMillis(run.toEpochMilli());
-    schedule.findRunDate(run).ifPresent(date -> job.setLastRunEpochDay(date.toEpochDay()));
+    schedule.findRunDate(run).ifPresent(date -> setLastRunDate(job, date));
+  }
+
+  /** Keeps a later date, which an edit has set for a run that it postponed. */
+  static void setLastRunDate(Job.Builder job, LocalDate date) {
+    job.setLastRunEpochDay(Math.max(job.getLastRunEpochDay(), date.toEpochDay()));
   }
 
   /** Returns {@code job} without what only its next runs and edits need. */

@@ -79,6 +79,28 @@ class JobEditTest {
   }
 
   @Test
+  void billsPostponedDateOnceWhenTimeOfDayChanges() {
+    fixture.advanceTo("01-10T10:00");
+    fixture.putJob(createCronJob(DAILY, 1).setTimezone("Pacific/Pago_Pago"));
+    fixture.advanceTo("01-10T12:00");
+    fixture.putJob(createCronJob(DAILY, 1).setTimezone("Pacific/Auckland"));
+    fixture.putJob(createCronJob("0 6 * * *", 1).setTimezone("Pacific/Auckland"));
+    fixture.advanceTo("01-10T20:00");
+
+    assertThat(listRuns(fixture)).hasSize(2);
+  }
+
+  @Test
+  void keepsRunOfStepScheduleThatMovesEast() {
+    fixture.advanceTo("01-10T05:00");
+    fixture.putJob(createCronJob("0 */6 * * *", 1));
+    fixture.advanceTo("01-10T06:10");
+    fixture.putJob(createCronJob("0 */6 * * *", 1).setTimezone("Asia/Tokyo"));
+
+    assertThat(listRuns(fixture)).hasSize(2);
+  }
+
+  @Test
   void billsADateOnceAcrossAnInterimSchedule() {
     fixture.advanceTo("01-20T00:00");
     fixture.putJob(createCronJob("0 0 1 * *", 1));

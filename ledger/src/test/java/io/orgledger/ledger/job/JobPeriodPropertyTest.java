@@ -55,6 +55,7 @@ class JobPeriodPropertyTest {
     Job.Builder job =
         JobRuns.setDefinitionRun(Job.newBuilder().setDefinition(first), cron.findNextRun(now));
     LocalDateTime expectedTime = cron.getMatchedTime(cron.findNextRun(now).orElseThrow());
+    Instant lastPeriodTime = Instant.MIN;
     for (int step = 0; step <= 12; step++) {
       now = now.plus(step == 12 ? Duration.ofDays(3) : Duration.ofMinutes(random.nextInt(1_200)));
       boolean paused = step < 12 && random.nextInt(3) == 0;
@@ -62,9 +63,15 @@ class JobPeriodPropertyTest {
         assertThat(job.getNextRunAtMillis())
             .as("seed %d", seed)
             .isGreaterThan(job.getLastRunAtMillis());
-        assertThat(JobPeriods.getNextPeriodTime(job))
-            .as("period with seed %d", seed)
-            .isEqualTo(cron.toFirstInstant(expectedTime));
+        Instant periodTime = JobPeriods.getNextPeriodTime(job);
+        assertThat(periodTime).as("period with seed %d", seed).isAfter(lastPeriodTime);
+        lastPeriodTime = periodTime;
+        // No zone moves a weekly run to the time of another.
+        if (!first.getCron().endsWith("*")) {
+          assertThat(periodTime)
+              .as("period with seed %d", seed)
+              .isEqualTo(cron.toFirstInstant(expectedTime));
+        }
         JobRuns.completeRun(job);
         expectedTime = cron.getPattern().findNextMatch(expectedTime).orElseThrow();
       }

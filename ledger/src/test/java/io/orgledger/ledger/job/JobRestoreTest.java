@@ -2,56 +2,106 @@ package io.orgledger.ledger.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.harness.ExpectedFailure;
+import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.proto.Delivery;
+import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceLine;
 import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.JobDefinition;
 import io.orgledger.ledger.proto.PageRequest;
 import io.orgledger.ledger.webhook.Deliveries;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** An edit that is repeated after a restore finds a run due that the original edit had moved. */
+/** An edit that is repeated after a restore finds runs due that the original edit had moved. */
 class JobRestoreTest {
-  @ParameterizedTest
-  @CsvSource({
-    "0 0 1 * *,Europe/Berlin,true",
-    "0 0 1 * *,America/New_York,false",
-    "0 6 1 * *,UTC,true"
-  })
-  void sendsSameWebhookIdsWhetherEditPrecedesOrFollowsDueTime(
-      String cron, String timezone, boolean collects) {
-    JobDefinition.Builder job =
-        JobDefinition.newBuilder()
-            .setId("j")
-            .setCron("0 0 1 * *")
-            .setTimezone("UTC")
-            .setWebhookPayloadJson("1");
-    if (collects) {
-      job.setInvoice(
-          InvoiceRequest.newBuilder()
-              .setCurrency("USD")
-              .setCollect(true)
-              .addLines(InvoiceLine.newBuilder().setDescription("fee").setAmount(1)));
-    }
-    JobDefinition.Builder edited = job.clone().setCron(cron).setTimezone(timezone);
+  private static final InvoiceRequest FEE =
+      InvoiceRequest.newBuilder()
+          .setCurrency("USD")
+          .setCollect(true)
+          .addLines(InvoiceLine.newBuilder().setDescription("fee").setAmount(1))
+          .build();
 
-    assertThat(listWebhookIds(job, edited, "02-01T12:00"))
-        .hasSize(2)
-        .isEqualTo(listWebhookIds(job, edited, "01-31T12:00"));
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      0 0 1 * *    | 0 0 1 * *    | Europe/Berlin    | true  | 02-01T12:00
+      0 0 1 * *    | 0 0 1 * *    | America/New_York | false | 02-01T12:00
+      0 0 1 * *    | 0 6 1 * *    | UTC              | true  | 02-01T12:00
+      0 */12 * * * | 0 */12 * * * | Asia/Kolkata     | true  | 02-01T14:00
+      0 0,12 * * * | 0 1,13 * * * | UTC              | true  | 02-01T14:00
+      0 * * * *    | 0 * * * *    | Asia/Kolkata     | true  | 01-31T17:45
+      """)
+  void sendsSameWebhookIdsWhetherEditPrecedesOrFollowsDueTime(
+      String cron, String newCron, String newZone, boolean collects, String endTime) {
+    JobDefinition.Builder job =
+        collects ? createJob(cron) : createJob(cron).setWebhookPayloadJson("1");
+    JobDefinition.Builder edited = job.clone().setCron(newCron).setTimezone(newZone);
+
+    assertThat(listWebhookIds(job, edited, endTime, endTime))
+        .as("webhook ids after the restore")
+        .isNotEmpty()
+        .isEqualTo(listWebhookIds(job, edited, "01-31T14:40", endTime));
+  }
+
+  @Test
+  @ExpectedFailure(message = "webhook ids after the restore")
+  void sendsSameWebhookIdsWhenEditMovesEachRunToTimeOfAnother() {
+    sendsSameWebhookIdsWhetherEditPrecedesOrFollowsDueTime(
+        "0 9-11 * * *", "0 9-11 * * *", "Europe/Berlin", true, "02-01T12:00");
+  }
+
+  @Test
+  void givesManualInvoiceOfRunTheWebhookIdOfThatRun() {
+    assertThat(listCollectionIds("0 0 1 * *", "01-31T23:00"))
+        .hasSize(1)
+        .isEqualTo(listCollectionIds("0 0 1 * *", null));
+  }
+
+  @Test
+  void sharesNoWebhookIdBetweenRunAndManualInvoice() {
+    assertThat(listCollectionIds("0 9-11 * * *", "02-01T09:00")).hasSize(3).doesNotHaveDuplicates();
+    assertThat(listCollectionIds("0 0 1 * *", "02-01T00:00")).hasSize(1);
+  }
+
+  private static List<String> listCollectionIds(String cron, String manualInvoiceTime) {
+    try (JobFixture fixture = new JobFixture()) {
+      fixture.advanceTo("01-31T14:30");
+      fixture.putJob(createJob(cron));
+      fixture.putJob(createJob(cron).setTimezone("Europe/Berlin"));
+      if (manualInvoiceTime != null) {
+        fixture
+            .submitWrite(
+                Invoices.CREATE,
+                FEE.toBuilder().setId("j-" + JobFixture.parseTime(manualInvoiceTime)).build())
+            .requireValue();
+      }
+      fixture.advanceTo("02-01T12:00");
+      return fixture.listInvoices().stream().map(Invoice::getCollectionId).toList();
+    }
+  }
+
+  private static JobDefinition.Builder createJob(String cron) {
+    return JobDefinition.newBuilder().setId("j").setCron(cron).setTimezone("UTC").setInvoice(FEE);
   }
 
   private static List<String> listWebhookIds(
-      JobDefinition.Builder job, JobDefinition.Builder edited, String editTime) {
+      JobDefinition.Builder job, JobDefinition.Builder edited, String editTime, String endTime) {
     try (JobFixture fixture = new JobFixture()) {
-      fixture.advanceTo("01-20T00:00");
+      fixture.advanceTo("01-31T14:30");
       fixture.putJob(job);
       fixture.pauseJobs();
       fixture.advanceTo(editTime);
       fixture.putJob(edited);
       fixture.resumeJobs();
-      fixture.advanceTo("03-02T00:00");
+      if (!endTime.equals(editTime)) {
+        fixture.advanceTo(endTime);
+      }
       return fixture
           .runQuery(Deliveries.LIST, PageRequest.newBuilder().setLimit(10).build())
           .getDeliveriesList()
