@@ -9,6 +9,7 @@ import org.springframework.boot.availability.AvailabilityChangeEvent;
 import org.springframework.boot.availability.LivenessState;
 import org.springframework.boot.health.contributor.Health;
 import org.springframework.boot.health.contributor.HealthIndicator;
+import org.springframework.boot.tomcat.TomcatConnectorCustomizer;
 import org.springframework.context.ApplicationEventPublisher;
 import org.springframework.context.annotation.Bean;
 
@@ -38,6 +39,15 @@ public class WalletApplication {
         .setFatalErrorHandler(
             error -> AvailabilityChangeEvent.publish(events, error, LivenessState.BROKEN))
         .build();
+  }
+
+  /**
+   * Binds the web port before the replica starts. An instance that cannot serve must not join,
+   * since it would stop a healthy replica of the same name.
+   */
+  @Bean
+  TomcatConnectorCustomizer earlyBindCustomizer() {
+    return connector -> connector.setProperty("bindOnInit", "true");
   }
 
   @Bean

@@ -1,13 +1,19 @@
 package io.orgledger.example;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.orgledger.api.Handoff;
 import io.orgledger.api.Replica;
+import io.orgledger.api.StoreLocation;
+import io.orgledger.api.StoreReader;
 import io.orgledger.emulator.Emulator;
 import io.orgledger.emulator.EmulatorOptions;
 import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -26,11 +32,11 @@ class WalletApplicationTest {
   @Test
   void handsOffWalletWhenInstanceShutsDown(@TempDir Path dataDirectory) throws Exception {
     try (Emulator emulator = Emulator.start(new EmulatorOptions(dataDirectory, "wallets"));
-        var first = startInstance(emulator)) {
+        var first = startInstance(emulator, 0)) {
       assertThat(send(newRequest(first, "/actuator/health/readiness"))).startsWith("200");
       assertThat(send(newDeposit(first, "deposit-1", 500))).isEqualTo("200 500");
 
-      try (var second = startInstance(emulator)) {
+      try (var second = startInstance(emulator, 0)) {
         // A replica can hand off only to a member that it has heard of.
         await().until(() -> first.getBean(Replica.class).getMembers().join().size() == 2);
         first.close();
@@ -50,10 +56,28 @@ class WalletApplicationTest {
     }
   }
 
-  private static ConfigurableApplicationContext startInstance(Emulator emulator) {
+  @Test
+  void failsBeforeItJoinsIfWebPortIsOccupied(@TempDir Path dataDirectory) throws Exception {
+    try (Emulator emulator = Emulator.start(new EmulatorOptions(dataDirectory, "wallets"));
+        var occupied = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      assertThatThrownBy(() -> startInstance(emulator, occupied.getLocalPort()))
+          .hasRootCauseInstanceOf(BindException.class);
+
+      // A replica would have created the cluster.
+      StoreLocation location =
+          StoreLocation.newBuilder()
+              .addUrl("s3://wallets")
+              .addEndpoint(emulator.getEndpoint().toString())
+              .build();
+      assertThatThrownBy(() -> StoreReader.open(location).close())
+          .hasMessageContaining("no cluster exists");
+    }
+  }
+
+  private static ConfigurableApplicationContext startInstance(Emulator emulator, int port) {
     return SpringApplication.run(
         WalletApplication.class,
-        "--server.port=0",
+        "--server.port=" + port,
         "--wallet.store=s3://wallets",
         "--wallet.endpoint=" + emulator.getEndpoint());
   }
