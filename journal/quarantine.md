@@ -36,7 +36,7 @@ gets a provisional entry, which its process ignores and removes if it survives.
 At first other replicas obeyed that entry at once. But allocation is not retention: reading an 8 MB entry, or billing 10,000 meters, passes the threshold too.
 With two clients reading such an entry, one `kill -9` of the holder left every entry read of that organization at 503 until a release. So a provisional entry now applies
 only if it replaces one that another process left within a day, and a run that survives removes both. After the change the same kill quarantined nothing, and a timer that fills
-the heap cost two of five processes, where it had cost one (one run each). Two kills in turn, the second during the successor's first such run, still quarantine a correct operation.
+the heap cost two of five processes, where it had cost one (one run each). Two kills in turn, the second during the successor's first such run, still quarantine a correct operation [for a time](bug-kills-quarantine-correct-operation.md).
 
 A run that ends the process at once is not contained. Its name would have to leave the process before each run:
 
@@ -45,6 +45,9 @@ A run that ends the process at once is not contained. Its name would have to lea
 | A put before the first runs on a key from a sealed log | A serial store round trip in every crash takeover |
 | The same only after two short rounds | Three holders, and every key that was in its trial at the crash shares the blame |
 | A message to a peer before and after each such run | Two packets a write during recovery, and `kill -9` during a run blames that run |
+
+From outside, `Runtime.halt` is a kill. To stop at two holders, one traced exit must suffice, and then two ordinary crashes in a row make correct operations
+unavailable for longer than guarantee 5 allows. `HaltingCommandTest` shows the bug.
 
 ## Results
 

@@ -12,6 +12,7 @@ import io.orgledger.api.Write;
 import io.orgledger.api.WriteResult;
 import io.orgledger.emulator.Emulator;
 import io.orgledger.emulator.EmulatorOptions;
+import io.orgledger.harness.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,15 @@ class SizeLimitTest {
         Write.of("org", RequestId.of("large"), PUT_LARGE, Empty.INSTANCE),
         WriteResult.Status.UNAVAILABLE,
         1);
+  }
+
+  @Test
+  @ExpectedFailure(message = "[REJECTED]")
+  void rejectsLargeWriteOfSmallInputWithoutSeal() throws Exception {
+    checkRefusal(
+        Write.of("org", RequestId.of("large"), PUT_LARGE, Empty.INSTANCE),
+        WriteResult.Status.REJECTED,
+        0);
   }
 
   private void checkRefusal(
