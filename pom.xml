@@ -30,6 +30,9 @@
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <protobuf.version>4.36.2</protobuf.version>
+    <bundled.artifacts>io.orgledger:${project.artifactId}</bundled.artifacts>
+    <plain.install.phase>install</plain.install.phase>
+    <library.install.phase>none</library.install.phase>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.* -Xep:FutureReturnValueIgnored:OFF -Xep:MissingSummary:OFF -Xep:ReferenceEquality:OFF -Xep:ArrayRecordComponent:OFF -Xep:StringSplitter:OFF -Xep:EnumOrdinal:OFF</errorprone.options>
   </properties>
   <dependencyManagement>
@@ -221,6 +224,80 @@
         <plugin>
           <artifactId>maven-jar-plugin</artifactId>
           <version>3.5.1</version>
+        </plugin>
+        <!-- Applications get library.jar, in which Netty, Vert.x and protobuf are relocated, so that
+          they can use any version of their own. This build's modules use the plain jars. -->
+        <plugin>
+          <artifactId>maven-shade-plugin</artifactId>
+          <version>3.6.1</version>
+          <executions>
+            <execution>
+              <phase>pre-integration-test</phase>
+              <goals>
+                <goal>shade</goal>
+              </goals>
+              <configuration>
+                <finalName>library</finalName>
+                <artifactSet>
+                  <includes>${bundled.artifacts}</includes>
+                </artifactSet>
+                <relocations>
+                  <relocation>
+                    <pattern>com.google.protobuf</pattern>
+                    <shadedPattern>io.orgledger.shaded.com.google.protobuf</shadedPattern>
+                  </relocation>
+                  <relocation>
+                    <pattern>io.netty</pattern>
+                    <shadedPattern>io.orgledger.shaded.io.netty</shadedPattern>
+                  </relocation>
+                  <relocation>
+                    <pattern>io.vertx</pattern>
+                    <shadedPattern>io.orgledger.shaded.io.vertx</shadedPattern>
+                  </relocation>
+                  <relocation>
+                    <pattern>META-INF/native/libnetty</pattern>
+                    <shadedPattern>META-INF/native/libio_orgledger_shaded_netty</shadedPattern>
+                  </relocation>
+                </relocations>
+                <filters>
+                  <filter>
+                    <artifact>*:*</artifact>
+                    <excludes>
+                      <exclude>**/module-info.class</exclude>
+                      <exclude>META-INF/MANIFEST.MF</exclude>
+                      <exclude>META-INF/io.netty.versions.properties</exclude>
+                      <exclude>META-INF/native-image/**</exclude>
+                      <exclude>google/protobuf/**</exclude>
+                    </excludes>
+                  </filter>
+                </filters>
+                <transformers>
+                  <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>
+                </transformers>
+              </configuration>
+            </execution>
+          </executions>
+        </plugin>
+        <plugin>
+          <artifactId>maven-install-plugin</artifactId>
+          <version>3.1.4</version>
+          <executions>
+            <execution>
+              <id>default-install</id>
+              <phase>${plain.install.phase}</phase>
+            </execution>
+            <execution>
+              <id>install-library</id>
+              <phase>${library.install.phase}</phase>
+              <goals>
+                <goal>install-file</goal>
+              </goals>
+              <configuration>
+                <file>${project.build.directory}/library.jar</file>
+                <pomFile>${project.file}</pomFile>
+              </configuration>
+            </execution>
+          </executions>
         </plugin>
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>

@@ -8,6 +8,9 @@
   </parent>
   <artifactId>orgledger-acceptance</artifactId>
   <!-- Depends on no other module, so that it cannot share a mistake with the product. -->
+  <properties>
+    <plain.install.phase>none</plain.install.phase>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.orgledger</groupId>

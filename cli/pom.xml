@@ -8,6 +8,7 @@
   </parent>
   <artifactId>orgledger-cli</artifactId>
   <properties>
+    <plain.install.phase>none</plain.install.phase>
     <distribution.formats>dir</distribution.formats>
   </properties>
   <dependencies>

@@ -7,6 +7,10 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>orgledger-client</artifactId>
+  <properties>
+    <plain.install.phase>none</plain.install.phase>
+    <library.install.phase>install</library.install.phase>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.orgledger</groupId>
@@ -18,4 +22,26 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-shade-plugin</artifactId>
+      </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>library-jars</id>
+            <phase>integration-test</phase>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <includes>**/*IT.java</includes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -7,10 +7,20 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>orgledger-core</artifactId>
+  <properties>
+    <plain.install.phase>none</plain.install.phase>
+    <library.install.phase>install</library.install.phase>
+    <bundled.artifacts>com.google.protobuf:*,io.netty:*,io.vertx:*</bundled.artifacts>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.vertx</groupId>
       <artifactId>vertx-core</artifactId>
+    </dependency>
+    <!-- Vert.x needs it, and library.jar does not bundle it. -->
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-core</artifactId>
     </dependency>
     <!-- All that Vert.x needs of Netty. The parent's BOM does not reach an application, which would
       otherwise get Vert.x's Netty version for these and another for epoll. -->
@@ -73,17 +83,19 @@
       <artifactId>netty-transport-native-epoll</artifactId>
       <classifier>linux-x86_64</classifier>
     </dependency>
-    <!-- Not passed on to applications, since it would also change the TLS of their own Netty. -->
+    <!-- Optional: bundled in library.jar, but not passed on to the other modules. -->
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-tcnative-classes</artifactId>
-      <scope>test</scope>
+      <scope>runtime</scope>
+      <optional>true</optional>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-tcnative-boringssl-static</artifactId>
       <classifier>linux-x86_64</classifier>
-      <scope>test</scope>
+      <scope>runtime</scope>
+      <optional>true</optional>
       <exclusions>
         <exclusion>
           <groupId>*</groupId>
@@ -158,6 +170,9 @@
       <plugin>
         <groupId>org.xolstice.maven.plugins</groupId>
         <artifactId>protobuf-maven-plugin</artifactId>
+      </plugin>
+      <plugin>
+        <artifactId>maven-shade-plugin</artifactId>
       </plugin>
     </plugins>
   </build>

@@ -7,6 +7,9 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>orgledger-json</artifactId>
+  <properties>
+    <plain.install.phase>none</plain.install.phase>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.orgledger</groupId>

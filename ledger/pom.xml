@@ -7,6 +7,10 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>orgledger-ledger</artifactId>
+  <properties>
+    <plain.install.phase>none</plain.install.phase>
+    <library.install.phase>install</library.install.phase>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.orgledger</groupId>
@@ -27,6 +31,9 @@
       <plugin>
         <groupId>org.xolstice.maven.plugins</groupId>
         <artifactId>protobuf-maven-plugin</artifactId>
+      </plugin>
+      <plugin>
+        <artifactId>maven-shade-plugin</artifactId>
       </plugin>
     </plugins>
   </build>
