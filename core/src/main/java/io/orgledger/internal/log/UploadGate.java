@@ -2,11 +2,11 @@ package io.orgledger.internal.log;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.store.ForwardingObjectStore;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.Uploader;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -18,16 +18,15 @@ import org.jspecify.annotations.Nullable;
  * protects erasures on a store that accepts {@code If-Match} for an absent object. See
  * journal/erasure.md.
  */
-public final class UploadGate implements ObjectStore, Uploader.LogConfirmation {
+public final class UploadGate extends ForwardingObjectStore implements Uploader.LogConfirmation {
   private static final Failed LOG_CLOSED = new Failed(FailureKind.CONFLICT, "the log is closed");
 
-  private final ObjectStore store;
   private final Scheduler scheduler;
   private final Map<Object, Runnable> closeCallbacks = new LinkedHashMap<>();
   private @Nullable LogWriter log;
 
   public UploadGate(ObjectStore store, Scheduler scheduler) {
-    this.store = store;
+    super(store);
     this.scheduler = scheduler;
   }
 
@@ -55,10 +54,10 @@ public final class UploadGate implements ObjectStore, Uploader.LogConfirmation {
     } else if (isContentUpload || (condition.ifAbsent() && ObjectNames.isSlotName(name))) {
       waitForLog(
           LogWriter::runWhenRecentlyOpen,
-          () -> store.put(name, body, condition, callback),
+          () -> delegate.put(name, body, condition, callback),
           () -> callback.accept(LOG_CLOSED));
     } else {
-      store.put(name, body, condition, callback);
+      delegate.put(name, body, condition, callback);
     }
   }
 
@@ -88,32 +87,16 @@ public final class UploadGate implements ObjectStore, Uploader.LogConfirmation {
 
   @Override
   public void get(GetRequest request, Consumer<GetResult> callback) {
-    store.get(request, callback);
-  }
-
-  @Override
-  public void list(
-      String prefix, @Nullable String continuationToken, Consumer<ListResult> callback) {
-    store.list(prefix, continuationToken, callback);
-  }
-
-  @Override
-  public void delete(List<String> names, Consumer<DeleteResult> callback) {
-    store.delete(names, callback);
-  }
-
-  @Override
-  public long getClockMillis() {
-    return store.getClockMillis();
+    delegate.get(request, callback);
   }
 
   @Override
   public int getShardCount() {
-    return store.getShardCount();
+    return delegate.getShardCount();
   }
 
   @Override
   public int getShardIndex(String name) {
-    return store.getShardIndex(name);
+    return delegate.getShardIndex(name);
   }
 }

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The base of a store that changes only gets. */
+/** The base of a store that changes only some requests. */
 public abstract class ForwardingObjectStore implements ObjectStore {
   protected final ObjectStore delegate;
 
