@@ -138,12 +138,8 @@ class TimerExecutionTest {
     fixture
         .containment
         .quarantine()
-        .addLocalEntry(
-            QuarantineEntry.newBuilder()
-                .setOperation("append")
-                .setConfirmed(true)
-                .setProvisionalProcessId(1)
-                .build());
+        .addLocalEntry(QuarantineEntry.newBuilder().setOperation("append").build());
+
     setTimer("c", start);
     setTimer("b", start.plusSeconds(8));
     setTimer("a", start.plusSeconds(11));
