@@ -60,10 +60,12 @@ final class ImportCommand implements Callable<Integer> {
     Importer importer = new Importer(backup.getSettings(), backup);
     Totals totals =
         dryRun ? importer.checkFile(file) : importer.importFile(file, location, incompleteAllowed);
-    if (!dryRun && totals.getCount(Count.TIMERS) + totals.getCount(Count.OUTBOX_ENTRIES) > 0) {
+    if (!dryRun
+        && totals.getCount(Count.CREATED_ORGS) + totals.getCount(Count.ALREADY_IMPORTED_ORGS) > 0) {
       spec.commandLine()
           .getErr()
-          .println("Imported jobs and webhooks are paused until you run 'orgledger resume'.");
+          .println(
+              "Restored organizations, and imported jobs and webhooks, are paused until you run 'orgledger resume'.");
     }
     return backup.reportTotals(totals);
   }

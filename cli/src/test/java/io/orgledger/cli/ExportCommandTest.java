@@ -23,18 +23,11 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
-class ExportCommandTest {
-  @TempDir Path directory;
-  private TestDeployment source;
-  private TestDeployment target;
-  private Path backup;
+class ExportCommandTest extends RestoreFixture {
 
   /** Interrupts an export once it has written {@code maxOrgCount} organizations. */
   private record Interrupter(long maxOrgCount) implements BackupListener {
@@ -49,19 +42,6 @@ class ExportCommandTest {
         throw new CancellationException();
       }
     }
-  }
-
-  @BeforeEach
-  void startStores() throws IOException {
-    source = new TestDeployment(directory.resolve("source"));
-    target = new TestDeployment(directory.resolve("target"));
-    backup = directory.resolve("backup.jsonl");
-  }
-
-  @AfterEach
-  void stopDeployments() throws IOException {
-    source.close();
-    target.close();
   }
 
   @Test

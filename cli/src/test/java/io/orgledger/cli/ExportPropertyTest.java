@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
@@ -182,6 +183,8 @@ class ExportPropertyTest extends RestoreFixture {
       lines.forEachRemaining(
           line -> {
             for (JsonNode item : line.at("/snapshot/items")) {
+              // A restore completes an erasure that was pending at the export.
+              ((ObjectNode) item).remove("completion_ms");
               items.add(
                   "%s %s %.200s %d"
                       .formatted(
