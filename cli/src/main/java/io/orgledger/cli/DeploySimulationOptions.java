@@ -57,7 +57,8 @@ final class DeploySimulationOptions {
       names = "--faults",
       split = ",",
       paramLabel = "FAULT",
-      description = "Failures to inject after the deploy, in order: crash, pause or third.")
+      description =
+          "Failures to inject after the deploy, in order: crash, pause, repeated-pause or third.")
   List<FleetSimulation.Fault> faults = new ArrayList<>();
 
   @Option(

@@ -33,12 +33,12 @@ class AgedUsageTest {
     importMeters(meterCount, dayCount, isFormat1);
     int eventCount = dayCount * EVENTS_PER_DAY;
 
-    assertThat(submitInvoice(meterCount, 5).getLinesList())
+    assertThat(submitInvoice(meterCount, 41).getLinesList())
         .hasSize(meterCount)
-        .allMatch(line -> line.getAmount() == 5);
+        .allMatch(line -> line.getAmount() == 41);
     assertThat(submitInvoice(meterCount, eventCount).getLinesList())
         .hasSize(meterCount)
-        .allMatch(line -> line.getAmount() == eventCount - 5);
+        .allMatch(line -> line.getAmount() == eventCount - 41);
   }
 
   @ParameterizedTest

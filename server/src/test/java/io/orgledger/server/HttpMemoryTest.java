@@ -79,7 +79,7 @@ class HttpMemoryTest {
     }
     checkThatOthersAreServed();
 
-    assertThat(getInFlightBytes()).isLessThan(budget.getWorkLimitBytes() / 2 + (6 << 20));
+    assertThat(getInFlightBytes()).isLessThan(90_000_000);
     assertThat(connections.get(0).readToEnd()).startsWith("HTTP/1.1 408");
   }
 
@@ -92,7 +92,7 @@ class HttpMemoryTest {
     String head;
     do {
       head = openConnection().sendText(formatRequest("GET", path, "").repeat(3)).readHead();
-      assertThat(getInFlightBytes()).isLessThan(budget.getWorkLimitBytes() / 2 + (6 << 20));
+      assertThat(getInFlightBytes()).isLessThan(90_000_000);
       assertThat(connections).hasSizeLessThan(100);
     } while (head.startsWith("HTTP/1.1 200"));
 

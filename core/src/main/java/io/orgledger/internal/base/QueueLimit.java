@@ -16,6 +16,8 @@ public final class QueueLimit {
 
   private static final int MIN_HEAVY_LIMIT = MIN_LIMIT / 4;
 
+  private static final int MAX_UNCONFIRMED_COUNT = MIN_LIMIT / 4;
+
   /** Spans several commits, whose answers arrive together. */
   private static final long WINDOW_NANOS = MILLISECONDS.toNanos(250);
 
@@ -55,6 +57,7 @@ public final class QueueLimit {
 
   private long arrivalCount;
   private long lastProbeNanos;
+  private long firstExcessSequence;
 
   /** Estimates how many of the requests have left the queue, and await their outcome. */
   private int inServiceCount;
@@ -100,6 +103,17 @@ public final class QueueLimit {
     }
     lastProbeNanos = nowNanos;
     return true;
+  }
+
+  /**
+   * Admits {@link #MAX_UNCONFIRMED_COUNT} light requests beyond the limit, and as many again once
+   * the first of them is answered. Only that answer shows whether the backlog still waits.
+   */
+  public boolean admitsUntilBacklogIsConfirmed() {
+    if (lastDepartedSequence >= firstExcessSequence) {
+      firstExcessSequence = arrivalCount + 1;
+    }
+    return arrivalCount + 1 - firstExcessSequence < MAX_UNCONFIRMED_COUNT;
   }
 
   /** Returns the sequence number of the last added request. */
@@ -151,6 +165,10 @@ public final class QueueLimit {
 
   public int getRequestCount() {
     return requestCount;
+  }
+
+  public int getLightRequestCount() {
+    return lightRequestCount;
   }
 
   /** Returns how many light requests wait. */

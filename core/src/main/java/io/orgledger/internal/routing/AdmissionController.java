@@ -28,6 +28,7 @@ public final class AdmissionController {
   private final QueueLimit coldKeys;
   private final QueueLimit allPeers;
   private final Map<Long, QueueLimit> peersByLogId = new HashMap<>();
+  private boolean isMemoryFull;
   private int changeCount;
   private long lastNewForwardNanos;
   private volatile boolean peersOverloaded;
@@ -45,8 +46,19 @@ public final class AdmissionController {
   }
 
   boolean tryQueueForLoad(Call call) {
-    return (call.isResend() || coldKeys.getRequestCount() < maxColdCallCount)
-        && tryQueueCall(call, coldKeys);
+    isMemoryFull &= coldKeys.getLightRequestCount() >= QueueLimit.MIN_LIMIT;
+    // The calls of a stalled key are heavy, and do not count against those of other keys.
+    int callCount = call.heavy ? coldKeys.getRequestCount() : coldKeys.getLightRequestCount();
+    return (call.isResend() || (!isMemoryFull && callCount < maxColdCallCount))
+        && tryQueueCall(call, coldKeys, call.isResend());
+  }
+
+  /**
+   * Refuses new calls for cold keys until their backlog has drained, since they would wait behind
+   * it only to be refused for lack of memory.
+   */
+  void onMemoryFull() {
+    isMemoryFull = true;
   }
 
   boolean tryQueueForPeer(Call call, long logId) {
@@ -55,23 +67,28 @@ public final class AdmissionController {
       peer = new QueueLimit(MAX_DELAY_NANOS, scheduler.getNanos());
       peersByLogId.put(logId, peer);
     }
-    if (!tryQueueCall(call, peer)) {
+    boolean isExempt =
+        call.isResend()
+            || (!call.heavy
+                && !peer.admitsRequest(/* isHeavy= */ false, scheduler.getEventNanos())
+                && peer.admitsUntilBacklogIsConfirmed());
+    if (!tryQueueCall(call, peer, isExempt)) {
       return false;
     }
     allPeers.addRequests(1, call.heavy);
-    lastNewForwardNanos = call.isResend() ? lastNewForwardNanos : scheduler.getEventNanos();
+    lastNewForwardNanos = isExempt ? lastNewForwardNanos : scheduler.getEventNanos();
     updateOverload();
     return true;
   }
 
   /** The refusal of a resent write would make its outcome unknown, and shed no new load. */
-  private boolean tryQueueCall(Call call, QueueLimit queue) {
+  private boolean tryQueueCall(Call call, QueueLimit queue, boolean isExempt) {
     removeCall(call);
     long nowNanos = scheduler.getEventNanos();
     if (call.isResend() && queue != coldKeys) {
       queue.addResend(call.heavy);
       call.queueSequence = 0;
-    } else if (call.isResend()
+    } else if (isExempt
         || queue.admitsRequest(call.heavy, nowNanos)
         || queue.admitsProbe(nowNanos)) {
       call.queueSequence = queue.addRequests(1, call.heavy);

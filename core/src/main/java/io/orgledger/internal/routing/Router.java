@@ -419,6 +419,9 @@ public final class Router {
   /** Counts and sends a refusal for lack of capacity. */
   public void refuseCall(Call call, Response refusal) {
     (refusal.equals(Refusals.TOO_MANY_KEYS) ? tooManyKeysCount : overloadCount).increment();
+    if (refusal.equals(Refusals.MEMORY_FULL)) {
+      admission.onMemoryFull();
+    }
     completeCall(call, refusal);
   }
 

@@ -49,6 +49,7 @@ public final class KeyMover implements LocalKeys {
   private final Join join;
   private final VacantKeys vacantKeys;
   private final LogReaderCache logReaders;
+  private final TransferScheduler transfers;
   private final TakeoverTable takeovers;
   private final Recoverer recoverer;
   private List<Long> completedJoinerLogIds = List.of();
@@ -79,7 +80,7 @@ public final class KeyMover implements LocalKeys {
     var heads = new HeadStore(store, scheduler.getRandom());
     logReaders = new LogReaderCache(store, settings.maxLogBytes());
     var corruption = new CorruptionReporter(metrics);
-    var transfers = new TransferScheduler(scheduler, metrics);
+    transfers = new TransferScheduler(scheduler, metrics);
     var acknowledger = new OfferAcknowledger(scheduler, outbox);
     var retirer = new LogRetirer(scheduler, backgroundStore, membership, corruption, metrics);
 
@@ -163,6 +164,7 @@ public final class KeyMover implements LocalKeys {
   }
 
   public void onViewChanged() {
+    transfers.setRecovering(!placement.getView().getSealedLogIds().isEmpty());
     sender.onViewChanged();
     recoverer.updateRecoveries();
   }
@@ -218,6 +220,7 @@ public final class KeyMover implements LocalKeys {
       sender.receiveProposalRequest(senderLogId);
     }
     message.getGrantsList().forEach(key -> sender.receiveGrant(senderLogId, key));
+    takeovers.receiveAnswers(senderLogId, message.getAnswersList());
     message.getPrefetchHintsList().forEach(this::receivePrefetchHint);
     for (Acquired acquired : message.getAcquiredList()) {
       custody.onAcquired(acquired.getKey(), acquired.getRound());

@@ -11,6 +11,7 @@ import io.orgledger.internal.key.CorruptionReporter;
 import io.orgledger.internal.key.HeldKey;
 import io.orgledger.internal.key.KeyTable;
 import io.orgledger.internal.log.ListedKey;
+import io.orgledger.internal.proto.Answer;
 import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.Request;
@@ -55,6 +56,9 @@ final class TakeoverTable implements Takeover.Host {
   private final Metrics.Counter prefetchHitCount;
   private final Map<String, Takeover> takeovers = new LinkedHashMap<>();
   private final Set<String> prefetchedKeys = new HashSet<>();
+
+  /** The logs that hints have named, and that have answered no write as saved since. */
+  private final Set<Long> suspectLogIds = new HashSet<>();
 
   /** Listed keys whose head was absent. Between two offers, a write must not create them again. */
   private final Set<String> keysWithoutHead = new HashSet<>();
@@ -114,6 +118,7 @@ final class TakeoverTable implements Takeover.Host {
   }
 
   void runTick() {
+    suspectLogIds.removeIf(logId -> placement.getView().findMember(logId) == null);
     firstOfferNanosBySealedLog.keySet().retainAll(placement.getView().getSealedLogIds());
     List.copyOf(takeovers.values()).forEach(Takeover::runTick);
   }
@@ -131,7 +136,19 @@ final class TakeoverTable implements Takeover.Host {
     Takeover takeover = tryGetOrCreateTakeover(key);
     if (takeover != null && takeover.tryAddHint(hint.getLogId())) {
       long hintNanos = scheduler.getNanos();
-      takeover.deferStart(HINT_TIMEOUT_NANOS, () -> tryStartPrefetch(key, hintNanos));
+      suspectLogIds.add(hint.getLogId());
+      takeover.deferStart(
+          HINT_TIMEOUT_NANOS,
+          () -> suspectLogIds.contains(hint.getLogId()) && tryStartPrefetch(key, hintNanos));
+    }
+  }
+
+  /** Cancels the prefetches that have not started if their suspect saves writes again. */
+  void receiveAnswers(long senderLogId, List<Answer> answers) {
+    if (suspectLogIds.contains(senderLogId)
+        && answers.stream()
+            .anyMatch(answer -> answer.getResponse().getStatus() == Response.Status.STATUS_SAVED)) {
+      suspectLogIds.remove(senderLogId);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.orgledger.internal.transfer;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.orgledger.internal.base.Metrics;
@@ -31,6 +32,12 @@ final class TransferScheduler {
    */
   static final int KEYS_PER_EVENT = 8;
 
+  /** An event that has waited for this long shows that the core is saturated. */
+  private static final long MAX_EVENT_DELAY_NANOS = MILLISECONDS.toNanos(5);
+
+  /** On a saturated core, further slots would only lengthen the event queue of the loaded keys. */
+  private static final int SATURATED_SLOT_COUNT = 32;
+
   /** Work on a batch of keys. It may find that nothing is left to do. */
   interface Task {
     /** Starts the work, and returns the number of keys that it moves. */
@@ -52,6 +59,8 @@ final class TransferScheduler {
   private final Queue<TimedTask> deadlineTasks = new PriorityQueue<>();
   private long nextSequence;
   private int usedSlotCount;
+  private int requestSlotLimit = SLOT_COUNT;
+  private boolean isRecovering;
   private boolean dispatchScheduled;
   private boolean tickScheduled;
 
@@ -78,6 +87,11 @@ final class TransferScheduler {
     submitWithDeadline(Long.MAX_VALUE / 2, task);
   }
 
+  /** While a log is sealed, its keys have no holder, so all slots are used whatever the load. */
+  void setRecovering(boolean isRecovering) {
+    this.isRecovering = isRecovering;
+  }
+
   void beginSlowStart() {
     pacer.beginSlowStart();
   }
@@ -99,18 +113,28 @@ final class TransferScheduler {
 
   /** A separate event, since tasks submit tasks and release slots. */
   private void scheduleDispatch() {
-    if (!dispatchScheduled && (!requestTasks.isEmpty() || !deadlineTasks.isEmpty())) {
+    if (!dispatchScheduled && hasTasks()) {
       dispatchScheduled = true;
+      long scheduledNanos = scheduler.getNanos();
       scheduler.execute(
           () -> {
             dispatchScheduled = false;
+            adjustRequestSlotLimit(scheduler.getNanos() - scheduledNanos);
             startTasks();
           });
     }
   }
 
+  private void adjustRequestSlotLimit(long eventDelayNanos) {
+    requestSlotLimit =
+        eventDelayNanos > MAX_EVENT_DELAY_NANOS
+            ? Math.max(SATURATED_SLOT_COUNT, requestSlotLimit / 2)
+            : Math.min(SLOT_COUNT, requestSlotLimit + 1);
+  }
+
   private void startTasks() {
-    for (int startedCount = 0; usedSlotCount < SLOT_COUNT; ) {
+    int slotLimit = isRecovering || requestTasks.isEmpty() ? SLOT_COUNT : requestSlotLimit;
+    for (int startedCount = 0; usedSlotCount < slotLimit; ) {
       if (startedCount >= KEYS_PER_EVENT) {
         scheduleDispatch();
         return;
@@ -123,7 +147,7 @@ final class TransferScheduler {
       startedCount += keyCount;
       pacer.consumePermits(isPaced ? keyCount : 0);
     }
-    if (!tickScheduled && !deadlineTasks.isEmpty() && usedSlotCount < SLOT_COUNT) {
+    if (!tickScheduled && hasTasks() && usedSlotCount < SLOT_COUNT) {
       tickScheduled = true;
       scheduler.schedule(
           CpuPacer.TICK_NANOS,
@@ -132,6 +156,10 @@ final class TransferScheduler {
             scheduleDispatch();
           });
     }
+  }
+
+  private boolean hasTasks() {
+    return !requestTasks.isEmpty() || !deadlineTasks.isEmpty();
   }
 
   private boolean mayStartPacedTask() {

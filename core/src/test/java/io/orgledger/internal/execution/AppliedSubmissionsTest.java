@@ -2,6 +2,7 @@ package io.orgledger.internal.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.harness.ExpectedFailure;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +21,15 @@ class AppliedSubmissionsTest {
     assertThat(submissions.contains(17, 3, 5)).isFalse();
     assertThat(submissions.contains(17, 2, 6)).isFalse();
     assertThat(submissions.contains(0, 2, 6)).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(message = "first submission is known")
+  void recognizesAResendAfterAMillionLaterWrites() {
+    var largest = new AppliedSubmissions(Long.MAX_VALUE);
+    LongStream.rangeClosed(1, 1_000_001).forEach(id -> largest.add(id, 1, id));
+
+    assertThat(largest.contains(1, 1, 1)).as("first submission is known").isTrue();
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.orgledger.internal.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Snapshot;
@@ -96,6 +97,32 @@ class RequestWindowTest {
 
     assertOutsideWindow(request, "precedes the retained ids");
     assertThat(state.getRequestFloorMillis()).isEqualTo(request.getIdTimestampMillis() + 1);
+  }
+
+  @Test
+  @ExpectedFailure(message = "retry after 2 days")
+  void recognizesIdWithoutTimestampAfterTwoDays() {
+    Request request = fixture.createRequest().build();
+    writeAndRunForTwoDays(request);
+
+    assertThat(fixture.findRequest(state, request)).as("retry after 2 days").isEqualTo(FIRST_WRITE);
+  }
+
+  @Test
+  @ExpectedFailure(message = "reuse after 2 days")
+  void refusesIdWithAnotherTimestampAfterTwoDays() {
+    Request request = createRequest(Duration.ZERO);
+    writeAndRunForTwoDays(request);
+    Request reuse = request.toBuilder().setIdTimestampMillis(fixture.wallMillis).build();
+
+    assertThat(fixture.findRequest(state, reuse)).as("reuse after 2 days").isNotEqualTo(NEW);
+  }
+
+  private void writeAndRunForTwoDays(Request request) {
+    fixture.write(state, request);
+    flushAndReopen();
+    runFor(Duration.ofDays(1));
+    runFor(Duration.ofDays(1));
   }
 
   @Test

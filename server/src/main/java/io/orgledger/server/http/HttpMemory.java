@@ -31,6 +31,9 @@ public final class HttpMemory {
   private static final int PROCESSING_BYTES_PER_BODY_BYTE =
       BodyWorkers.PARSING_BYTES_PER_BODY_BYTE + 4;
 
+  /** The part of the work limit that clients can retain in large uploads and unread answers. */
+  private static final double MAX_LARGE_BUFFER_FRACTION = 0.4;
+
   /** Long enough for one refusal to end every stalled transfer. */
   private static final long CONTENTION_NANOS = SECONDS.toNanos(2);
 
@@ -135,7 +138,7 @@ public final class HttpMemory {
         return true;
       }
       selectAccount(byteCount);
-      if (reservation.tryResize(byteCount)) {
+      if (isWithinLargeBufferLimit(byteCount) && reservation.tryResize(byteCount)) {
         return true;
       }
       recordRefusal();
@@ -179,6 +182,14 @@ public final class HttpMemory {
 
     void release() {
       reservation.release();
+    }
+
+    /** One buffer may have any size that the budget allows. */
+    private boolean isWithinLargeBufferLimit(long byteCount) {
+      long otherBytes = account.getHeldBytes() - getByteCount();
+      return account != largeBuffers
+          || otherBytes == 0
+          || otherBytes + byteCount <= budget.getWorkLimitBytes() * MAX_LARGE_BUFFER_FRACTION;
     }
 
     private void selectAccount(long byteCount) {

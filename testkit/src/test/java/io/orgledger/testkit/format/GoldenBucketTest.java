@@ -26,10 +26,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every later release must pass these tests with the files of all earlier formats. */
+@ParameterizedClass
+@ValueSource(
+    strings = {GoldenBucketTest.OLDEST_FILE_NAME, "format-release-0.1.0", "format-release-7fee4aa"})
 class GoldenBucketTest {
-  private final GoldenBucket bucket = GoldenBucket.load(1);
+  static final String OLDEST_FILE_NAME = "format-1";
+
+  private final GoldenBucket bucket;
+
+  /** The heads of the oldest file do not record past rounds. */
+  private final boolean hasPastRounds;
+
+  GoldenBucketTest(String fileName) {
+    bucket = GoldenBucket.load(fileName);
+    hasPastRounds = !fileName.equals(OLDEST_FILE_NAME);
+  }
 
   private static String formatHex(byte[] bytes) {
     return HexFormat.of().formatHex(bytes);
@@ -105,8 +120,7 @@ class GoldenBucketTest {
                     : Response.Status.STATUS_SAVED);
         assertThat(response.getVersion()).isEqualTo(step);
         if (step == 1) {
-          // The heads of this file do not record past rounds.
-          assertThat(response.getRound()).isEqualTo(2);
+          assertThat(response.getRound()).isEqualTo(hasPastRounds ? 1 : 2);
         }
         assertThat(response.getResult().toByteArray()).isEqualTo(GoldenBucket.getResult(step));
       }

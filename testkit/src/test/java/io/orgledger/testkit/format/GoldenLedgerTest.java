@@ -26,11 +26,20 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every later release must read the ledger's entries, timers and outbox as they were written. */
+@ParameterizedClass
+@ValueSource(strings = {GoldenLedger.FILE_NAME, "ledger-release-0.1.0", "ledger-release-7fee4aa"})
 class GoldenLedgerTest {
-  private final GoldenBucket bucket = GoldenBucket.load(GoldenLedger.FILE_NAME);
-  private final SimulatedReplica replica = bucket.startReplica("third", ClusterSettings.DEFAULT);
+  private final GoldenBucket bucket;
+  private final SimulatedReplica replica;
+
+  GoldenLedgerTest(String fileName) {
+    bucket = GoldenBucket.load(fileName);
+    replica = bucket.startReplica("third", ClusterSettings.DEFAULT);
+  }
 
   @Test
   void billsTheRemainingUsage() {

@@ -97,8 +97,8 @@ class MemoryBoundTest {
     int valueCount = 12;
     for (int index = 0; index < valueCount; index++) {
       putEntry("org-" + index, 8_000_000);
-      bucket.world.runFor(Duration.ofSeconds(1));
     }
+    bucket.world.runFor(Duration.ofSeconds(5));
     int[] getCount = {0};
     bucket
         .world

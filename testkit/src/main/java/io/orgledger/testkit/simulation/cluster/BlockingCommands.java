@@ -58,6 +58,7 @@ public final class BlockingCommands {
   private final Map<String, Integer> runCountsByKey = new HashMap<>();
   private int watchdogCount;
   private int requestCount;
+  private long lastResumeNanos;
 
   BlockingCommands(SimulatedWorld world) {
     this.world = world;
@@ -75,6 +76,11 @@ public final class BlockingCommands {
   /** Returns how often the command has blocked a holder of {@code key}. */
   public int getRunCount(String key) {
     return runCountsByKey.getOrDefault(key, 0);
+  }
+
+  /** Returns the world's time at which the last blocked process resumes; 0 if none has blocked. */
+  public long getLastResumeNanos() {
+    return lastResumeNanos;
   }
 
   Application createDefinitions(SimulatedProcess process, Containment containment) {
@@ -106,7 +112,9 @@ public final class BlockingCommands {
         .guard()
         .abortRun(run, () -> {}, () -> containment.quarantine().addLocalEntry(entry));
     process.pause();
-    world.schedule(Duration.ofMillis(millis).toNanos(), process::resume);
+    long durationNanos = Duration.ofMillis(millis).toNanos();
+    lastResumeNanos = Math.max(lastResumeNanos, world.getNanos() + durationNanos);
+    world.schedule(durationNanos, process::resume);
     world.schedule(
         world.getRandom().nextLong(MIN_DETECTION_TIME.toNanos(), MAX_DETECTION_TIME.toNanos()),
         () -> storeEntry(process, entry, () -> containment.quarantine().markStored(entry)));

@@ -25,8 +25,10 @@ public final class FleetSimulation {
   public enum Fault {
     /** One replica is killed. */
     CRASH(Duration.ofSeconds(5)),
-    /** One replica stops for 3 s. */
+    /** One replica stops for 3 s, another one each time. */
     PAUSE(Duration.ofSeconds(6)),
+    /** The replica of the previous pause, if there is one, stops for 3 s again. */
+    REPEATED_PAUSE(Duration.ofSeconds(6)),
     /** Every third replica is killed. */
     THIRD(Duration.ofSeconds(15));
 
@@ -63,6 +65,7 @@ public final class FleetSimulation {
   private final Fleet fleet;
   private final Load load;
   private int pauseCount;
+  private @Nullable SimulatedReplica lastPausedReplica;
 
   /**
    * Starts the replicas, writes to every key, and starts the load. {@code threadCount} does not
@@ -100,21 +103,19 @@ public final class FleetSimulation {
     load.startPhase();
     world.runFor(PHASE_GAP);
     List<SimulatedReplica> replicas = fleet.getReadyReplicas();
-    // A replica that was paused shortly before has few keys, and asks for a longer seal wait.
     List<SimulatedReplica> targets =
         fault == Fault.THIRD
             ? IntStream.range(0, replicas.size())
                 .filter(index -> index % 3 == 0)
                 .mapToObj(replicas::get)
                 .toList()
-            : List.of(replicas.get(pauseCount % replicas.size()));
-    pauseCount += fault == Fault.PAUSE ? 1 : 0;
+            : List.of(selectTarget(fault, replicas));
     return runPhase(
         fault.name().toLowerCase(Locale.ROOT),
         () -> {
           load.reportFailure(targets);
           for (SimulatedReplica target : targets) {
-            if (fault == Fault.PAUSE) {
+            if (fault == Fault.PAUSE || fault == Fault.REPEATED_PAUSE) {
               target.getProcess().pause();
               world.schedule(PAUSE_PERIOD.toNanos(), target.getProcess()::resume);
             } else {
@@ -124,6 +125,21 @@ public final class FleetSimulation {
           world.runFor(fault.period);
         },
         null);
+  }
+
+  /** A replica that was paused shortly before has few keys, and asks for a longer seal wait. */
+  private SimulatedReplica selectTarget(Fault fault, List<SimulatedReplica> replicas) {
+    if (fault == Fault.REPEATED_PAUSE
+        && lastPausedReplica != null
+        && lastPausedReplica.getProcess().isAlive()) {
+      return lastPausedReplica;
+    }
+    SimulatedReplica target = replicas.get(pauseCount % replicas.size());
+    if (fault != Fault.CRASH) {
+      pauseCount++;
+      lastPausedReplica = target;
+    }
+    return target;
   }
 
   /** Leaves each replica one part in {@code factor} of its core; initially 1. */

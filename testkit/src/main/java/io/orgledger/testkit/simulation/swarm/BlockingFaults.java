@@ -6,6 +6,7 @@ import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.testkit.simulation.Sampler;
+import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.cluster.BlockingCommands;
 import io.orgledger.testkit.simulation.cluster.Call;
 import io.orgledger.testkit.simulation.cluster.SimulatedCluster;
@@ -56,9 +57,22 @@ final class BlockingFaults {
     }
   }
 
-  /** Once the other faults have ended, checks that each command blocks two more holders at most. */
-  void waitUntilContained() {
-    List<Integer> initialCounts = getRunCounts();
+  /** Runs for {@code period}, and further until no process has been blocked for that long. */
+  void waitForStablePeriod(Duration period) {
+    SimulatedWorld world = cluster.getWorld();
+    Duration remaining = period;
+    while (remaining.compareTo(Duration.ZERO) > 0) {
+      world.runFor(remaining);
+      remaining = period.plusNanos(commands.getLastResumeNanos() - world.getNanos());
+    }
+  }
+
+  /**
+   * Checks that each command blocks two more holders at most.
+   *
+   * @param initialCounts the result of {@link #getRunCounts} when the other faults ended
+   */
+  void waitUntilContained(List<Integer> initialCounts) {
     List<Integer> previousCounts = List.of();
     while (!previousCounts.equals(getRunCounts())) {
       previousCounts = getRunCounts();
@@ -85,7 +99,7 @@ final class BlockingFaults {
     }
   }
 
-  private List<Integer> getRunCounts() {
+  List<Integer> getRunCounts() {
     return keys.stream().map(commands::getRunCount).toList();
   }
 

@@ -8,6 +8,7 @@ import io.orgledger.internal.base.Text;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.routing.Refusals;
+import io.orgledger.internal.state.StateSettings;
 import io.orgledger.testkit.audit.StoreAudit;
 import io.orgledger.testkit.audit.Violation;
 import io.orgledger.testkit.simulation.Sampler;
@@ -83,9 +84,9 @@ final class LivenessCheck {
     if (cluster.getLiveReplicas().isEmpty()) {
       processes.startNewReplica();
     }
-    blocking.waitUntilContained();
-    long lastFaultNanos = world.getNanos();
-    world.runFor(STABLE_PERIOD);
+    List<Integer> blockCounts = blocking.getRunCounts();
+    blocking.waitForStablePeriod(STABLE_PERIOD);
+    long lastFaultNanos = world.getNanos() - STABLE_PERIOD.toNanos();
     cluster.getLiveReplicas().forEach(SimulatedReplica::checkCallsAnswered);
     // A write would wake a key whose timer is orphaned, so keys with jobs get theirs afterwards.
     List<String> keysWithJobs = keys.stream().filter(this::hasJobs).toList();
@@ -106,6 +107,7 @@ final class LivenessCheck {
     waitUntilResolved(
         () -> cluster.getErasures().findPendingErasure(keys),
         ERASURE_TIMEOUT.minusNanos(world.getNanos() - lastFaultNanos));
+    blocking.waitUntilContained(blockCounts);
     waitUntilResolved(this::findMisplacedKey, CLEANUP_TIMEOUT);
     GarbageCheck garbage = new GarbageCheck(cluster);
     waitUntilResolved(garbage::findLogGarbage, CLEANUP_TIMEOUT);
@@ -187,8 +189,11 @@ final class LivenessCheck {
   /**
    * A key fires one job at a time, and on tiny pages each misses several. So each key's deadline
    * grows with its own saved writes; those of other keys and unsaved executions do not extend it.
+   * With the default pages and cache, nothing extends it.
    */
   private void waitForJobs() {
+    boolean hasDefaultLimits = cluster.getSettings().engine().state().equals(StateSettings.DEFAULT);
+    Duration timePerJob = hasDefaultLimits ? Duration.ZERO : TIME_PER_JOB;
     long startNanos = world.getNanos();
     Map<String, Long> startVersions = new LinkedHashMap<>();
     keys.forEach(key -> startVersions.put(key, audit.getSavedVersion(key)));
@@ -198,7 +203,7 @@ final class LivenessCheck {
           (key, startVersion) -> {
             long writeCount = audit.getSavedVersion(key) - startVersion;
             Duration timeout =
-                JOB_TIMEOUT.plus(TIME_PER_JOB.multipliedBy(Math.min(writeCount, MAX_JOB_COUNT)));
+                JOB_TIMEOUT.plus(timePerJob.multipliedBy(Math.min(writeCount, MAX_JOB_COUNT)));
             check(
                 !hasJobs(key) || elapsed.compareTo(timeout) < 0,
                 "promise 7: key=%s still has a job after %s and %s saved writes",

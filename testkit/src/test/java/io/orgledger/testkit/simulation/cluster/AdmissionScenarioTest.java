@@ -13,6 +13,7 @@ import io.orgledger.api.Transaction;
 import io.orgledger.api.Write;
 import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.emulator.admin.LatencyModel.Lognormal;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
@@ -59,10 +60,9 @@ class AdmissionScenarioTest {
     finishLoad();
 
     assertThat(loaded.saved()).hasSize(100 * LOAD_SECONDS);
-    // The takeovers saturate the core.
-    assertThat(getP99(loaded.saved())).isLessThan(500);
+    assertThat(getP99(loaded.saved())).isLessThan(300);
     assertThat(cold.failed()).isEmpty();
-    assertThat(getP99(cold.refused())).isLessThan(150);
+    assertThat(getP99(cold.refused())).isLessThan(100);
   }
 
   @Test
@@ -78,11 +78,24 @@ class AdmissionScenarioTest {
     Results loaded = startLoadedWrites(100);
     finishLoad();
 
-    assertThat(loaded.refused().size()).isLessThan(40);
+    assertThat(loaded.refused()).isEmpty();
   }
 
   @Test
   void refusesOnlyTheKeyThatSaturatesItsHolder() {
+    assertThat(getP99(runFloodOfOneKey().subList(300, 400)))
+        .as("in the last second")
+        .isLessThan(500);
+  }
+
+  @Test
+  @ExpectedFailure(message = "p99 during the whole flood")
+  void servesOtherKeysFromTheStartOfAFlood() {
+    assertThat(getP99(runFloodOfOneKey())).as("p99 during the whole flood").isLessThan(500);
+  }
+
+  /** Returns the latencies in milliseconds of the writes to the other keys. */
+  private List<Long> runFloodOfOneKey() {
     b.getProcess().setContention(4);
     Results flood = startWrites(8000, index -> KEYS.get(LOADED_KEY_COUNT));
     Results loaded = startLoadedWrites(100);
@@ -90,7 +103,7 @@ class AdmissionScenarioTest {
 
     assertThat(flood.refused()).isNotEmpty();
     assertThat(loaded.saved()).hasSize(100 * LOAD_SECONDS);
-    assertThat(getP99(loaded.saved().subList(300, 400))).as("in the last second").isLessThan(500);
+    return loaded.saved();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static io.orgledger.testkit.simulation.cluster.Scenario.KEY;
 import static io.orgledger.testkit.simulation.cluster.Scenario.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.cluster.SimulatedCluster.ClientWrite;
@@ -82,10 +83,7 @@ class DelayedAttemptScenarioTest {
   void answersSavedWhenTheFirstAnswerIsLostAndDuplicateToTheRetry() {
     scenario.saveWrites(b, 1);
     ClientWrite write = scenario.createWrite(KEY);
-    scenario
-        .world
-        .getNetwork()
-        .setDropFilter((source, target, message) -> message.getOwnership().getAnswersCount() > 0);
+    dropAnswers();
     Call first = scenario.cluster.submitWrite(b, write, TIMEOUT);
     scenario.world.runFor(Duration.ofSeconds(1));
     assertThat(scenario.audit.getSavedVersion(KEY)).isEqualTo(2);
@@ -94,6 +92,28 @@ class DelayedAttemptScenarioTest {
 
     assertThat(scenario.waitForResponse(first).getStatus()).isEqualTo(Status.STATUS_SAVED);
     assertThat(scenario.sendWrite(b, write).getStatus()).isEqualTo(Status.STATUS_DUPLICATE);
+  }
+
+  @Test
+  @ExpectedFailure(message = "status of a first submission")
+  void answersSavedWhenTheFirstAnswerIsLostWithTheHolder() {
+    scenario.saveWrites(b, 1);
+    dropAnswers();
+    Call first = scenario.submitWrite(b);
+    scenario.waitUntil(() -> scenario.audit.getSavedVersion(KEY) == 2);
+    a.getProcess().crash();
+    scenario.world.getNetwork().setDropFilter((source, target, message) -> false);
+
+    assertThat(scenario.waitForResponse(first)).matches(Call::isAcknowledged);
+    assertThat(scenario.readStoredVersion(KEY)).isEqualTo(2);
+    assertThat(first.getStatus()).as("status of a first submission").isEqualTo(Status.STATUS_SAVED);
+  }
+
+  private void dropAnswers() {
+    scenario
+        .world
+        .getNetwork()
+        .setDropFilter((source, target, message) -> message.getOwnership().getAnswersCount() > 0);
   }
 
   private ClientWrite createAddition(int amount) {

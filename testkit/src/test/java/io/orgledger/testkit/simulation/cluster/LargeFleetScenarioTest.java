@@ -56,6 +56,7 @@ class LargeFleetScenarioTest {
     assertThat(offerCounts.getSum()).isGreaterThan(keys.size() * 97L / 100);
 
     writeKeys(keys);
+    assertThat(countLateOffers(CRASH_COUNT)).isZero();
     assertThat(scenario.readStoredVersion(keys.get(0))).isEqualTo(2);
   }
 
@@ -199,6 +200,7 @@ class LargeFleetScenarioTest {
 
   @Test
   void keepsSlowJoinerDuringMassRecovery() {
+    scenario.world.runFor(Duration.ofSeconds(61));
     SimulatedReplica joiner = scenario.startReplica("joiner");
 
     long logId = joiner.getLogId();
@@ -206,6 +208,17 @@ class LargeFleetScenarioTest {
     writeKeysDuringMassRecovery(joiner);
 
     assertThat(joiner.getLogId()).isEqualTo(logId);
+  }
+
+  @Test
+  void keepsSlowOlderMemberDuringMassRecovery() {
+    scenario.world.runFor(Duration.ofSeconds(61));
+    SimulatedReplica slowReplica = replicas.get(CRASH_COUNT);
+    long logId = slowReplica.getLogId();
+
+    writeKeysDuringMassRecovery(slowReplica);
+
+    assertThat(slowReplica.getLogId()).isEqualTo(logId);
   }
 
   /** For 6 s the takeovers of {@code owner} stall, and no sealed log is retired. */

@@ -113,9 +113,18 @@ class PrefetchScenarioTest {
   }
 
   @Test
+  void cancelsRemainingReadsOnceSuspectSavesWrites() {
+    assertThat(countPrefetchesOfFalseSuspicion(1000)).isLessThan(1000);
+  }
+
+  @Test
   void prefetchesFewKeysOnBusyMachineAfterFalseSuspicion() {
     successor.getProcess().setExternalCpuLoad(0.9);
-    List<String> keys = Scenario.findKeys("a", "b", "c").limit(1000).toList();
+    assertThat(countPrefetchesOfFalseSuspicion(1000)).isLessThan(200);
+  }
+
+  private long countPrefetchesOfFalseSuspicion(int keyCount) {
+    List<String> keys = Scenario.findKeys("a", "b", "c").limit(keyCount).toList();
     submitWrites(entryPoint, keys).forEach(scenario::waitForResponse);
     holder.getProcess().pause();
     List<Call> calls = submitWrites(entryPoint, keys);
@@ -127,7 +136,7 @@ class PrefetchScenarioTest {
     scenario.world.runFor(Duration.ofSeconds(30));
 
     assertThat(scenario.getHead().getLogId()).isEqualTo(holderLogId);
-    assertThat(successor.getMetric("takeover_prefetches_total")).isLessThan(keys.size() / 5);
+    return successor.getMetric("takeover_prefetches_total");
   }
 
   @Test

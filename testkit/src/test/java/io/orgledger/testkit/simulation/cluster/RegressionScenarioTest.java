@@ -157,13 +157,28 @@ class RegressionScenarioTest {
   }
 
   @Test
+  void refusesColdKeysWithoutQueueingWhileMemoryIsFull() {
+    Scenario scenario =
+        new Scenario(createSettings(ClusterSettings.DEFAULT, 1 << 20, Integer.MAX_VALUE));
+    SimulatedReplica a = scenario.startReplica("a");
+    submitSweep(scenario, a, "first-", 8000, 14_000);
+    scenario.waitUntil(() -> a.getMetric("refused_requests_total{reason=\"overloaded\"}") > 0);
+
+    checkImmediateRefusals(scenario, a);
+  }
+
+  @Test
   void refusesColdKeysWithoutQueueingWhileTheirBacklogLasts() {
     Scenario scenario = new Scenario(ClusterSettings.DEFAULT);
     SimulatedReplica a = scenario.startReplica("a");
     submitSweep(scenario, a, "first-", 16_000, 10);
     scenario.world.runFor(Duration.ofMillis(1500));
 
-    List<Call> calls = submitSweep(scenario, a, "second-", 2000, 10);
+    checkImmediateRefusals(scenario, a);
+  }
+
+  private static void checkImmediateRefusals(Scenario scenario, SimulatedReplica replica) {
+    List<Call> calls = submitSweep(scenario, replica, "second-", 2000, 10);
     scenario.world.runFor(Duration.ofMillis(20));
 
     assertThat(calls)
