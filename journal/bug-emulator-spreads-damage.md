@@ -8,8 +8,7 @@ Found by the tools tester, a model.
 
 **Fix.** Compaction marks the copy of a damaged body. A first attempt left its segment alone, which kept 64 MiB on disk for each
 such object. Recovery truncates only if no record header follows; otherwise
-it keeps a damaged body, which gets 500, and refuses to start on a damaged header. Damage to the very last record still looks like
-a torn write, and drops that put.
+it keeps a damaged body, which gets 500, and refuses to start on a damaged header. A last record counts as torn only if it is short, has an invalid header or ends with a zero; the memory tester showed that it was dropped for any damage.
 
 **Cost.** One more record flag. A power loss that persists a batch out of order now gives an error
 in place of a truncation.

@@ -11,7 +11,9 @@ good, so an event counted twice and invoice 1 was issued again.
 that it names. An organization with two starts is left out. A line with no readable `org` cannot be attributed; it is reported,
 and it still interrupts numbered parts.
 
-**Cost.** A malformed line whose own `org` comes after the error also leaves out an organization that it names in a nested `org`
-member, until the corrected file is imported.
+**Cost.** A malformed line also leaves out an organization that it names in a nested `org` member after the error, until the corrected file is imported.
 
 **Test.** `ImportCommandTest.importsNoFragmentOfOrganizationWithBadLine`
+
+**Failed attempt.** The first version stopped at the first `org`, and saw only 32 MB of a line. The memory tester imported fragments
+with two joined lines and with an overlong one.

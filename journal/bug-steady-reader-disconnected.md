@@ -8,6 +8,6 @@ Found by the client tester, a model.
 
 **Fix.** For answers they do, unless other requests lack memory. The idle timeout still applies.
 
-**Cost.** A reader that stops keeps its answer for 1 s more per 8 KB that it has received, up to the idle timeout.
+**Cost.** A reader that stops keeps its answer for 1 s more per 8 KB that it has received beyond 512 KiB, up to the idle timeout.
 
 **Test.** `TransferDeadlineTest.creditsAnswerBytesThatClientHasBufferedUnlessMemoryIsContended`

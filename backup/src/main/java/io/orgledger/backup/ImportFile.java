@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.orgledger.json.JsonFields;
 import io.orgledger.ledger.value.InvalidInputException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -177,7 +178,7 @@ final class ImportFile {
       for (byte[] line;
           reader.getLineNumber() < org.last().lineNumber()
               && (line = reader.readLine()) != null; ) {
-        Part part = parseLine(reader.getLineNumber(), line, (reportedEarlier, unused) -> {});
+        Part part = parseLine(reader, line, (reportedEarlier, unused) -> {});
         if (part != null
             && part.org().equals(org.first().org())
             && part.kind() != Part.Kind.UNREADABLE) {
@@ -192,12 +193,12 @@ final class ImportFile {
   }
 
   private void readParts(
-      BiConsumer<String, byte[]> onError, BiConsumer<LineReader.Position, Part> onPart)
+      BiConsumer<String, ByteBuffer> onError, BiConsumer<LineReader.Position, Part> onPart)
       throws IOException {
     try (LineReader reader = new LineReader(file, LineReader.Position.START)) {
       LineReader.Position start = reader.getPosition();
       for (byte[] line; (line = reader.readLine()) != null; start = reader.getPosition()) {
-        Part part = parseLine(reader.getLineNumber(), line, onError);
+        Part part = parseLine(reader, line, onError);
         if (part != null) {
           onPart.accept(start, part);
         }
@@ -206,11 +207,14 @@ final class ImportFile {
   }
 
   private static @Nullable Part parseLine(
-      long lineNumber, byte[] line, BiConsumer<String, byte[]> onError) throws IOException {
+      LineReader reader, byte[] line, BiConsumer<String, ByteBuffer> onError) throws IOException {
+    long lineNumber = reader.getLineNumber();
     try {
       return Part.parseLine(lineNumber, line);
     } catch (InvalidInputException e) {
-      onError.accept("line " + lineNumber + ": " + e.getMessage(), line);
+      onError.accept(
+          "line " + lineNumber + ": " + e.getMessage(),
+          line.length > LineReader.MAX_LINE_BYTES ? reader.mapLastLine() : ByteBuffer.wrap(line));
       return null;
     }
   }

@@ -4,6 +4,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -12,12 +14,14 @@ import org.jspecify.annotations.Nullable;
 final class LineReader implements Closeable {
   static final int MAX_LINE_BYTES = 32 << 20;
 
+  private final Path file;
   private final InputStream input;
   private final byte[] buffer = new byte[1 << 16];
   private int position;
   private int limit;
   private long lineNumber;
   private long bufferOffset;
+  private long lastLineOffset;
 
   /** The start of the line that follows {@code lineCount} lines. */
   record Position(long offset, long lineCount) {
@@ -25,6 +29,7 @@ final class LineReader implements Closeable {
   }
 
   LineReader(Path file, Position start) throws IOException {
+    this.file = file;
     input = Files.newInputStream(file);
     input.skipNBytes(start.offset());
     bufferOffset = start.offset();
@@ -41,6 +46,7 @@ final class LineReader implements Closeable {
       return null;
     }
     lineNumber++;
+    lastLineOffset = bufferOffset + position;
     ByteArrayOutputStream line = new ByteArrayOutputStream();
     while (fillBuffer()) {
       int start = position;
@@ -56,6 +62,16 @@ final class LineReader implements Closeable {
       }
     }
     return line.toByteArray();
+  }
+
+  /** Returns the last line untruncated, up to 2 GiB, outside the heap. */
+  ByteBuffer mapLastLine() throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      return channel.map(
+          FileChannel.MapMode.READ_ONLY,
+          lastLineOffset,
+          Math.min(Integer.MAX_VALUE, bufferOffset + position - lastLineOffset));
+    }
   }
 
   long getLineNumber() {

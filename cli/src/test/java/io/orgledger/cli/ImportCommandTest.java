@@ -132,6 +132,8 @@ class ImportCommandTest {
         "{'org':'a'}\n{'entries':{'b':1,},'org' : '\\u0061'}",
         "{'org':'a'}\n{'part':0,'org':'a'}",
         "{'org':'a'}\n{'org':'b'}{'org':'a'}",
+        "{'org':'a'}\n{'org':'b','entr{'org':'a'}",
+        "{'org':'a'}\n{'entries':{'b':NaN,'c':{'org':'valid'}},'org':'a'}",
         "{'org':'7'}\n[{'org':7}]"
       })
   void importsNoFragmentOfOrganizationWithBadLine(String lines) throws IOException {
@@ -140,6 +142,12 @@ class ImportCommandTest {
 
     assertThat(first.get("created_orgs").asInt()).isEqualTo(1);
     assertThat(second.get("already_imported_orgs").asInt()).isEqualTo(1);
+  }
+
+  @Test
+  void importsNoFragmentOfOrganizationWithOverlongLine() throws IOException {
+    importsNoFragmentOfOrganizationWithBadLine(
+        "{'org':'a'}\n{'entries':{'b':'" + "x".repeat(33 << 20) + "'},'org':'a'}");
   }
 
   @Test

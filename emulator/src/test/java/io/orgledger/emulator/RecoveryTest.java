@@ -178,6 +178,16 @@ class RecoveryTest {
     assertThat(readAuditTrail()).map(AuditRecord::name).containsExactly("a", "b");
   }
 
+  @Test
+  void reportsDamagedBodyOfLastRecord() throws Exception {
+    runSession(createOptions(), connection -> connection.putObject("a", "first"));
+    flipBit(listFiles(dataDirectory, ".segment").get(0), FIRST_BODY_OFFSET);
+
+    runSession(
+        createOptions(),
+        connection -> assertThat(connection.getObject("a").status()).isEqualTo(500));
+  }
+
   /** The offsets are those of the checksum, the name length, the object size and the name. */
   @ParameterizedTest
   @ValueSource(ints = {0, 6, 9, 49})

@@ -39,7 +39,7 @@ final class RecordReader implements Closeable {
 
   /**
    * With {@code damagedBodyAllowed}, a record whose body is damaged is returned without it, unless
-   * it is the last one, which may be a torn write.
+   * it is the last one and ends with a zero, as a write does whose last blocks are lost.
    */
   @Nullable StoredRecord readNext(boolean damagedBodyAllowed) throws IOException {
     byte[] headerBytes = readBytes(RecordWriter.HEADER_BYTES, validBytes);
@@ -89,7 +89,8 @@ final class RecordReader implements Closeable {
       position += body.length;
       if ((int) checksum.getValue() != entry.bodyChecksum()) {
         if ((flags & RecordWriter.FLAG_DAMAGED_BODY) == 0
-            && !(damagedBodyAllowed && hasHeaderFrom(position, entry.segmentId()))) {
+            && !(damagedBodyAllowed
+                && (body[body.length - 1] != 0 || hasHeaderFrom(position, entry.segmentId())))) {
           return null;
         }
         body = null;

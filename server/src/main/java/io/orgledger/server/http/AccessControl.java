@@ -39,6 +39,10 @@ public final class AccessControl {
 
   /** Returns whether {@code request} has a valid token, or needs none. */
   boolean isAuthenticated(HttpRequest request) {
+    return hasApiAccess(request) || hasToken(request, metricsToken);
+  }
+
+  private boolean hasApiAccess(HttpRequest request) {
     return apiToken == null || hasToken(request, apiToken) || hasToken(request, adminToken);
   }
 
@@ -49,7 +53,7 @@ public final class AccessControl {
           && request.headers().contains(HttpHeaderNames.ORIGIN)) {
         throw new Problem(403, "forbidden", "a write with an Origin header requires --api-token");
       }
-    } else if (!isAuthenticated(request)) {
+    } else if (!hasApiAccess(request)) {
       warningLog.logWarning("refused an HTTP request with a wrong or missing API token");
       throw new Problem(401, "unauthorized", "send the API token as 'Authorization: Bearer TOKEN'");
     }

@@ -12,7 +12,11 @@ final class TransferDeadline {
   /** Reaches {@link #MAX_LAG_MILLIS} in a second, when a refused client retries. */
   private static final int MAX_CONTENTION_FACTOR = 30;
 
+  /** Above what the socket buffers take from a server if the client has never read. */
+  private static final int INITIAL_BUFFER_BYTES = 512 << 10;
+
   private long lagBytes;
+  private long sentBytes;
 
   static Problem newTimeout() {
     return new Problem(
@@ -41,7 +45,8 @@ final class TransferDeadline {
    * The client may take long to read these from its receive buffer, which shows no progress here.
    */
   void recordSentBytes(int byteCount) {
-    lagBytes -= byteCount;
+    sentBytes += byteCount;
+    lagBytes = Math.max(Math.min(0, INITIAL_BUFFER_BYTES - sentBytes), lagBytes - byteCount);
   }
 
   boolean isExpired() {
@@ -50,5 +55,6 @@ final class TransferDeadline {
 
   void reset() {
     lagBytes = 0;
+    sentBytes = 0;
   }
 }

@@ -34,11 +34,20 @@ class TransferDeadlineTest {
   @Test
   void creditsAnswerBytesThatClientHasBufferedUnlessMemoryIsContended() {
     var answerDeadline = new TransferDeadline();
-    answerDeadline.recordSentBytes(1_000_000);
+    answerDeadline.recordSentBytes(2_000_000);
     answerDeadline.recordWait(100_000, 0);
     assertThat(answerDeadline.isExpired()).isFalse();
 
     answerDeadline.recordWait(1_000, 1 << 20);
+    assertThat(answerDeadline.isExpired()).isTrue();
+  }
+
+  @Test
+  void expiresClientThatHasNeverRead() {
+    var answerDeadline = new TransferDeadline();
+    answerDeadline.recordSentBytes(400_000);
+    answerDeadline.recordWait(30_000, 0);
+
     assertThat(answerDeadline.isExpired()).isTrue();
   }
 }
