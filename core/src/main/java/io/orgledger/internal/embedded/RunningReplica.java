@@ -142,11 +142,16 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
   void start(Duration timeout) {
     loop.execute(watchdog::start);
     loop.execute(() -> clock.startPolling(engine::getClusterMillis, this::refreshStoreClock));
-    loop.execute(() -> quarantine.loadTable(() -> engine.start(this)));
+    loop.execute(() -> quarantine.loadTable(this::startEngine));
     if (!waitUntilDone(started, timeout)) {
       throw new OrgledgerException(
           Reason.TIMEOUT,
-          "replica " + settings.name() + " did not join within " + settings.startTimeout(),
+          "replica "
+              + settings.name()
+              + " did not join within "
+              + settings.startTimeout()
+              + ": "
+              + engineUnreadyReason,
           null);
     }
     adapters.serveClients().accept(engine);
@@ -242,8 +247,6 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
   public void onReady() {
     engineUnreadyReason = null;
     started.complete(null);
-
-    loop.schedule(READINESS_POLL_INTERVAL.toNanos(), this::pollReadiness);
   }
 
   @Override
@@ -283,6 +286,11 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
   }
 
   /** The engine is not ready while it is fenced or cut off, and has no event for that. */
+  private void startEngine() {
+    engine.start(this);
+    pollReadiness();
+  }
+
   private void pollReadiness() {
     engineUnreadyReason = engine.findUnreadyReason();
     loop.schedule(READINESS_POLL_INTERVAL.toNanos(), this::pollReadiness);
