@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ShardProbe;
 import io.orgledger.internal.store.StoreMonitor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,6 +27,9 @@ final class Symptoms {
 
   private static final long MIN_PAUSED_NANOS = PAUSE_WINDOW_NANOS / 4;
 
+  /** With the 3 to 5 s of the trials, a fault of an unused shard is found within 10 s. */
+  private static final int IDLE_SHARD_TICKS = 30;
+
   /** Averages over about 5 s. */
   private static final double LATE_TICK_WEIGHT = 0.02;
 
@@ -34,6 +38,7 @@ final class Symptoms {
   private static final class ShardState {
     long responseCount;
     long failureCount;
+    long idleTickCount;
 
     /** The first tick with a failed or overdue request since the shard's last response. */
     long silenceStartTick = NEVER;
@@ -87,7 +92,11 @@ final class Symptoms {
     }
     pauses.removeIf(pause -> nowNanos - pause.endNanos() > PAUSE_WINDOW_NANOS);
     for (int index = 0; index < shards.size(); index++) {
-      updateShard(shards.get(index), store.getShard(index), nowNanos);
+      ShardState state = shards.get(index);
+      updateShard(state, store.getShard(index), nowNanos);
+      if (++state.idleTickCount == IDLE_SHARD_TICKS) {
+        ShardProbe.sendRead(store, index);
+      }
     }
     stalledTickCount = isCommitStalled() ? stalledTickCount + 1 : 0;
     if (stalledTickCount > 0 || describePauses() != null) {
@@ -97,6 +106,9 @@ final class Symptoms {
 
   private void updateShard(ShardState state, StoreMonitor.Shard shard, long nowNanos) {
     boolean hasFailed = shard.getFailureCount() != state.failureCount;
+    if (hasFailed || shard.getResponseCount() != state.responseCount) {
+      state.idleTickCount = 0;
+    }
     if (shard.getResponseCount() != state.responseCount) {
       state.silenceStartTick = NEVER;
     } else if (state.silenceStartTick == NEVER

@@ -52,6 +52,13 @@ public final class ShardProbe {
     condition = objectName.isEmpty() ? PutCondition.NONE : UNSATISFIABLE;
   }
 
+  /** Sends one get, whose result matters only to the {@link StoreMonitor}. */
+  public static void sendRead(StoreMonitor store, int shardIndex) {
+    store.get(
+        GetRequest.of(ShardPlacement.findProbeName(shardIndex, store.getShardCount(), 0)),
+        result -> {});
+  }
+
   static boolean isProbeName(String name) {
     return name.startsWith(ObjectNames.PROBE_PREFIX) || name.endsWith(SUFFIX);
   }

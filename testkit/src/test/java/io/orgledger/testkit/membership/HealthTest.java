@@ -63,6 +63,17 @@ class HealthTest {
   }
 
   @SeededTest
+  void withdrawsIdleReplicaThatLosesAShard(long seed) {
+    startCluster(seed, 2, 2);
+    loaded.world.runFor(Fleet.RECOVERY_TIMEOUT);
+    store.addRule(selectShard(faulty, 1), getFailure(seed), Duration.ZERO);
+
+    loaded.world.runFor(Fleet.RECOVERY_TIMEOUT);
+
+    assertThat(faulty.getEngine().findUnreadyReason()).contains("store shard 2 of 2");
+  }
+
+  @SeededTest
   void withdrawsReplicaThatIsDeniedHeads(long seed) {
     startCluster(seed, 3, 1);
     store.addRule(
