@@ -53,7 +53,7 @@ public final class ShardProbe {
   }
 
   /** Sends one get, whose result matters only to the {@link StoreMonitor}. */
-  public static void sendRead(StoreMonitor store, int shardIndex) {
+  public static void sendRead(ObjectStore store, int shardIndex) {
     store.get(
         GetRequest.of(ShardPlacement.findProbeName(shardIndex, store.getShardCount(), 0)),
         result -> {});
