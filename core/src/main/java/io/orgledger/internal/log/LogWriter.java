@@ -50,6 +50,11 @@ public final class LogWriter {
   /** Beyond this size of the root's batches, all new writes wait for a spill. */
   private static final int MAX_ROOT_BYTES = 8 << 20;
 
+  /** Beyond this size, records above {@link #SMALL_RECORD_BYTES} wait for a spill. */
+  private static final int LARGE_ROOT_BYTES = 1 << 20;
+
+  private static final int SMALL_RECORD_BYTES = 4 << 10;
+
   /** Shorter than the time for which a replica must be silent before its peers seal its log. */
   private static final long RECENTLY_OPEN_NANOS = MILLISECONDS.toNanos(500);
 
@@ -531,8 +536,8 @@ public final class LogWriter {
       ListedKey key = keys.get(i);
       key.dirty = false;
       boolean wasDeferred = key.deferred;
-      boolean isRootFull = runSet.getBatchBytes() + batch.getSizeBytes() > MAX_ROOT_BYTES;
-      if (batch.addKey(key, isRootFull ? 0 : settings.maxRootRecordBytes(), recordCache)) {
+      int maxRecordBytes = computeMaxRecordBytes(runSet.getBatchBytes() + batch.getSizeBytes());
+      if (batch.addKey(key, maxRecordBytes, recordCache)) {
         advancedKeys.add(new LoggedKey(key));
       }
       if (key.deferred && !wasDeferred) {
@@ -551,6 +556,16 @@ public final class LogWriter {
     pendingWrites = new ArrayList<>();
     unsavedBatches.add(unsaved);
     return unsaved;
+  }
+
+  /** Large records wait for a spill first, so that they cannot fill the root for small ones. */
+  private int computeMaxRecordBytes(long rootBytes) {
+    if (rootBytes > MAX_ROOT_BYTES) {
+      return 0;
+    }
+    return rootBytes > LARGE_ROOT_BYTES
+        ? Math.min(SMALL_RECORD_BYTES, settings.maxRootRecordBytes())
+        : settings.maxRootRecordBytes();
   }
 
   private void startConfirmation(String etag) {

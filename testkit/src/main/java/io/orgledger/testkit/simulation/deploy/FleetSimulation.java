@@ -37,6 +37,11 @@ public final class FleetSimulation {
     Fault(Duration period) {
       this.period = period;
     }
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
   }
 
   /**
@@ -111,7 +116,7 @@ public final class FleetSimulation {
                 .toList()
             : List.of(selectTarget(fault, replicas));
     return runPhase(
-        fault.name().toLowerCase(Locale.ROOT),
+        fault.toString(),
         () -> {
           load.reportFailure(targets);
           for (SimulatedReplica target : targets) {
