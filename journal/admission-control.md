@@ -49,7 +49,6 @@ The tail came mostly from the burst that is admitted before a queue counts as co
 
 ## Open
 
-- On one reference core, takeovers saturate the thread, and loaded keys have that p99 of 419 ms.
 - A flood that saturates its holder delays other keys on the same link by up to about 1 s, until its first burst has drained.
 - A Java client sends to the owner, so only TCP slows it down, and its backlog waits in the client.
 - Jobs and scans yield memory and the log to writes, but do not use these queues.

@@ -1,0 +1,14 @@
+# The start of a flood delays other keys on its link (open)
+
+**Found by** a review of the test history, by a model: a test measured only the flood's last second.
+
+**Symptom.** One key gets 8,000 writes a second, over twice what its holder can apply. Other keys on that link have a p99 of 796 ms, against a bound of 500.
+
+**Cause.** The link is FIFO, and its queue admits everything until the delay has lasted for 0.5 to 0.75 s.
+
+**Failed attempt.** Refusing a heavy key at the first delayed answer gave 507 ms, and saved 17% fewer of the flood's writes. It still missed the bound, and one garbage collection
+would get a busy organization refused, so it was not kept.
+
+**Not tried.** A window for each key at the sender, with the excess waiting there.
+
+**Test.** `AdmissionScenarioTest.servesOtherKeysFromTheStartOfAFlood`, an expected failure.

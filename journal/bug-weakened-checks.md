@@ -1,0 +1,16 @@
+# Checks that had been weakened
+
+**Found by** a review of the test history, by a model. The restored forms pass with no change of the product, so they cost only test time.
+
+| Check | Weakened form | Now |
+| --- | --- | --- |
+| Promise 5 in seeds with a blocking command | The probe began 15 to 30 s late, and so did the deadlines of jobs and erasures | 10 s after the last blocked process resumes |
+| The deadline of jobs | Extended by each saved write | 20 s with the default state limits |
+| `LargeFleetScenarioTest` | No check of late offers after a mass failure; no slow older member | Both are checked |
+| Golden buckets | Those of two builds were deleted | Restored |
+| `AgedUsageTest`, `MemoryBoundTest` | A first invoice of 5 events; a pause after each large write | 41 events; no pauses |
+| The fleet's `pause` | Another replica each time: first-second p99 of 1.4 to 1.6 s | `repeated-pause` as well: 3.3 to 3.5 s |
+| A full heap | Deleted with the heap monitor | `FullHeapScenarioTest`: every write is saved within 10 s while the holder collects continuously |
+
+Three assertions of `LargeFleetScenarioTest` were about mechanisms that no longer exist, and stay removed: the withdrawal of a slow joiner, groups of over 7 credits, and no
+prefetch while many replicas are silent.
