@@ -8,7 +8,7 @@ Found by the billing tester and the history tester, each, a model.
 
 **Fix.** A job's timer has a rank as its input, by which `TimerSelector` breaks ties. No other due times could work, since each
 millisecond needs two positions. A rank in the name of the queue entry would break holders of 0ae465f, which ignore the input. A
-timer without its rank is first in a tie, and gets the rank before it runs.
+timer without its rank is first in a tie, and gets the rank before it runs. At first it got it even without a tie, and testers saw the extra version in a mixed fleet.
 
 **Cost.** A one-time job that is not at a whole second scans the other timers of its millisecond, at most 1,000; beyond those, the
 id decides.

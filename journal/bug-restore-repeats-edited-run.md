@@ -21,3 +21,6 @@ its scheduled time, which leaves a known issue. A manual invoice for a job's nex
 an invoice has its original time. Counting runs in place of mapping times would cover every edit, but needs a record of the used ids.
 
 **Test.** `JobRestoreTest` and `JobPeriodPropertyTest`
+
+The clock tester then found three more sequences with one id on two invoices. The index of invoice ids now also has each period id,
+which every release checks before it creates an invoice.

@@ -24,7 +24,7 @@ that an old holder refuses a new replica's request.
 
 The billing tester found two faults in that inference. A provider that compares bodies refused the resent id for good, and after a
 restore the earlier release may already have charged the next id. Such an invoice now needs the confirmation after a restore too, and
-a confirmed `collect` gives it the next id (`LedgerValuesTest`).
+a confirmed `collect` gives it the next id, unless this release has already resent the old one (`LedgerValuesTest`).
 
 | Rejected option | Why |
 | --- | --- |

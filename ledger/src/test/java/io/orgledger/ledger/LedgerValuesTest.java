@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
+import io.orgledger.api.Empty;
 import io.orgledger.api.InMemoryCluster;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.WriteResult;
@@ -14,6 +15,7 @@ import io.orgledger.ledger.proto.Condition;
 import io.orgledger.ledger.proto.EntryOperation;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceRequest;
+import io.orgledger.ledger.proto.Settlement;
 import io.orgledger.ledger.proto.TransactionRequest;
 import io.orgledger.ledger.proto.UnitPrice;
 import io.orgledger.ledger.storage.Codecs;
@@ -99,8 +101,10 @@ class LedgerValuesTest {
         .isEqualTo(4_999);
   }
 
-  @Test
-  void collectsDeclinedInvoiceOfEarlierReleaseUnderNewIdOnceConfirmed() {
+  @ParameterizedTest
+  @CsvSource({"false,2", "true,1"})
+  void collectsDeclinedInvoiceOfEarlierReleaseUnderNewIdUnlessResent(
+      boolean resent, int expectedCount) {
     Invoice declined =
         Invoice.newBuilder()
             .setId("i")
@@ -125,8 +129,20 @@ class LedgerValuesTest {
                     }))
         .join();
 
+    if (resent) {
+      submitWrite(Organizations.PAUSE, Empty.INSTANCE).requireValue();
+      submitWrite(Invoices.COLLECT, "i").requireValue();
+      submitWrite(
+              Invoices.SETTLE,
+              Settlement.newBuilder()
+                  .setInvoiceId("i")
+                  .setResult(CollectionResult.COLLECTION_RESULT_DECLINED)
+                  .build())
+          .requireValue();
+    }
+
     assertThat(submitWrite(Invoices.COLLECT_CONFIRMED, "i").requireValue().getCollectionCount())
-        .isEqualTo(2);
+        .isEqualTo(expectedCount);
   }
 
   private <I, R> WriteResult<R> submitWrite(Command<I, R> command, I input) {

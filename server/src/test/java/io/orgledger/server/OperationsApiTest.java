@@ -13,6 +13,7 @@ import io.orgledger.server.http.HttpMemory;
 import java.lang.reflect.Field;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -87,7 +88,15 @@ class OperationsApiTest {
   }
 
   @Test
-  void namesTheSameOwnerThroughEveryReplica() {
+  void namesTheSameOwnerThroughEveryReplica() throws InterruptedException {
+    // A join may move the key between the two reads.
+    for (ApiClient client : List.of(api, FLEET.getClient(1))) {
+      while (Collections.frequency(
+              client.getJson("/v1/members").findValuesAsText("state"), "joined")
+          < 2) {
+        Thread.sleep(20);
+      }
+    }
     api.postEvents(formatEvent("e", "owned", "m", 1, Instant.now()));
     String owner = api.getJson("/v1/orgs/owned/owner").get("replica").asText();
     assertThat(FLEET.getClient(1).getJson("/v1/orgs/owned/explain").get("holder").asText())

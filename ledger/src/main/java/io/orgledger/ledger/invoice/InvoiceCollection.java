@@ -88,9 +88,14 @@ final class InvoiceCollection {
         .setFirstAttemptMillis(timeMillis);
   }
 
+  /** Returns the name from which an invoice's webhook ids are derived. */
+  static String getWebhookName(String id, String periodId) {
+    return periodId.isEmpty() ? id : periodId;
+  }
+
   private static Invoice collectUnderNewId(Transaction transaction, Invoice.Builder invoice) {
     int count = invoice.getCollectionCount() + 1;
-    String name = invoice.getPeriodId().isEmpty() ? invoice.getId() : invoice.getPeriodId();
+    String name = getWebhookName(invoice.getId(), invoice.getPeriodId());
     String webhookId = Deliveries.deriveId(transaction, "collect " + count + " " + name);
     return enqueueCollection(
         transaction,
@@ -103,8 +108,8 @@ final class InvoiceCollection {
     CollectionRecord.Builder record = getRecord(invoice).setIsResent(true);
     Instant firstAttemptTime = Instant.ofEpochMilli(record.getFirstAttemptMillis());
     if (isConfirmed) {
-      // A provider may refuse an inferred body for as long as it remembers the id.
-      return record.getIsInferred()
+      // A provider may refuse an inferred body. But once resent, that id can still be charged.
+      return record.getIsInferred() && !getRecord(invoice).getIsResent()
           ? collectUnderNewId(transaction, invoice)
           : enqueueCollection(transaction, invoice, record);
     }
@@ -167,8 +172,13 @@ final class InvoiceCollection {
     OutboxEntry entry = transaction.findOutboxEntry(OUTBOX, invoice.getCollectionId());
     if (entry != null) {
       Instant firstAttemptTime = requireNonNullElse(entry.firstAttemptTime(), entry.enqueueTime());
+      CollectionRecord.Builder record = getRecord(invoice);
+      if (!invoice.hasCollectionRecord() && transaction.isRestored() && transaction.isPaused()) {
+        // This repeats a settlement after which an earlier release went on to the next id.
+        record.setIsInferred(true);
+      }
       invoice.setCollectionRecord(
-          getRecord(invoice)
+          record
               .setTimeMillis(Deliveries.WEBHOOK_CODEC.decode(entry.message()).getTimeMillis())
               .setFirstAttemptMillis(
                   isInFuture(transaction, firstAttemptTime) ? 0 : firstAttemptTime.toEpochMilli()));

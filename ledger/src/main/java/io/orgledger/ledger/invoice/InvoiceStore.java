@@ -20,9 +20,14 @@ final class InvoiceStore {
     return view.get(EntryNames.ofInvoice(number), Codecs.INVOICE);
   }
 
-  static Invoice getInvoice(StateView view, String id) {
+  /** Finds an invoice by its id or its period id. */
+  static @Nullable Invoice findInvoice(StateView view, String id) {
     long number = view.getLong(EntryNames.ofInvoiceId(id));
-    Invoice invoice = number == 0 ? null : findInvoice(view, number);
+    return number == 0 ? null : findInvoice(view, number);
+  }
+
+  static Invoice getInvoice(StateView view, String id) {
+    Invoice invoice = findInvoice(view, id);
     if (invoice == null) {
       throw Rejections.newNotFound("invoice", id);
     }

@@ -198,7 +198,7 @@ public final class Invoices {
   public static Invoice createInvoice(
       Transaction transaction, InvoiceRequest request, String periodId) {
     InvoiceDraft.checkRequest(request);
-    if (hasInvoice(transaction, request.getId())) {
+    if (hasInvoice(transaction, request.getId(), periodId)) {
       throw new RejectedException(
           Rejections.ALREADY_EXISTS,
           "invoice " + InvalidInputException.quoteText(request.getId()) + " already exists");
@@ -208,6 +208,10 @@ public final class Invoices {
     }
     long number = transaction.add(EntryNames.LAST_INVOICE_NUMBER, 1);
     transaction.put(EntryNames.ofInvoiceId(request.getId()), Codec.LONG, number);
+    if (!periodId.isEmpty() && !hasInvoice(transaction, periodId)) {
+      // No holder, of any release, then creates a second invoice with these webhook ids.
+      transaction.put(EntryNames.ofInvoiceId(periodId), Codec.LONG, number);
+    }
     Invoice.Builder invoice =
         InvoiceDraft.buildInvoice(transaction, request)
             .setNumber(number)
@@ -216,6 +220,19 @@ public final class Invoices {
     return request.getCollect() && InvoiceCollection.isCollectable(invoice)
         ? InvoiceCollection.startCollection(transaction, invoice, /* isConfirmed= */ false)
         : putInvoice(transaction, invoice);
+  }
+
+  /**
+   * Returns whether an invoice has {@code id}, or the webhook ids that one with {@code periodId}
+   * would get.
+   */
+  public static boolean hasInvoice(StateView view, String id, String periodId) {
+    Invoice byId = InvoiceStore.findInvoice(view, id);
+    String name = InvoiceCollection.getWebhookName(id, periodId);
+    Invoice byName = periodId.isEmpty() ? byId : InvoiceStore.findInvoice(view, name);
+    return (byId != null && byId.getId().equals(id))
+        || (byName != null
+            && InvoiceCollection.getWebhookName(byName.getId(), byName.getPeriodId()).equals(name));
   }
 
   private static Page listInvoices(StateView view, PageRequest request) {

@@ -144,7 +144,7 @@ public final class CronSchedule {
 
   /** Returns whether each matching local time is a period, which has one run in any zone. */
   boolean hasLocalPeriods() {
-    return (!followsClock || pattern.hasOneMinute()) && !pattern.matchesEveryHour();
+    return !pattern.matchesEveryHour();
   }
 
   CronPattern getPattern() {

@@ -52,8 +52,7 @@ final class JobActions {
       InvoiceRequest request = toInvoiceRequest(job, scheduledTime);
       String periodId = formatPeriodId(job, scheduledTime, periodTime);
       // An operator may have created this run's invoice manually while the job was failing.
-      if (!Invoices.hasInvoice(transaction, request.getId())
-          && !hasPeriodInvoice(transaction, periodId)) {
+      if (!Invoices.hasInvoice(transaction, request.getId(), periodId)) {
         Invoices.createInvoice(transaction, request, periodId);
       }
     } else {
@@ -98,12 +97,5 @@ final class JobActions {
 
   static String formatPeriodId(JobDefinition job, Instant scheduledTime, Instant periodTime) {
     return periodTime.equals(scheduledTime) ? "" : formatInvoiceId(job, periodTime);
-  }
-
-  /** Returns whether the run has an invoice under the time that it had before an edit. */
-  private static boolean hasPeriodInvoice(Transaction transaction, String periodId) {
-    return !periodId.isEmpty()
-        && Invoices.hasInvoice(transaction, periodId)
-        && Invoices.GET.execute(transaction, periodId).getPeriodId().isEmpty();
   }
 }

@@ -155,7 +155,9 @@ public final class Jobs {
     if (alignTimers(transaction, timer, job)) {
       return Empty.INSTANCE;
     }
-    if (!Arrays.equals(timer.input(), getRank(job))) {
+    if (!Arrays.equals(timer.input(), getRank(job))
+        && transaction.listTimers(NameRange.ALL, MAX_ALIGNED_TIMER_COUNT).stream()
+            .anyMatch(other -> other.dueTime().equals(timer.dueTime()))) {
       // An earlier release has set this timer, without a rank.
       setTimer(transaction, job);
       return Empty.INSTANCE;

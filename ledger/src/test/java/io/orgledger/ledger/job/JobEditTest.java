@@ -90,12 +90,13 @@ class JobEditTest {
     assertThat(listRuns(fixture)).hasSize(2);
   }
 
-  @Test
-  void keepsRunOfStepScheduleThatMovesEast() {
+  @ParameterizedTest
+  @ValueSource(strings = {"0 */6 * * *", "*/30 6 * * *"})
+  void keepsRunOfStepScheduleThatMovesEast(String cron) {
     fixture.advanceTo("01-10T05:00");
-    fixture.putJob(createCronJob("0 */6 * * *", 1));
+    fixture.putJob(createCronJob(cron, 1));
     fixture.advanceTo("01-10T06:10");
-    fixture.putJob(createCronJob("0 */6 * * *", 1).setTimezone("Asia/Tokyo"));
+    fixture.putJob(createCronJob(cron, 1).setTimezone("Asia/Tokyo"));
 
     assertThat(listRuns(fixture)).hasSize(2);
   }

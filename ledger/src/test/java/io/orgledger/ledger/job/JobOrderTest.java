@@ -16,6 +16,7 @@ import io.orgledger.ledger.proto.WorkStatus;
 import io.orgledger.ledger.storage.Codecs;
 import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.storage.LedgerOperations;
+import java.time.Instant;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,6 +128,36 @@ class JobOrderTest {
     fixture.resumeJobs();
 
     assertThat(fixture.listInvoices()).extracting(Invoice::getTotal).containsExactly(2400L, 2400L);
+  }
+
+  @Test
+  void runsUnrankedTimerWithoutTieInOneWrite() {
+    Instant time = parseTime("01-20T00:00").plusMillis(500);
+    Job job =
+        Job.newBuilder()
+            .setDefinition(invoiceJob.setRunAtMillis(time.toEpochMilli()))
+            .setStatus(WorkStatus.WORK_STATUS_SCHEDULED)
+            .setNextRunAtMillis(time.toEpochMilli())
+            .build();
+    fixture
+        .cluster
+        .getStoreWriter()
+        .importKey(
+            JobFixture.ORG,
+            content ->
+                content.runInNamespace(
+                    LedgerOperations.NAMESPACE,
+                    () -> {
+                      content.put(EntryNames.ofJob("daily"), Codecs.JOB, job);
+                      content.setTimer("daily", time, Jobs.FIRE, Empty.INSTANCE);
+                    }))
+        .join();
+    fixture.resumeJobs();
+    fixture.advanceTo("01-21T00:00");
+
+    assertThat(fixture.listInvoices()).hasSize(1);
+    assertThat(fixture.cluster.getReplica(0).getHolder(JobFixture.ORG).join().version())
+        .isEqualTo(3);
   }
 
   @Test

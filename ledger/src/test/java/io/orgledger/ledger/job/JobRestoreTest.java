@@ -57,6 +57,38 @@ class JobRestoreTest {
   }
 
   @Test
+  void keepsWebhookIdsOfLaterMonthsAfterEdit() {
+    JobDefinition.Builder job = createJob("0 0 1 * *");
+    JobDefinition.Builder edited = job.clone().setTimezone("Europe/Berlin");
+
+    assertThat(listWebhookIds(job, edited, "02-01T12:00", "03-02T00:00"))
+        .hasSize(2)
+        .isEqualTo(listWebhookIds(job, edited, "01-31T14:40", "03-02T00:00"));
+  }
+
+  @Test
+  void createsOneInvoiceForPeriodUnderAnyOfItsTimes() {
+    try (JobFixture fixture = new JobFixture()) {
+      fixture.advanceTo("01-31T14:30");
+      fixture.putJob(createJob("0 0 1 * *"));
+      fixture.putJob(createJob("0 0 1 * *").setTimezone("Europe/Berlin"));
+      fixture
+          .submitWrite(Invoices.CREATE, FEE.toBuilder().setId("j-2099-01-31T23:00:00Z").build())
+          .requireValue();
+      fixture.putJob(createJob("0 0 1 * *").setTimezone("Europe/Athens"));
+      fixture.advanceTo("02-01T12:00");
+
+      assertThat(fixture.listInvoices()).hasSize(1);
+      assertThat(
+              fixture
+                  .submitWrite(
+                      Invoices.CREATE, FEE.toBuilder().setId("j-2099-02-01T00:00:00Z").build())
+                  .errorCode())
+          .isEqualTo("already_exists");
+    }
+  }
+
+  @Test
   void givesManualInvoiceOfRunTheWebhookIdOfThatRun() {
     assertThat(listCollectionIds("0 0 1 * *", "01-31T23:00"))
         .hasSize(1)
