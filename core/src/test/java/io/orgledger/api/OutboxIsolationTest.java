@@ -3,6 +3,7 @@ package io.orgledger.api;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.harness.ExpectedFailure;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -61,6 +62,16 @@ class OutboxIsolationTest {
 
   @Test
   void deliversAnotherKeyWhileOneKeyGetsNoAnswers() throws Exception {
+    checkDeliveryOfAnotherKey(1, 20);
+  }
+
+  @Test
+  @ExpectedFailure(message = "delivery of the other key")
+  void deliversAnotherKeyWhileManyKeysGetNoAnswers() throws Exception {
+    checkDeliveryOfAnotherKey(300, 2);
+  }
+
+  private void checkDeliveryOfAnotherKey(int stuckKeyCount, int timeoutSeconds) throws Exception {
     var otherKeyDelivery = new CompletableFuture<Empty>();
     Outbox.Handler<Empty, Empty> handler =
         delivery -> {
@@ -70,13 +81,16 @@ class OutboxIsolationTest {
           return new CompletableFuture<>();
         };
     try (InMemoryCluster cluster = startCluster(handler)) {
-      enqueueStuckEntries(cluster.getReplica(0), 1000, 1);
+      enqueueStuckEntries(cluster.getReplica(0), 1000, stuckKeyCount);
+      assertThat(startedAttempts.tryAcquire(stuckKeyCount == 1 ? 128 : 256, 20, SECONDS)).isTrue();
       // This entry is due last, so the key has taken all the slots that it can get.
       deliverHealthyEntry(cluster.getReplica(0));
 
       cluster.getReplica(0).submit("other", RequestId.random(), ENQUEUE, "e").join().requireValue();
 
-      assertThat(otherKeyDelivery).succeedsWithin(20, SECONDS);
+      assertThat(otherKeyDelivery)
+          .as("delivery of the other key")
+          .succeedsWithin(timeoutSeconds, SECONDS);
     }
   }
 

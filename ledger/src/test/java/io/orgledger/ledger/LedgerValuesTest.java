@@ -8,6 +8,7 @@ import io.orgledger.api.Empty;
 import io.orgledger.api.InMemoryCluster;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.WriteResult;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.entry.Transactions;
 import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.proto.CollectionResult;
@@ -105,13 +106,44 @@ class LedgerValuesTest {
   @CsvSource({"false,2", "true,1"})
   void collectsDeclinedInvoiceOfEarlierReleaseUnderNewIdUnlessResent(
       boolean resent, int expectedCount) {
+    importDeclinedInvoice(System.currentTimeMillis());
+    if (resent) {
+      submitWrite(Organizations.PAUSE, Empty.INSTANCE).requireValue();
+      submitWrite(Invoices.COLLECT, "i").requireValue();
+      submitWrite(
+              Invoices.SETTLE,
+              Settlement.newBuilder()
+                  .setInvoiceId("i")
+                  .setResult(CollectionResult.COLLECTION_RESULT_DECLINED)
+                  .build())
+          .requireValue();
+    }
+
+    assertThat(submitWrite(Invoices.COLLECT_CONFIRMED, "i").requireValue().getCollectionCount())
+        .isEqualTo(expectedCount);
+  }
+
+  @Test
+  @ExpectedFailure(message = "timestamp of the resent body")
+  void resendsBodyOfCollectionThatEarlierReleaseBeganAfterCreation() {
+    long collectionMillis = System.currentTimeMillis();
+    importDeclinedInvoice(collectionMillis - 1_000);
+
+    assertThat(
+            submitWrite(Invoices.COLLECT, "i").requireValue().getCollectionRecord().getTimeMillis())
+        .as("timestamp of the resent body")
+        .isEqualTo(collectionMillis);
+  }
+
+  /** Stores an invoice as 0ae465f did, without the time of its collection. */
+  private void importDeclinedInvoice(long creationMillis) {
     Invoice declined =
         Invoice.newBuilder()
             .setId("i")
             .setNumber(1)
             .setCurrency("USD")
             .setTotal(5)
-            .setCreatedAtMillis(System.currentTimeMillis())
+            .setCreatedAtMillis(creationMillis)
             .setCollectionCount(1)
             .setCollectionId("first")
             .setCollectionResult(CollectionResult.COLLECTION_RESULT_DECLINED)
@@ -128,21 +160,6 @@ class LedgerValuesTest {
                       content.put(EntryNames.ofInvoiceId("i"), Codec.LONG, 1L);
                     }))
         .join();
-
-    if (resent) {
-      submitWrite(Organizations.PAUSE, Empty.INSTANCE).requireValue();
-      submitWrite(Invoices.COLLECT, "i").requireValue();
-      submitWrite(
-              Invoices.SETTLE,
-              Settlement.newBuilder()
-                  .setInvoiceId("i")
-                  .setResult(CollectionResult.COLLECTION_RESULT_DECLINED)
-                  .build())
-          .requireValue();
-    }
-
-    assertThat(submitWrite(Invoices.COLLECT_CONFIRMED, "i").requireValue().getCollectionCount())
-        .isEqualTo(expectedCount);
   }
 
   private <I, R> WriteResult<R> submitWrite(Command<I, R> command, I input) {

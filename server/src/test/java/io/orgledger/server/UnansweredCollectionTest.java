@@ -4,6 +4,7 @@ import static io.orgledger.server.ApiClient.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.server.ApiClient.Answer;
 import io.orgledger.server.MockProvider.Call;
 import io.orgledger.server.MockProvider.Reply;
@@ -96,6 +97,24 @@ class UnansweredCollectionTest {
     sendPost("/invoices/a/collect?confirm_not_charged=true", "")
         .expectProblem(409, "invalid_status");
     assertThat(api.getJson("/v1/orgs/" + org + "/deliveries").get("deliveries")).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(message = "ids that the provider may charge")
+  void chargesOnceWhenUnansweredInvoiceIsVoidedAndReissued() {
+    settleAsDeclined();
+    sendPost("/invoices/a/void", "").expectStatus(200);
+    provider.setBehavior(org, call -> Reply.PAID);
+    sendPost("/resume", "").expectStatus(200);
+
+    sendPost("/invoices", "{'id':'b','currency':'USD','lines':[{'amount':700}],'collect':true}")
+        .expectStatus(201);
+    waitUntil(
+        () -> api.getJson("/v1/orgs/" + org + "/invoices/b").get("status").asText().equals("paid"));
+
+    assertThat(provider.getCalls(org).stream().map(Call::webhookId).distinct())
+        .as("ids that the provider may charge")
+        .hasSize(1);
   }
 
   private void retryWithoutAndWithConfirmation() {

@@ -1,0 +1,20 @@
+# What the correctness fixes cost the write path
+
+0ae465f and 62ed05d ran alternately, three times each, on a 32-core AMD EPYC:
+
+```sh
+./orgledger bench --seed 1 --latency none --replica-cpus 0-7 --store-cpus 0-7 --generator-cpus 8-15 \
+  --threads 8 --saturate 8000 --duration 20s
+```
+
+| Figure | 0ae465f | 62ed05d |
+| --- | --- | --- |
+| Single-event writes, thousand/s | 124, 149, 60 | 137, 111, 80 |
+| Replica CPU per write, µs | 59, 49, 113 | 52, 66, 89 |
+| Write p99, ms | 182, 142, 399 | 142, 219, 295 |
+| `unavailable` answers, all retried, thousand | 6, 2, 7 | 8, 8, 25 |
+| Page puts | 72, 98, 27 | 177, 130, 86 |
+| Dollars per million writes | 0.016, 0.016, 0.018 | 0.016, 0.020, 0.021 |
+
+The host took CPU time from the third pair. The ranges of throughput overlap, so this shows no cost, but cannot exclude one of 25%.
+Every run had exact totals. The store has no latency here, so the two further round trips of a write above 64 KB are not measured.
