@@ -75,6 +75,7 @@ class OutboxIsolationTest {
     var otherKeyDelivery = new CompletableFuture<Empty>();
     Outbox.Handler<Empty, Empty> handler =
         delivery -> {
+          startedAttempts.release();
           if (delivery.key().equals("other")) {
             otherKeyDelivery.complete(Empty.INSTANCE);
           }
