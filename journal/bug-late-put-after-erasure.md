@@ -20,7 +20,11 @@ key is covered too: its holder answers the purge only after it has discarded the
 that a delayed content put expects.
 
 A live stream writer knows which of its puts have an unknown outcome. The recoverer of a dead one does not even know the slot numbers, so the writer
-reserves blocks of 64 slots by empty objects. The listing that used to delete recreated segments is gone.
+reserves blocks of 64 slots by empty objects.
+
+The first version of the fix removed the listing that deletes recreated segments. The erasure tester, a model, then had a proxy deliver one put twice. The writer saw one success and
+deleted the slot, and the second copy outlived a later erasure. The listing is back, at one LIST for each erasure and each 10 s of a stream. It skips a slot whose tombstone is in flight, or it could delete that
+tombstone. A copy that lands after the completion stays until the next listing; rejecting it would take a permanent tombstone for every segment.
 
 ## Cost
 
@@ -33,5 +37,5 @@ reserves blocks of 64 slots by empty objects. The listing that used to delete re
 
 ## Tests
 
-`ErasureScenarioTest.rejects…`, `StreamScenarioTest.rejectsDelayedSegment…`, `UploaderTest` and `model/upload.pml`. Neither `ErasureCheck` has an exemption, and the simulator's
+`ErasureScenarioTest.rejects…`, `StreamScenarioTest.rejectsDelayedSegment…`, `StreamScenarioTest.…DuplicatedSegment…`, `UploaderTest` and `model/upload.pml`. Neither `ErasureCheck` has an exemption, and the simulator's
 also searches every put after a completion.

@@ -112,7 +112,7 @@ public final class SegmentCollector {
   }
 
   /** Reads the slots, and adds those that exist and hold no tombstone to {@code selected}. */
-  private void selectSegments(
+  void selectSegments(
       List<String> slotNames, List<String> selected, Consumer<List<String>> callback) {
     filterNames(
         slotNames.stream().filter(name -> !tombstoneNames.contains(name)).toList(),

@@ -2,6 +2,7 @@ package io.orgledger.internal.stream;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.MemoryBudget;
@@ -11,9 +12,11 @@ import io.orgledger.internal.base.ScopedScheduler;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.AttachRequest;
 import io.orgledger.internal.proto.StreamMessage;
+import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreScheduler;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -26,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class StreamHost {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(500);
+
+  /** A put that the network duplicates can recreate a deleted slot, so a listing follows. */
+  private static final long SWEEP_DELAY_NANOS = SECONDS.toNanos(10);
 
   /** Each attachment costs the writer two messages per put. */
   private static final int MAX_ATTACHMENT_COUNT = 64;
@@ -42,9 +48,11 @@ final class StreamHost {
   private final MemoryBudget.Account account;
   private final Metrics metrics;
   private final Consumer<Runnable> confirmLogOpen;
+  private final SegmentCollector collector;
   private final TreeMap<Long, StreamWriter> streams = new TreeMap<>();
   private final Queue<Purge> purges = new ArrayDeque<>();
   private long lastStreamNumber;
+  private boolean sweepScheduled;
 
   private record Purge(long lastStreamNumber, Runnable onPurged) {}
 
@@ -64,6 +72,8 @@ final class StreamHost {
     this.metrics = metrics;
     scheduler = new ScopedScheduler(processScheduler, lifetime);
     store = stores.createClient(StoreScheduler.Priority.COMMIT, lifetime);
+    collector =
+        new SegmentCollector(stores.createClient(StoreScheduler.Priority.BACKGROUND, lifetime));
     account = memory.getAccount("stream_batches", MemoryBudget.Priority.BACKGROUND);
     metrics.setGauge("stream_attachments", () -> getOpenAttachments().size());
     scheduler.schedule(TICK_NANOS, this::runTick);
@@ -148,11 +158,13 @@ final class StreamHost {
     shedLoad();
     for (StreamWriter stream : streams.values()) {
       stream.expirePins();
-      stream.deleteUnpinnedSegments();
+      if (stream.deleteUnpinnedSegments()) {
+        scheduleSweep();
+      }
     }
     streams.values().removeIf(StreamWriter::isCollected);
     while (!purges.isEmpty() && streams.floorKey(purges.element().lastStreamNumber()) == null) {
-      purges.remove().onPurged().run();
+      sweepSlots(purges.remove().onPurged());
     }
   }
 
@@ -165,5 +177,32 @@ final class StreamHost {
           .ifPresent(
               newest -> requireNonNull(streams.get(lastStreamNumber)).closeAttachment(newest.id));
     }
+  }
+
+  private void scheduleSweep() {
+    if (!sweepScheduled) {
+      sweepScheduled = true;
+      scheduler.schedule(SWEEP_DELAY_NANOS, () -> sweepSlots(() -> sweepScheduled = false));
+    }
+  }
+
+  /** Deletes the segments that duplicated puts have recreated. */
+  private void sweepSlots(Runnable onDeleted) {
+    store.listAll(
+        ObjectNames.getSlotPrefix(logId),
+        names ->
+            collector.selectSegments(
+                names.stream().filter(this::isGarbage).toList(),
+                new ArrayList<>(),
+                segments -> store.deleteAll(segments, onDeleted)));
+  }
+
+  private boolean isGarbage(String name) {
+    ObjectNames.SlotName slot = ObjectNames.parseSlotName(name);
+    if (slot == null) {
+      return false;
+    }
+    StreamWriter stream = streams.get(slot.streamNumber());
+    return stream == null || stream.hasRemovedSegment(slot.slotNumber());
   }
 }

@@ -59,6 +59,9 @@ final class StreamWriter {
   /** The slots that are known to hold this writer's segments, until their deletion starts. */
   private final TreeSet<Long> confirmedSlots = new TreeSet<>();
 
+  /** The slots whose deletion or tombstone is in flight. */
+  private final Set<Long> removingSlots = new TreeSet<>();
+
   /** The puts of which an attempt could recreate its slot after a deletion (rule 21). */
   private final Map<Long, StoreClient.PendingSwap> unresolvedPuts = new HashMap<>();
 
@@ -66,7 +69,6 @@ final class StreamWriter {
   private long nextSlot;
   private long firstTombstoneSlot = Long.MAX_VALUE;
   private boolean putScheduled;
-  private boolean deleting;
   private boolean ended;
 
   StreamWriter(
@@ -166,7 +168,15 @@ final class StreamWriter {
         && slotsInFlight.isEmpty()
         && confirmedSlots.isEmpty()
         && reservations.isEmpty()
-        && !deleting;
+        && removingSlots.isEmpty();
+  }
+
+  /** Returns whether this writer's segment in {@code slot} has been deleted or overwritten. */
+  boolean hasRemovedSegment(long slot) {
+    return slot < Math.min(nextSlot, firstTombstoneSlot)
+        && !slotsInFlight.contains(slot)
+        && !confirmedSlots.contains(slot)
+        && !removingSlots.contains(slot);
   }
 
   List<Attachment> getOpenAttachments() {
@@ -296,10 +306,13 @@ final class StreamWriter {
         });
   }
 
-  /** Starts to remove the confirmed segments below every pin, and the unused reservations. */
-  void deleteUnpinnedSegments() {
-    if (deleting) {
-      return;
+  /**
+   * Starts to remove the confirmed segments below every pin, and the unused reservations. Returns
+   * whether there are such segments.
+   */
+  boolean deleteUnpinnedSegments() {
+    if (!removingSlots.isEmpty()) {
+      return false;
     }
     reservations.releaseBlocks(
         Stream.concat(slotsInFlight.stream(), confirmedSlots.stream())
@@ -308,7 +321,7 @@ final class StreamWriter {
         attachments.values().stream().mapToLong(Attachment::getPinnedSlot).min().orElse(nextSlot);
     Set<Long> slots = confirmedSlots.headSet(endSlot);
     if (slots.isEmpty()) {
-      return;
+      return false;
     }
     List<String> deletedNames = new ArrayList<>();
     List<String> fencedNames = new ArrayList<>();
@@ -317,9 +330,10 @@ final class StreamWriter {
       (put != null && put.hasUnresolvedAttempt() ? fencedNames : deletedNames)
           .add(ObjectNames.getSlotName(logId, streamNumber, slot));
     }
+    removingSlots.addAll(slots);
     slots.clear();
-    deleting = true;
     new SegmentCollector(store)
-        .putTombstones(fencedNames, () -> store.deleteAll(deletedNames, () -> deleting = false));
+        .putTombstones(fencedNames, () -> store.deleteAll(deletedNames, removingSlots::clear));
+    return true;
   }
 }

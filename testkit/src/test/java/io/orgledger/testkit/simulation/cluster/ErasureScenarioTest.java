@@ -8,6 +8,7 @@ import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.Uploader;
 import io.orgledger.testkit.simulation.HeldRequest;
 import io.orgledger.testkit.simulation.StoreFault;
@@ -236,6 +237,23 @@ class ErasureScenarioTest {
     assertErasedInTime();
 
     put.release();
+
+    assertThat(listContent()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {ObjectNames.PAGE_PREFIX, "/run-"})
+  void deletesPutOfPausedHolderIfStoreIgnoresItsCondition(String namePart) {
+    var put = pauseHolderDuringPut(namePart).getRequest();
+    scenario.world.runFor(Duration.ofSeconds(1));
+    erase(b);
+    assertErasedInTime();
+
+    // MinIO accepts If-Match for an absent object.
+    scenario.store.getObjects().put(put.name(), new Found(put.body(), "late-put"));
+    assertThat(listContent()).containsExactly(put.name());
+    a.getProcess().resume();
+    scenario.world.runFor(Duration.ofSeconds(30));
 
     assertThat(listContent()).isEmpty();
   }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.api.ErrorCodes;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.fsck.BucketChecker;
 import io.orgledger.internal.fsck.Finding;
@@ -450,12 +451,7 @@ class StreamScenarioTest {
     if (writerCrashes) {
       group.writer().getProcess().crash();
     }
-    ClientWrite erasure =
-        cluster.createWrite(KEY, Action.Kind.ERASE, 0, 0, /* timestamped= */ true);
-    long version = scenario.saveWrite(group.holder(), erasure).getResponse().getVersion();
-    world.waitUntil(
-        () -> cluster.getErasures().findPendingErasure(List.of(KEY)) == null,
-        Duration.ofMinutes(2));
+    long version = completeErasure(group);
 
     put.release();
 
@@ -463,6 +459,67 @@ class StreamScenarioTest {
     world.runFor(Duration.ofSeconds(1));
     assertThat(store.getObjects())
         .doesNotContainKey(ObjectNames.getReservationName(group.writer().getLogId(), 1, 0));
+  }
+
+  @Test
+  void deletesDuplicatedSegmentBeforeErasureIsComplete() {
+    Group group = startAttachedGroup(RARE_ROOTS);
+    Map<String, Found> segments = saveAndCollectSegments(group);
+    store.getObjects().putAll(segments);
+
+    long version = completeErasure(group);
+
+    assertThat(cluster.getErasures().listObjectsWithContent(KEY, version)).isEmpty();
+  }
+
+  @Test
+  void deletesDuplicatedSegmentWithoutErasure() {
+    Map<String, Found> segments = saveAndCollectSegments(startAttachedGroup(RARE_ROOTS));
+    store.getObjects().putAll(segments);
+
+    world.runFor(Duration.ofSeconds(11));
+
+    assertThat(listSlots()).doesNotContainAnyElementsOf(segments.keySet());
+  }
+
+  @Test
+  @ExpectedFailure(message = "objects with erased content")
+  void rejectsDuplicatedSegmentAfterErasure() {
+    Group group = startAttachedGroup(RARE_ROOTS);
+    Map<String, Found> segments = saveAndCollectSegments(group);
+    long version = completeErasure(group);
+
+    // The puts have If-None-Match.
+    segments.forEach(store.getObjects()::putIfAbsent);
+
+    assertThat(cluster.getErasures().listObjectsWithContent(KEY, version))
+        .as("objects with erased content")
+        .isEmpty();
+  }
+
+  /** Returns segments with a write of {@code KEY}, once their writer has deleted them. */
+  private Map<String, Found> saveAndCollectSegments(Group group) {
+    scenario.saveWrites(group.holder(), 1);
+    Map<String, Found> segments = new TreeMap<>(store.getObjects());
+    segments.keySet().retainAll(listSlots());
+    for (int count = 0;
+        count < 1000 && listSlots().stream().anyMatch(segments::containsKey);
+        count++) {
+      scenario.saveWrites(group.holder(), 1);
+    }
+    assertThat(listSlots()).doesNotContainAnyElementsOf(segments.keySet());
+    return segments;
+  }
+
+  /** Erases {@code KEY}, and returns the version of that write. */
+  private long completeErasure(Group group) {
+    ClientWrite erasure =
+        cluster.createWrite(KEY, Action.Kind.ERASE, 0, 0, /* timestamped= */ true);
+    long version = scenario.saveWrite(group.holder(), erasure).getResponse().getVersion();
+    world.waitUntil(
+        () -> cluster.getErasures().findPendingErasure(List.of(KEY)) == null,
+        Duration.ofMinutes(2));
+    return version;
   }
 
   @Test
