@@ -18,6 +18,9 @@ command has no input. `Format1ErasureSearch` looks for that hash, and starts an 
 An erase request whose id has already been dropped cannot be found. The HTTP answers before it have then expired too. Only a library command whose ids have timestamps
 keeps its result for longer, up to 35 days; nothing stored tells it from a later one.
 
+The erasure tester, a model, found `started_at` in 1970 after an import: the search used the cluster's clock, which a tool has not read. A search now falls back to the local clocks. An import always
+records 0, since a format 1 export has no time, and with the import's time a restore would skip the erasures since the export.
+
 ## Cost
 
 One read of each id page from a key's first stored result on, and one head put, once. Heads have 2 more bytes. 0ae465f drops the flag, which repeats the search, and

@@ -223,12 +223,14 @@ final class PagedKeyState implements KeyState {
   }
 
   private void addFormat1Erasure(long erasedVersion) {
+    TimeBounds now = pages.readTime();
+    addFormat1Erasure(erasedVersion, now.isKnown() ? now.earliestMillis() : now.latestMillis());
+  }
+
+  private void addFormat1Erasure(long erasedVersion, long startMillis) {
     if (erasedVersion > getErasure().getVersion()) {
       startErasure(
-          ErasureMark.newBuilder()
-              .setVersion(erasedVersion)
-              .setTimeMillis(pages.readTime().earliestMillis())
-              .build());
+          ErasureMark.newBuilder().setVersion(erasedVersion).setTimeMillis(startMillis).build());
     }
   }
 
@@ -468,7 +470,8 @@ final class PagedKeyState implements KeyState {
     long requestVersion = Math.min(request.version(), version);
     ids.add(request, requestVersion, IdWindows.isLate(request.timestampMillis(), nowMillis));
     if (request.requestHash() == Format1ErasureSearch.ERASE_REQUEST_HASH && !request.rejected()) {
-      addFormat1Erasure(requestVersion);
+      // The export has no times, and a restore skips the erasures up to startMillis.
+      addFormat1Erasure(requestVersion, /* startMillis= */ 0);
     }
   }
 

@@ -13,6 +13,7 @@ import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -133,6 +134,28 @@ class Format1ErasureTest {
     assertResultsStartAt(reopened, 60);
     assertThat(fixture.<ByteString>read(reopened, pins -> reopened.get("name-99", pins)))
         .isEqualTo(ENTRY);
+  }
+
+  @Test
+  void startsErasureAtSearchTimeWithoutClusterClock() {
+    Snapshot snapshot = createSnapshot(60).build();
+    fixture.startReplica();
+    KeyState state = fixture.openCold(snapshot);
+
+    fixture.read(state, pins -> state.scanRequests(0, pins));
+
+    assertThat(state.getErasure().getTimeMillis()).isEqualTo(fixture.wallMillis);
+  }
+
+  @Test
+  void importsErasureWithStartTimeBeforeTheExport() {
+    var requests = fixture.listRequests(fixture.openCold(createSnapshot(60).build()));
+    var image = new StateImage(100, 0, Collections.emptyIterator(), requests.iterator(), 0);
+
+    KeyState imported = fixture.openCold(fixture.build(ROUND, image));
+
+    assertThat(imported.getErasure().getVersion()).isEqualTo(60);
+    assertThat(imported.getErasure().getTimeMillis()).isZero();
   }
 
   private void assertResultsStartAt(KeyState state, int firstVersion) {
