@@ -17,8 +17,11 @@ A trim drops a key under the condition that retires a log, a saved acquire of a 
 
 ## Cost
 
-After a crash, a request for an absent key reads the sealed logs' indexes, for at most 2 s. An export lists the heads twice, and reads every log's index. 0ae465f reads a
-trimmed root as any sealed one, but its own erasures still wait for the retirement.
+After a crash, a request for an absent key reads the sealed logs' indexes, for at most 2 s. An export lists the heads twice, and reads every log's index.
+
+The first version trimmed in any fleet. The erasure tester, a model, found that a 0ae465f recoverer with the untrimmed root in its cache then reported `changed after its seal`, and never retired the log.
+`TrimSupport` now asks every live member first, by two message fields that 0ae465f ignores. In a mixed fleet, erasures therefore wait for the retirement. A 0ae465f replica that joins during the
+trim's put can still cache the old root, and needs a restart. That version also never repeated a trim whose read had failed.
 
 ## Not covered
 

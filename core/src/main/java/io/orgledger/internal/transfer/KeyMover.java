@@ -52,6 +52,7 @@ public final class KeyMover implements LocalKeys {
   private final TransferScheduler transfers;
   private final TakeoverTable takeovers;
   private final Recoverer recoverer;
+  private final TrimSupport trimSupport;
   private List<Long> completedJoinerLogIds = List.of();
 
   public KeyMover(
@@ -120,6 +121,7 @@ public final class KeyMover implements LocalKeys {
                     acknowledger),
             this::onKeyAdded,
             metrics);
+    trimSupport = new TrimSupport(scheduler, placement, outbox);
     recoverer =
         new Recoverer(
             placement,
@@ -132,6 +134,7 @@ public final class KeyMover implements LocalKeys {
                     placement,
                     logReaders.getReader(logId),
                     retirer,
+                    trimSupport,
                     outbox,
                     corruption,
                     settings.maxOfferBytes(),
@@ -209,6 +212,7 @@ public final class KeyMover implements LocalKeys {
   @Override
   public void onMessage(long senderLogId, OwnershipMessage message) {
     keys.onMessage(senderLogId, message);
+    trimSupport.onMessage(senderLogId, message);
     for (Offer offer : message.getOffersList()) {
       if (offer.getPlanned()) {
         receiver.onKeyOffered(offer.getKey());

@@ -66,6 +66,7 @@ final class LogRecovery {
   private final LocalPlacement placement;
   private final LogReader reader;
   private final LogRetirer retirer;
+  private final TrimSupport trimSupport;
   private final PeerOutbox outbox;
   private final CorruptionReporter corruption;
   private final int maxOfferBytes;
@@ -135,6 +136,7 @@ final class LogRecovery {
       LocalPlacement placement,
       LogReader reader,
       LogRetirer retirer,
+      TrimSupport trimSupport,
       PeerOutbox outbox,
       CorruptionReporter corruption,
       int maxOfferBytes,
@@ -145,6 +147,7 @@ final class LogRecovery {
     this.placement = placement;
     this.reader = reader;
     this.retirer = retirer;
+    this.trimSupport = trimSupport;
     this.outbox = outbox;
     this.corruption = corruption;
     this.maxOfferBytes = maxOfferBytes;
@@ -182,7 +185,7 @@ final class LogRecovery {
       readLog(List.of(), records -> listKeys(records.image()));
     } else if (phase == Phase.OFFERING && entriesByKey.isEmpty()) {
       retireLog(requireNonNull(image));
-    } else if (phase == Phase.OFFERING && isTrimDue()) {
+    } else if (phase == Phase.OFFERING && isTrimDue() && trimSupport.pollMembers()) {
       trimLog();
     } else if (phase == Phase.OFFERING) {
       repeatOffers();
@@ -390,12 +393,15 @@ final class LogRecovery {
         queries,
         MAX_BATCH_BYTES,
         result -> {
+          // A member may have joined during the read.
           if (result instanceof LogReader.Records records
-              && records.image().getRoot().getState() == LogState.LOG_STATE_SEALED) {
+              && records.image().getRoot().getState() == LogState.LOG_STATE_SEALED
+              && trimSupport.pollMembers()) {
             retirer.trimLog(
                 records, queries.stream().map(RecordQuery::key).toList(), this::reloadImage);
           } else {
             phase = Phase.OFFERING;
+            scheduler.schedule(FAILURE_PAUSE_NANOS, () -> trimmedKeyCount = Integer.MAX_VALUE);
           }
         });
   }
