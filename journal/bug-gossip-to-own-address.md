@@ -10,4 +10,4 @@ Found by a developer, a model.
 
 **Cost.** None.
 
-**Test.** It has none of its own.
+**Test.** `GossipTest`.

@@ -10,4 +10,4 @@ Found by a developer, a model.
 
 **Cost.** Runs can be a quarter smaller.
 
-**Test.** It has none of its own.
+**Test.** `LateEventTest.restoresIdsOfOneTimestampIntoOneRun`.

@@ -62,6 +62,35 @@ class LateEventTest {
   void searchesAndExpiresRestoredIdsByTheirTimestamps() {
     writeDays(35, 0.02);
     fixture.advanceClocks(Duration.ofDays(2));
+    restoreIdsAsOld();
+
+    assertThat(countReads(state, createEvent(0))).isZero();
+    assertThat(countMostOldFilterReads()).isEqualTo(1);
+    fixture.advanceClocks(Duration.ofDays(18));
+    fixture.saveCheckpoint(state, 2);
+    assertWindowIsRecognized();
+    assertThat(fixture.listRequests(state).size()).isLessThan(17 * IDS_PER_DAY);
+  }
+
+  @Test
+  void restoresIdsOfOneTimestampIntoOneRun() {
+    for (int day = 3; day < 9; day++) {
+      for (int count = 0; count < 100; count++) {
+        fixture.write(state, createEvent(day * DAY_MILLIS));
+      }
+    }
+
+    restoreIdsAsOld();
+
+    for (int day = 3; day < 9; day++) {
+      long timestampMillis = fixture.wallMillis - day * DAY_MILLIS;
+      assertThat(state.encodeSnapshot().getIdRunsList())
+          .filteredOn(run -> IdWindows.coversTimestamp(run, timestampMillis))
+          .hasSize(1);
+    }
+  }
+
+  private void restoreIdsAsOld() {
     List<StoredRequest> requests = fixture.listRequests(state);
     requests.sort(Comparator.comparingLong(StoredRequest::timestampMillis));
     var image =
@@ -75,13 +104,6 @@ class LateEventTest {
             ErasureMark.getDefaultInstance(),
             ErasureMark.getDefaultInstance());
     state = fixture.openCold(fixture.build(2, image));
-
-    assertThat(countReads(state, createEvent(0))).isZero();
-    assertThat(countMostOldFilterReads()).isEqualTo(1);
-    fixture.advanceClocks(Duration.ofDays(18));
-    fixture.saveCheckpoint(state, 2);
-    assertWindowIsRecognized();
-    assertThat(fixture.listRequests(state).size()).isLessThan(17 * IDS_PER_DAY);
   }
 
   private void writeDays(int dayCount, double lateFraction) {
