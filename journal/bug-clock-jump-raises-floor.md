@@ -8,11 +8,8 @@ Found by the fault tester, a model.
 
 **Fix.** The rewrite uses the cluster's clock (`bug-clock-jump-expires-ids.md`), and its floor is never above the timestamps of its inputs.
 
-A stored floor that is over an hour ahead of every clock, and of the time of the key's last checkpoint, cannot come from a saved id. The holder lowers it
-to its own start, or to one minute ago if that is later. The dropped ids stay below it, so their retries are still refused.
-
-One case cannot be decided, since the bucket has neither the dropped ids nor the true time of the jump. An event may be dated up to an hour ahead. If such an event
-was dropped less than an hour before the repair, its retry looks like a new event. The changelog therefore says to wait for that hour.
+A stored floor that is over an hour ahead of every clock, and of the time of the key's last checkpoint, cannot come from a saved id. The takeover lowers it
+to its own time (`bug-lowered-floor-applies-twice.md`).
 
 **Cost.** None beyond that of the cluster's clock. Events from before the repair stay refused.
 

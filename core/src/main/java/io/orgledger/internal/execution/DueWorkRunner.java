@@ -53,6 +53,9 @@ final class DueWorkRunner {
     TimerSelector.Selection selection =
         paused ? TimerSelector.Selection.NONE : selector.selectTimer(transaction);
     Position timer = selection.timer();
+    if (timer != null && timer.millis() > clock.getTimerLimitMillis()) {
+      timer = null;
+    }
     long otherDueMillis = timer == null ? Long.MAX_VALUE : timer.millis();
     boolean awaitsSlot = false;
     for (Front front : paused ? List.<Front>of() : OutboxQueues.listFronts(overlay)) {

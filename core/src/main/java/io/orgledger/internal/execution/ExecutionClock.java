@@ -27,7 +27,9 @@ public final class ExecutionClock {
   private static final long REFRESH_MILLIS = 10_000;
 
   private static final long RECENT_JUMP_MILLIS = MINUTES.toMillis(1);
-  private static final long CLUSTER_TOLERANCE_MILLIS = MINUTES.toMillis(15);
+
+  /** Above the lag of the store's time from its slowest usable response. */
+  private static final long MAX_STORE_LAG_MILLIS = MINUTES.toMillis(1);
 
   private final Scheduler scheduler;
   private final LongSupplier storeClock;
@@ -44,6 +46,7 @@ public final class ExecutionClock {
   private long refreshUntilMillis = Long.MIN_VALUE;
   private boolean storeStepped;
   private boolean corrected;
+  private boolean haveClocksAgreed;
   private boolean hasUnconfirmedGap;
 
   /** {@code storeClock} returns the store's time in epoch milliseconds, or 0 if it is unknown. */
@@ -78,6 +81,7 @@ public final class ExecutionClock {
     long elapsedMillis = monotonicMillis - lastMonotonicMillis;
     long referenceMillis = lastMillis + elapsedMillis;
     if (storeMillis != 0) {
+      haveClocksAgreed |= Math.abs(storeMillis - wallMillis) <= TOLERANCE_MILLIS;
       if (isStoreContradicted(storeMillis, wallMillis)) {
         storeStepped = true;
         referenceMillis = wallMillis;
@@ -113,10 +117,26 @@ public final class ExecutionClock {
     return lastMillis;
   }
 
-  /** Only the cluster's time shows a step of the store's clock from before this process started. */
+  /** The cluster's time has passed, so a clock that is behind it is wrong. */
   private boolean isStoreContradicted(long storeMillis, long wallMillis) {
-    return Math.abs(storeMillis - wallMillis) > 2 * CLUSTER_TOLERANCE_MILLIS
-        && Math.abs(clusterClock.getAsLong() - wallMillis) <= CLUSTER_TOLERANCE_MILLIS;
+    if (haveClocksAgreed) {
+      return false;
+    }
+    long clusterMillis = clusterClock.getAsLong();
+    return storeMillis < clusterMillis - MAX_STORE_LAG_MILLIS
+        && wallMillis >= clusterMillis - TOLERANCE_MILLIS;
+  }
+
+  /**
+   * Returns the latest due time of a timer that may fire. If the clocks have disagreed since the
+   * start and neither is behind the cluster's, either may be right, so timers wait for both.
+   */
+  long getTimerLimitMillis() {
+    if (haveClocksAgreed || !corrected) {
+      return Long.MAX_VALUE;
+    }
+    long wallMillis = scheduler.getWallMillis();
+    return wallMillis < clusterClock.getAsLong() - TOLERANCE_MILLIS ? Long.MAX_VALUE : wallMillis;
   }
 
   private boolean isStoreStep(long storeMillis, long monotonicMillis) {

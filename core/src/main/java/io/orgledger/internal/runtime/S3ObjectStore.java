@@ -128,7 +128,7 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public long getClockMillis() {
-    return clock.getMillis(loop.getNanos());
+    return clock.getMillis(loop.getNanos(), loop.getWallMillis());
   }
 
   @Override

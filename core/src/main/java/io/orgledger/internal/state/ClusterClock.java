@@ -34,7 +34,6 @@ public final class ClusterClock {
 
   private final Scheduler scheduler;
   private final StoreClient store;
-  private long startNanos;
   private long pollIntervalNanos;
   private @Nullable Reading latest;
 
@@ -48,7 +47,6 @@ public final class ClusterClock {
 
   /** Reads and advances the object while the store client is active. Until then no id expires. */
   public void startPolling(long checkpointPeriodNanos) {
-    startNanos = scheduler.getNanos();
     pollIntervalNanos =
         Math.max(MIN_POLL_INTERVAL_NANOS, Math.min(MAX_POLL_INTERVAL_NANOS, checkpointPeriodNanos));
     pollObject();
@@ -73,7 +71,7 @@ public final class ClusterClock {
     return new TimeBounds(
         Math.min(earliestMillis, retentionMillis),
         earliestMillis,
-        Math.max(maxMillis, getSteadyMillis()));
+        Math.max(maxMillis, recentMillis + SteadyTime.getPendingStepMillis(record.getRecent())));
   }
 
   /** Returns the epoch time from which {@link KeyState#findIdExpiryDelayMillis} counts. */
@@ -81,18 +79,14 @@ public final class ClusterClock {
     return readTime().earliestMillis();
   }
 
-  /** Returns the object's time with its pending step, in epoch milliseconds; 0 until it is read. */
+  /**
+   * Returns the object's time in epoch milliseconds, or 0 until it is read. It lags after a stop.
+   */
   public long getSteadyMillis() {
-    if (latest == null) {
-      return 0;
-    }
-    ClockRecord.Time time = latest.record().getRecent();
-    return SteadyTime.getMillis(time, getElapsedMillis(latest), getStoreMillis())
-        + SteadyTime.getPendingStepMillis(time);
-  }
-
-  long getUptimeMillis() {
-    return NANOSECONDS.toMillis(scheduler.getNanos() - startNanos);
+    return latest == null
+        ? 0
+        : SteadyTime.getMillis(
+            latest.record().getRecent(), getElapsedMillis(latest), getStoreMillis());
   }
 
   /** The wall clock replaces the clock of a store that sends no {@code Date} header. */

@@ -23,8 +23,8 @@ record Layout(
     CollisionSearch collisions,
     long idBufferStartSeconds,
     long confirmedSeconds) {
-  /** Covers the requests that are in flight when a floor is lowered. */
-  private static final long LOWERED_FLOOR_MARGIN_MILLIS = 60_000;
+  /** Covers the request that starts the takeover which lowers a floor. */
+  private static final long LOWERED_FLOOR_MARGIN_MILLIS = 3_000;
 
   private static final long DAY_MILLIS = DAYS.toMillis(1);
   private static final int RUN_HEAP_BYTES = 150;
@@ -63,13 +63,12 @@ record Layout(
    * Lowers a floor that is above every timestamp that can have been saved. Only a release without
    * the cluster's clock set such a floor, during a forward jump of the clocks.
    */
-  Layout withValidFloor(TimeBounds now, long uptimeMillis) {
-    if (!now.isKnown()
-        || !IdWindows.isTooNew(
-            idFloorMillis - 1, Math.max(now.latestMillis(), SECONDS.toMillis(confirmedSeconds)))) {
+  Layout withValidFloor(TimeBounds now) {
+    long latestMillis = Math.max(now.latestMillis(), SECONDS.toMillis(confirmedSeconds));
+    if (!now.isKnown() || !IdWindows.isTooNew(idFloorMillis - 1, latestMillis)) {
       return this;
     }
-    long floorMillis = now.latestMillis() - Math.min(uptimeMillis, LOWERED_FLOOR_MARGIN_MILLIS);
+    long floorMillis = latestMillis - LOWERED_FLOOR_MARGIN_MILLIS;
     return new Layout(
         root, idRuns, floorMillis, collisions, idBufferStartSeconds, confirmedSeconds);
   }

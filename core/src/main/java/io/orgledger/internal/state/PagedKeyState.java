@@ -74,7 +74,7 @@ final class PagedKeyState implements KeyState {
     this.layout =
         Layout.decode(headName, snapshot)
             .withTimes(buffer, now.getLatestSeconds())
-            .withValidFloor(now, pages.getClock().getUptimeMillis());
+            .withValidFloor(now);
     this.layoutHeapBytes = layout.computeHeapBytes();
     this.entries = new EntryBuffer(replayed.items(), buffer.getCleared());
     this.ids = new IdBuffer(replayed.ids());
@@ -540,9 +540,7 @@ final class PagedKeyState implements KeyState {
     TimeBounds now = pages.readTime();
     CheckpointWriter.Capture capture =
         new CheckpointWriter.Capture(
-            layout
-                .withRoot(getVisibleRoot(layout))
-                .withValidFloor(now, pages.getClock().getUptimeMillis()),
+            layout.withRoot(getVisibleRoot(layout)).withValidFloor(now),
             now,
             getErasure().getVersion(),
             entries.captureItems(),

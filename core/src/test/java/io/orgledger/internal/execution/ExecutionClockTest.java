@@ -36,8 +36,30 @@ class ExecutionClockTest implements Scheduler {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 0", "-1, 0", "0, 1", "0, -1"})
+  @CsvSource({"1, 0", "-1, 0", "0, -1"})
   void ignoresClockThatIsWrongAtTheStart(int wallDays, int storeDays) {
+    wallOffsetMillis = wallDays * DAY_MILLIS;
+    storeOffsetMillis = storeDays * DAY_MILLIS;
+    startClock();
+
+    assertThat(clock.getMillis()).isEqualTo(getTrueMillis());
+    assertThat(clock.getTimerLimitMillis()).isGreaterThanOrEqualTo(getTrueMillis());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {600_000, DAY_MILLIS})
+  void limitsTimersWhileStoreIsAheadSinceTheStart(long offsetMillis) {
+    storeOffsetMillis = offsetMillis;
+    startClock();
+
+    assertThat(clock.getTimerLimitMillis()).isEqualTo(getTrueMillis());
+    assertThat(clock.streamConflictingTimes()).contains(getTrueMillis());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-3, 0", "0, -4"})
+  void ignoresClockThatIsBehindAfterStopOfThreeDays(int wallDays, int storeDays) {
+    elapsedMillis = 3 * DAY_MILLIS;
     wallOffsetMillis = wallDays * DAY_MILLIS;
     storeOffsetMillis = storeDays * DAY_MILLIS;
     startClock();

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ServerClockTest {
   @Test
@@ -13,16 +15,20 @@ class ServerClockTest {
     clock.recordDate("Thu, 07 Jan 2027 10:00:00 GMT", 0, 0);
     long dateMillis = Instant.parse("2027-01-07T10:00:00Z").toEpochMilli();
 
-    assertThat(clock.getMillis(Duration.ofSeconds(2).toNanos())).isEqualTo(dateMillis + 2_000);
-    assertThat(clock.getMillis(Duration.ofDays(400).toNanos())).isZero();
+    assertThat(clock.getMillis(Duration.ofSeconds(2).toNanos(), 0)).isEqualTo(dateMillis + 2_000);
+    assertThat(clock.getMillis(Duration.ofDays(400).toNanos(), 0)).isZero();
   }
 
-  @Test
-  void ignoresDateOfDelayedResponse() {
+  @ParameterizedTest
+  @CsvSource({"30, 30", "10, 10", "600, 0", "-7200, 0"})
+  void usesDateOfDelayedResponseOnlyIfItContradictsWallClock(
+      long wallOffsetSeconds, long expectedOffsetSeconds) {
     var clock = new ServerClock();
     long receivedNanos = Duration.ofSeconds(30).toNanos();
     clock.recordDate("Thu, 07 Jan 2027 10:00:00 GMT", 0, receivedNanos);
+    long dateMillis = Instant.parse("2027-01-07T10:00:00Z").toEpochMilli();
 
-    assertThat(clock.getMillis(receivedNanos)).isZero();
+    assertThat(clock.getMillis(receivedNanos, dateMillis + 1000 * wallOffsetSeconds))
+        .isEqualTo(dateMillis + 1000 * expectedOffsetSeconds);
   }
 }

@@ -3,6 +3,7 @@ package io.orgledger.internal.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.state.RequestLookup.Duplicate;
@@ -139,12 +140,22 @@ class ClusterClockTest {
 
   @Test
   void lowersFloorThatIsInTheFuture() {
-    Request dropped = createEvent(Duration.ofSeconds(-1));
-    long floorMillis = fixture.wallMillis + Duration.ofDays(5).toMillis();
+    fixture.runReplicas(Duration.ofMinutes(5));
+    Request dropped = createEvent(Duration.ofSeconds(-4));
 
-    state = fixture.open(replica, Snapshot.newBuilder().setIdFloorMillis(floorMillis).build());
+    openWithFloorInFuture();
 
-    assertLookup(createEvent(Duration.ZERO), New.class);
+    assertLookup(createEvent(Duration.ofSeconds(-1)), New.class);
+    assertLookup(dropped, OutsideWindow.class);
+  }
+
+  @Test
+  @ExpectedFailure(message = "OutsideWindow")
+  void refusesDroppedEventThatWasDatedAhead() {
+    Request dropped = createEvent(Duration.ofMinutes(30));
+
+    openWithFloorInFuture();
+
     assertLookup(dropped, OutsideWindow.class);
   }
 
@@ -159,6 +170,11 @@ class ClusterClockTest {
     flushAndReopen();
 
     assertThat(state.getRequestFloorMillis()).isEqualTo(event.getIdTimestampMillis() + 1);
+  }
+
+  private void openWithFloorInFuture() {
+    long floorMillis = fixture.wallMillis + Duration.ofDays(5).toMillis();
+    state = fixture.open(replica, Snapshot.newBuilder().setIdFloorMillis(floorMillis).build());
   }
 
   private Request createEvent(Duration timestampOffset) {

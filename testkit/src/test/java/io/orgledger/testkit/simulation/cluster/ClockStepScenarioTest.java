@@ -83,6 +83,20 @@ class ClockStepScenarioTest {
   }
 
   @Test
+  void firesNoTimerEarlyAtReplicaThatStartsWhileStoreIsAhead() {
+    scenario.saveWrite(
+        holder, scenario.cluster.createWrite(KEY, Action.Kind.SET_TIMER, 0, 60_000, false));
+    holder.getProcess().crash();
+    scenario.world.advanceWallClocks(Duration.ofMinutes(10));
+    scenario.cluster.startReplica("b", "b").getProcess().jumpClock(Duration.ofMinutes(-10));
+
+    scenario.world.runFor(Duration.ofSeconds(40));
+    assertThat(scenario.audit.getSavedDueMillis(KEY)).isPositive();
+    scenario.world.runFor(Duration.ofSeconds(25));
+    assertThat(scenario.audit.getSavedDueMillis(KEY)).isZero();
+  }
+
+  @Test
   @ExpectedFailure(message = "due time of the unfired timer")
   void firesNoTimerEarlyDuringBriefJumpOfAllClocks() {
     scenario.saveWrite(
