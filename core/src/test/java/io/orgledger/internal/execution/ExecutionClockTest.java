@@ -3,6 +3,7 @@ package io.orgledger.internal.execution;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.Scheduler;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -79,6 +80,15 @@ class ExecutionClockTest implements Scheduler {
     wallOffsetMillis = DAY_MILLIS;
     storeOffsetMillis = DAY_MILLIS;
     assertThat(clock.getMillis()).isEqualTo(getWallMillis());
+  }
+
+  @Test
+  @ExpectedFailure(message = "time of commands")
+  void ignoresStoreThatIsAheadAtTheStart() {
+    storeOffsetMillis = DAY_MILLIS;
+    startClock();
+
+    assertThat(clock.getMillis()).as("time of commands").isEqualTo(getTrueMillis());
   }
 
   @Test
