@@ -8,8 +8,10 @@
 
 **Fix.** A key that is due for a checkpoint must leave 16 times its own backlog free, up to half of the limit. That also covers checkpoints that stall without failing. After a checkpoint has met a damaged page, the key accepts only small writes until one succeeds.
 
-**Cost.** Keys with a large backlog together get 32 MB instead of 45 MB.
+That left the first writes of many keys, since a key is known to fail only after the write that starts its checkpoint. So once the backlog is half full, a checkpoint whose pages fail or are damaged puts only the head, which carries the writes as after a takeover. The log drops them, and the state [can be unloaded](bug-carried-writes-block-takeovers.md).
 
-**Still open.** A key is known to stall only after the write that starts its checkpoint. Enough such first writes, 45 MB from about a dozen keys or more, still fill the limit: `servesOtherKeysWhileTheCheckpointsOfManyNeverComplete`. A fix needs logged writes that can leave the heap, but runs are merged from memory.
+**Cost.** Keys with a large backlog together get 32 MB instead of 45 MB. Other keys' large writes can still be refused for the 1 to 3 s in which a failure is detected.
 
-**Test.** `HeapAccountingTest.servesOtherKeysWhileTheCheckpointsOfSomeNeverComplete` and `refusesLargeWritesOnceACheckpointHasMetADamagedPage`.
+**Still open.** Logged writes cannot leave the heap while the head puts fail, since runs are merged from memory. 45 MB of first writes to such keys still fill the limit: `servesOtherKeysWhileTheHeadPutsOfManyFail`. A key also keeps its logged writes during an erasure, or if its head already carries over 524,288 entries.
+
+**Test.** `HeapAccountingTest.servesOtherKeysWhileTheCheckpointsOfSomeNeverComplete`, `servesOtherKeysWhileTheCheckpointsOfManyNeverComplete`, `keepsTheWritesOfCheckpointsWithoutPagesAfterACrash` and `refusesLargeWritesOnceACheckpointHasMetADamagedPage`.

@@ -9,5 +9,5 @@
 - **Rejected.** A time limit on slots was not built: on a slow store it would remove the bound when it is most needed. The first version failed reads without a takeover
   for 10 s after a fault had ended (seeds 6100738 and 35101194); now only a failure during the read counts.
 - **Cost.** Each first attempt still holds its slot for 1 s, or for the timeout of 3 s. Retries are bounded by memory accounts, and keep their slots once these are full:
-  about 200 checkpoints of large keys in a 512 MB heap. A large head whose put fails keeps its reservation, since it is in the heap.
+  about 200 checkpoints of large keys in a 512 MB heap.
 - **Test.** `FailingObjectScenarioTest`. The simulator and the soak test check that slots and pending requests return to 0.

@@ -10,6 +10,6 @@
 
 With real processes, 0ae465f with a 6 GB heap left two keys, each with a head of 94 MB and 31 MB of records. `export` and `fsck` read them with 512 MB. Two 512 MB replicas answered after 1.9 and 4.0 s, and had checkpointed both after 7.2 s. The exported items were equal before and after.
 
-**Cost.** While page puts fail, a new holder refuses a full key's large writes, and a replica refuses takeovers beyond about 100 MB of carried writes for each 512 MB of heap. The stored bytes are unchanged.
+**Cost.** While page puts fail, a new holder refuses a full key's large writes, and a replica refuses takeovers beyond about 100 MB of carried writes for each 512 MB of heap, until it has [unloaded the failing keys](bug-carried-writes-block-takeovers.md). The stored bytes are unchanged.
 
 **Test.** `HeapAccountingTest.boundsTheHeadOverSeveralTakeoversWithoutACheckpoint` and `readsLargeHeadsAndRecordsOneAtATime`.

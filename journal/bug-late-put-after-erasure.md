@@ -29,6 +29,10 @@ tombstone. A copy that lands after the completion stays until the next listing; 
 ## Cost
 
 - Two puts for each page and run, and two more round trips. Writes above 64 KB wait for those; checkpoints, merges and imports take longer.
+- Large writes therefore hold their memory about twice as long. With 30 clients that send 1 MB writes to one 512 MB replica on `s3-standard`, at about 23 a second, logged writes reserve 60 MB on average instead of 27 MB.
+  All reservations then reach the 140 MB that large items may use, and 1% to 4% of the writes are refused; 0ae465f refused none.
+  Eight clients with 1,000-put transactions on one key save 462 and 478 in 20 s instead of 687 and 738.
+  A build without placeholders refused none and saved 798, in one run each. A smaller headroom in `LogBacklog`, the first guess, did not end the refusals.
 - `simulate --seed 1 --deploy 16 --restarts 1 --keys-per-replica 2000 --faults crash`: 5% more puts in the steady phase (1,131 to 1,188), with a p99 of 129 ms against 132.
 - With the stream, one put and one get for 64 slots, and 64 tombstones for each block that a failed writer had reserved.
 - 0ae465f reads everything that is stored. Its own puts stay unconditional, and its retirements leave reservations to `fsck --collect`.

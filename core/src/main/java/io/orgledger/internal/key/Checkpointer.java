@@ -17,15 +17,21 @@ import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.ObjectNames;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Folds saved writes into heads (safety rule 6): by age, by size, for an erasure, and to drop
  * expired request ids or publish their merges.
+ *
+ * <p>Once the backlog is half full, a key whose pages fail frees its share: its logged writes go to
+ * its head, and its state is unloaded.
  */
 final class Checkpointer {
   private static final int MAX_CONCURRENCY = 48;
@@ -37,6 +43,17 @@ final class Checkpointer {
   private static final long URGENT_SCAN_PAUSE_NANOS_PER_KEY = MICROSECONDS.toNanos(10);
 
   private static final long FAILURE_PAUSE_NANOS = SECONDS.toNanos(5);
+
+  /**
+   * A checkpoint gets this long, since the failing object of its key may be one that it does not
+   * need.
+   */
+  private static final long MIN_ATTEMPT_NANOS = SECONDS.toNanos(1);
+
+  /**
+   * The delay of the next checkpoint of a failing key that was unloaded, unless a call loads it.
+   */
+  private static final long UNLOADED_RETRY_NANOS = SECONDS.toNanos(30);
 
   /** A state cannot be unloaded before a checkpoint has published its merges. */
   private static final long MERGE_CHECKPOINT_DELAY_NANOS = SECONDS.toNanos(30);
@@ -59,6 +76,7 @@ final class Checkpointer {
   private final CheckpointSlots slots;
   private final LogBacklog backlog;
   private final Set<HeldKey> keysAwaitingIdFlush = new LinkedHashSet<>();
+  private final Map<HeldKey, Long> pageWriteStartNanosByKey = new LinkedHashMap<>();
 
   private long lastScanNanos;
   private long lastLogScanNanos;
@@ -89,6 +107,7 @@ final class Checkpointer {
     limiter = new ConcurrencyLimiter<>(scheduler, MAX_CONCURRENCY, this::loadAndStartCheckpoint);
     slots = new CheckpointSlots(limiter, loader.getFailingObjects(), memory, log.getLifetime());
     metrics.setGauge("checkpoint_slots_used", limiter::getRunningCount);
+    loader.setCarriedWritesListener(this::forceCheckpoint);
     checkpointCount = metrics.getCounter("checkpoints_total");
     lastScanNanos = scheduler.getNanos();
     lastLogScanNanos = lastScanNanos;
@@ -182,6 +201,11 @@ final class Checkpointer {
     long nowNanos = scheduler.getNanos();
     long keyCount = keys.size();
     slots.releaseSlotsOfFailingKeys();
+    if (backlog.isHalfFull()) {
+      pageWriteStartNanosByKey
+          .entrySet()
+          .removeIf(entry -> tryAbandonPages(entry.getKey(), nowNanos - entry.getValue()));
+    }
     evictor.publishStateBytes();
 
     long pauseNanos =
@@ -196,6 +220,19 @@ final class Checkpointer {
       // Reads no state, each of which would cost several cache misses.
       selectLargestKeys(nowNanos).forEach(limiter::submitTask);
     }
+  }
+
+  private boolean tryAbandonPages(HeldKey held, long elapsedNanos) {
+    KeyState state = requireNonNull(held.getListing().getState());
+    boolean shouldAbandon =
+        elapsedNanos >= MIN_ATTEMPT_NANOS
+            && backlog.isDue(held)
+            && !state.isErasurePending()
+            && loader.getFailingObjects().hasKeyFailedWithin(held.getKey(), elapsedNanos);
+    if (shouldAbandon) {
+      state.abandonCheckpointPages();
+    }
+    return shouldAbandon;
   }
 
   private List<HeldKey> selectLargestKeys(long nowNanos) {
@@ -257,22 +294,30 @@ final class Checkpointer {
     held.applyEvent(Event.START_CHECKPOINT);
     held.checkpointDueNanos = null;
     held.idExpiryDueMillis = Long.MAX_VALUE;
+    pageWriteStartNanosByKey.put(held, scheduler.getNanos());
     state.prepareCheckpoint(
         held.getRound(),
         result -> {
           if (!log.getLifetime().isActive()) {
             return;
           }
+          boolean isAbandoned = pageWriteStartNanosByKey.remove(held) == null;
           if (result instanceof KeyState.Checkpoint checkpoint) {
-            long version = checkpoint.snapshot().getBuffer().getLastVersion();
-            held.getListing().runAfterSave(version, () -> writeHead(held, checkpoint, version));
+            saveCheckpoint(held, checkpoint, /* hasPages= */ true);
           } else {
-            failCheckpoint(held, ((KeyState.PageFailure) result).reason());
+            failCheckpoint(
+                held, state, isAbandoned ? null : ((KeyState.PageFailure) result).reason());
           }
         });
   }
 
-  private void writeHead(HeldKey held, KeyState.Checkpoint checkpoint, long version) {
+  private void saveCheckpoint(HeldKey held, KeyState.Checkpoint checkpoint, boolean hasPages) {
+    long version = checkpoint.snapshot().getBuffer().getLastVersion();
+    held.getListing().runAfterSave(version, () -> writeHead(held, checkpoint, version, hasPages));
+  }
+
+  private void writeHead(
+      HeldKey held, KeyState.Checkpoint checkpoint, long version, boolean hasPages) {
     held.headPut =
         heads.saveCheckpoint(
             held.getHead(),
@@ -286,7 +331,7 @@ final class Checkpointer {
                 checkpoint.onSaved().run();
                 scheduleIdExpiry(held, requireNonNull(held.getListing().getState()));
                 measureKey(held);
-                held.checkpointFailed = false;
+                held.checkpointFailed = !hasPages;
                 checkpointCount.increment();
                 finishCheckpoint(held);
               } else {
@@ -301,15 +346,40 @@ final class Checkpointer {
             });
   }
 
-  private void failCheckpoint(HeldKey held, String reason) {
+  /** {@code corruptionReason} is null if the pages were abandoned. */
+  private void failCheckpoint(HeldKey held, KeyState state, @Nullable String corruptionReason) {
     held.checkpointFailed = true;
+    if (corruptionReason != null) {
+      log.confirmOpen(() -> corruption.reportCorruption(corruptionReason));
+    }
+    KeyState.Checkpoint checkpoint =
+        backlog.isHalfFull() && backlog.hasDueLogWrites(held) && !held.isReleaseRequested()
+            ? state.prepareCheckpointWithoutPages(held.getRound())
+            : null;
+    if (checkpoint != null) {
+      saveCheckpoint(held, checkpoint, /* hasPages= */ false);
+      return;
+    }
     slots.removeCheckpoint(held);
+    long pauseNanos = corruptionReason == null ? 0 : FAILURE_PAUSE_NANOS;
     log.confirmOpen(
-        () -> {
-          corruption.reportCorruption(reason);
-          scheduler.schedule(
-              FAILURE_PAUSE_NANOS, log.getLifetime().bindTask(() -> finishCheckpoint(held)));
-        });
+        () ->
+            scheduler.schedule(
+                pauseNanos, log.getLifetime().bindTask(() -> finishCheckpoint(held))));
+  }
+
+  /** Due logged writes stay loaded, since a load applies them in one event. */
+  private boolean tryUnloadCarriedWrites(HeldKey held) {
+    if (held.carriedBytes == 0
+        || !backlog.isHalfFull()
+        || backlog.hasDueLogWrites(held)
+        || !held.tryUnloadState()) {
+      return false;
+    }
+    held.unloadedCarriedBytes = held.carriedBytes;
+    measureKey(held);
+    held.checkpointDueNanos = scheduler.getNanos() + UNLOADED_RETRY_NANOS;
+    return true;
   }
 
   private void finishCheckpoint(HeldKey held) {
@@ -318,6 +388,9 @@ final class Checkpointer {
       return;
     }
     held.checkpointForced |= held.carriedBytes > 0;
+    if (held.checkpointFailed && tryUnloadCarriedWrites(held)) {
+      return;
+    }
     if (held.getListing().isCheckpointed() && held.carriedBytes == 0) {
       held.checkpointDueNanos = null;
     } else {

@@ -58,6 +58,9 @@ public final class HeldKey {
 
   long carriedBytes;
 
+  /** The carried writes that a load of the state will bring back. */
+  long unloadedCarriedBytes;
+
   /** For {@link FairScheduler}: when the key is back within its share, and its waiting calls. */
   long busyUntilNanos;
 

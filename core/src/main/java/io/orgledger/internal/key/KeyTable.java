@@ -123,7 +123,7 @@ public final class KeyTable {
     evictor = new StateEvictor(keys.getKeys(), settings, memory, backlog, metrics);
     var loader =
         new StateLoader(
-            scheduler, log, headReads, stateStore, router, evictor, corruption, metrics);
+            scheduler, log, headReads, stateStore, router, evictor, backlog, corruption, metrics);
     checkpointer =
         new Checkpointer(
             scheduler,

@@ -74,9 +74,12 @@ final class LogBacklog {
 
   /** Returns whether the writes of {@code held} have reached the size for a checkpoint. */
   boolean isDue(HeldKey held) {
+    return hasDueLogWrites(held) || held.carriedBytes > 0;
+  }
+
+  boolean hasDueLogWrites(HeldKey held) {
     return held.logBytes >= settings.checkpointBytes()
-        || held.overheadBytes / COPY_COUNT >= settings.checkpointBytes()
-        || held.carriedBytes > 0;
+        || held.overheadBytes / COPY_COUNT >= settings.checkpointBytes();
   }
 
   /**
@@ -107,6 +110,21 @@ final class LogBacklog {
         && heapBytes <= COPY_COUNT * MAX_KEY_LOG_BYTES
         && held.logBytes + held.carriedBytes <= maxBufferedBytes
         && getFreeBytes() >= Math.min(HEADROOM_PER_KEY_BYTE * heapBytes, maxDueHeapBytes / 2);
+  }
+
+  /** Returns whether the keys that cannot checkpoint must free their memory for the others. */
+  boolean isHalfFull() {
+    // Carried writes count twice, since their own limit is half as large.
+    return reservation.getUsedBytes() + dueCarriedBytes > maxDueHeapBytes / 2;
+  }
+
+  /** Counts the carried writes of an unloaded key until {@link #updateKey}, if they fit. */
+  boolean tryReserveLoad(HeldKey held) {
+    if (isHalfFull() && dueCarriedBytes > 0) {
+      return false;
+    }
+    setKeyBytes(held, held.logBytes, held.overheadBytes, held.unloadedCarriedBytes);
+    return true;
   }
 
   /** Returns whether a timer's write leaves three times the headroom of a request. */

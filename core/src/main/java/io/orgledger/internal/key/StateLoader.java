@@ -12,6 +12,7 @@ import io.orgledger.internal.routing.Router;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.PagePins;
 import io.orgledger.internal.state.StateStore;
+import io.orgledger.internal.state.StateStore.ReplayCallback;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.FailingObjects;
 import io.orgledger.internal.store.ObjectNames;
@@ -21,6 +22,7 @@ import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.StoreClient;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,14 +31,18 @@ import org.jspecify.annotations.Nullable;
  * counts only once the log is confirmed open, since a successor may have changed the objects.
  */
 final class StateLoader {
+  private static final long RESERVATION_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private final Scheduler scheduler;
   private final LogWriter log;
   private final StoreClient headReads;
   private final StateStore stateStore;
   private final Router router;
   private final StateEvictor evictor;
+  private final LogBacklog backlog;
   private final CorruptionReporter corruption;
   private final Metrics.Counter loadCount;
+  private Consumer<HeldKey> onCarriedWritesLoaded = held -> {};
 
   StateLoader(
       Scheduler scheduler,
@@ -45,6 +51,7 @@ final class StateLoader {
       StateStore stateStore,
       Router router,
       StateEvictor evictor,
+      LogBacklog backlog,
       CorruptionReporter corruption,
       Metrics metrics) {
     this.scheduler = scheduler;
@@ -53,8 +60,13 @@ final class StateLoader {
     this.stateStore = stateStore;
     this.router = router;
     this.evictor = evictor;
+    this.backlog = backlog;
     this.corruption = corruption;
     loadCount = metrics.getCounter("state_loads_total");
+  }
+
+  void setCarriedWritesListener(Consumer<HeldKey> listener) {
+    onCarriedWritesLoaded = listener;
   }
 
   /** Loads the pages that a run has missed; {@code callback} gets the failure, if there is one. */
@@ -88,8 +100,8 @@ final class StateLoader {
 
   /**
    * Starts a load, and runs {@code onDone} in the event that ends it. Any later, the state could be
-   * unloaded again. The round must be serving. The state is still unloaded if the load has failed
-   * or keeps failing.
+   * unloaded again. The round must be serving. The state is still unloaded if the load has failed,
+   * keeps failing, or has no memory for its carried writes.
    */
   void loadState(HeldKey held, Runnable onDone) {
     held.addLoadCallback(onDone);
@@ -103,24 +115,57 @@ final class StateLoader {
       return;
     }
     held.applyEvent(Event.START_LOAD);
+    readHead(held);
+  }
+
+  /** Calls wait until another failing key is unloaded. Timers and checkpoints hold shared slots. */
+  private void retryReservation(HeldKey held) {
+    held.removeLoadCallbacks().forEach(Runnable::run);
+    if (held.getListing().isServing() && held.dropBlockedCalls(router::releaseIfAnswered)) {
+      readHead(held);
+    } else {
+      finishLoad(held, null);
+    }
+  }
+
+  private void readHead(HeldKey held) {
+    if (held.unloadedCarriedBytes > 0 && !backlog.tryReserveLoad(held)) {
+      scheduler.schedule(
+          RESERVATION_RETRY_NANOS, log.getLifetime().bindTask(() -> retryReservation(held)));
+      return;
+    }
+    ListedKey listing = held.getListing();
     loadCount.increment();
     headReads.getWhile(
         () -> releaseWaiters(held),
         GetRequest.of(ObjectNames.getHeadName(held.getKey())),
         result -> {
-          KeyState state =
-              !(result instanceof Failed) && listing.isServing() && !refuseIfMemoryFull(held)
-                  ? openState(held, result)
-                  : null;
-          if (state == null) {
-            held.applyEvent(Event.ABORT_LOAD);
+          if (!(result instanceof Failed) && listing.isServing() && !refuseIfMemoryFull(held)) {
+            openState(held, result);
           } else {
-            held.finishLoad(state, scheduler.getNanos());
-            evictor.onStateLoaded(held);
-            held.removeBlockedCalls().forEach(router::route);
+            finishLoad(held, null);
           }
-          held.removeLoadCallbacks().forEach(Runnable::run);
         });
+  }
+
+  private void finishLoad(HeldKey held, @Nullable KeyState state) {
+    if (state == null) {
+      held.applyEvent(Event.ABORT_LOAD);
+    } else {
+      held.finishLoad(state, scheduler.getNanos());
+      held.unloadedCarriedBytes = 0;
+      evictor.onStateLoaded(held);
+    }
+    if (held.carriedBytes > 0) {
+      backlog.updateKey(held);
+    }
+    if (state != null) {
+      held.removeBlockedCalls().forEach(router::route);
+    }
+    held.removeLoadCallbacks().forEach(Runnable::run);
+    if (state != null && held.carriedBytes > 0 && !held.isCheckpointing()) {
+      onCarriedWritesLoaded.accept(held);
+    }
   }
 
   FailingObjects getFailingObjects() {
@@ -147,18 +192,45 @@ final class StateLoader {
     return isRefused;
   }
 
-  private @Nullable KeyState openState(HeldKey held, GetResult result) {
+  private void openState(HeldKey held, GetResult result) {
     try {
       if (!(result instanceof Found found) || !found.etag().equals(held.getHead().getEtag())) {
         throw new CorruptObjectException(
             ObjectNames.getHeadName(held.getKey()), "changed during its round");
       }
-      return StoredHead.decode(held.getKey(), found)
-          .openState(stateStore, List.of(held.getListing().encodeLoggedWrites()));
+      StoredHead stored = StoredHead.decode(held.getKey(), found);
+      if (held.unloadedCarriedBytes == 0) {
+        finishLoad(
+            held, stored.openState(stateStore, List.of(held.getListing().encodeLoggedWrites())));
+      } else {
+        stored.replayDeltas(
+            stateStore,
+            List.of(),
+            new ReplayCallback(
+                log.getLifetime()::isActive,
+                state -> applyLoggedWrites(held, state),
+                reason -> failLoad(held, reason)));
+      }
     } catch (CorruptObjectException e) {
-      log.confirmOpen(() -> failBlockedCalls(held, String.valueOf(e.getMessage())));
-      return null;
+      failLoad(held, String.valueOf(e.getMessage()));
     }
+  }
+
+  private void applyLoggedWrites(HeldKey held, KeyState state) {
+    ListedKey listing = held.getListing();
+    try {
+      if (listing.isServing() && !listing.isCheckpointed()) {
+        state.applyDelta(listing.encodeLoggedWrites());
+      }
+      finishLoad(held, listing.isServing() ? state : null);
+    } catch (CorruptObjectException e) {
+      failLoad(held, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void failLoad(HeldKey held, String reason) {
+    log.confirmOpen(() -> failBlockedCalls(held, reason));
+    finishLoad(held, null);
   }
 
   private void failBlockedCalls(HeldKey held, String reason) {

@@ -34,6 +34,7 @@ final class CheckpointWriter {
   private final boolean marksExpiry;
 
   private final List<PageAddress> droppedPages = new ArrayList<>();
+  private final List<PageAddress> writtenPages = new ArrayList<>();
   private final Consumer<Result> onWritten;
   private final Consumer<PageFailure> onFailure;
   private BooleanSupplier isAbandoned = () -> false;
@@ -67,7 +68,7 @@ final class CheckpointWriter {
 
   /** The new layout, whose pages are all stored, and what remains in the buffers. */
   record Result(
-      Layout layout, SortedItems items, int flushedIdCount, List<PageAddress> droppedPages) {}
+      Layout layout, ChunkedItems items, int flushedIdCount, List<PageAddress> droppedPages) {}
 
   CheckpointWriter(
       String key,
@@ -177,6 +178,7 @@ final class CheckpointWriter {
       failFlush(new PageFailure(String.valueOf(e.getMessage()), /* absent= */ false));
       return;
     } catch (PageMissException e) {
+      pins.abandonLoadsWhen(isAbandoned);
       pages.loadMisses(
           pins,
           PageStore.Priority.BACKGROUND,
@@ -190,6 +192,7 @@ final class CheckpointWriter {
       return;
     }
     droppedPages.addAll(rewrite.droppedPages);
+    rewrite.newPages.forEach(page -> writtenPages.add(page.address()));
     String nextName = items.get(count - 1).name() + '\0';
     Countdown writes =
         new Countdown(
@@ -230,6 +233,7 @@ final class CheckpointWriter {
             settings,
             run -> {
               runs.add(run);
+              writtenPages.addAll(PageAddress.listFilters(key, run));
               flushIds();
             },
             this::failFlush);
@@ -267,6 +271,8 @@ final class CheckpointWriter {
       return;
     }
     if (failure != null) {
+      // No head will reference them, and each retry writes its own.
+      pages.delete(writtenPages);
       onFailure.accept(failure);
       return;
     }
@@ -306,7 +312,7 @@ final class CheckpointWriter {
                 collisions,
                 getIdBufferStartSeconds(),
                 getConfirmedSeconds()),
-            SortedItems.of(bufferedItems),
+            ChunkedItems.of(SortedItems.of(bufferedItems)),
             flushedIdCount,
             droppedPages));
   }

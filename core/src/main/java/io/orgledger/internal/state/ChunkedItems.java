@@ -68,6 +68,10 @@ final class ChunkedItems {
     return ByteString.copyFrom(chunks.stream().map(SortedItems::encode).toList());
   }
 
+  long countItems() {
+    return chunks.stream().mapToLong(SortedItems::getCount).sum();
+  }
+
   long getStateBytes() {
     return stateBytes;
   }

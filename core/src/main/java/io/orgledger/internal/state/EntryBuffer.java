@@ -231,12 +231,12 @@ final class EntryBuffer {
   }
 
   /** Replaces everything up to {@code version} by {@code newBase}. */
-  void rebase(long version, SortedItems newBase) {
+  void rebase(long version, ChunkedItems newBase) {
     if (isClearedAfter(version)) {
       return;
     }
     clearVersion = NOT_CLEARED;
-    base = ChunkedItems.of(newBase);
+    base = newBase;
     replacedBytes = null;
     for (Iterator<Change> iterator = changes.values().iterator(); iterator.hasNext(); ) {
       Change change = iterator.next();
@@ -268,6 +268,10 @@ final class EntryBuffer {
       replacedBytes = new ReplacedBytes(base, changes.navigableKeySet());
     }
     return replacedBytes;
+  }
+
+  long countBaseItems() {
+    return base.countItems();
   }
 
   long getBaseBytes() {

@@ -209,6 +209,15 @@ public interface KeyState {
    */
   void prepareCheckpoint(long round, Consumer<CheckpointResult> callback);
 
+  /** Makes the running {@link #prepareCheckpoint} fail instead of retrying a page request. */
+  void abandonCheckpointPages();
+
+  /**
+   * Like {@link #prepareCheckpoint}, but needs no page: the head carries the whole buffer, as after
+   * a takeover. Returns null during an erasure, or if the buffer is too large for one event or put.
+   */
+  @Nullable Checkpoint prepareCheckpointWithoutPages(long round);
+
   /**
    * Stops background merges and deletes their unpublished pages, and those of a checkpoint that a
    * successor has overtaken. Omitting this call costs only that work, and garbage until a later

@@ -34,6 +34,7 @@ final class PageLifecycle {
   /** Whether the running checkpoint has stored all its pages. */
   private boolean checkpointPrepared;
 
+  private boolean pagesAbandoned;
   private boolean discarded;
   private boolean mayCollect = true;
 
@@ -87,6 +88,7 @@ final class PageLifecycle {
     checkInvariant(!checkpointing, "key %s: the previous checkpoint is not saved", key);
     checkpointing = true;
     checkpointPrepared = false;
+    pagesAbandoned = false;
     long erasedVersion = erasure == null ? 0 : erasure.getCompletableVersion();
     if (erasure == null || erasedVersion == 0) {
       onReady.accept(erasure == null ? ErasureMark.getDefaultInstance() : erasure.getCompleted());
@@ -127,7 +129,11 @@ final class PageLifecycle {
         };
     new CheckpointWriter(
             key, round, scheduler, pages, settings, compactor, capture, finishWrite, failWrite)
-        .start(() -> discarded);
+        .start(() -> discarded || pagesAbandoned);
+  }
+
+  void abandonPages() {
+    pagesAbandoned = true;
   }
 
   /**

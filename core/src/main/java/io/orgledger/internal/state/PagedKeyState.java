@@ -35,6 +35,9 @@ final class PagedKeyState implements KeyState {
   private static final int DELTA_OVERHEAD_BYTES = 16;
   private static final int OBJECT_OVERHEAD_BYTES = 600;
 
+  /** Bounds the event of {@link #prepareCheckpointWithoutPages}. */
+  private static final int MAX_REPACKED_ITEM_COUNT = 512 << 10;
+
   private final String key;
   private final PageStore pages;
   private final EntryBuffer entries;
@@ -250,8 +253,11 @@ final class PagedKeyState implements KeyState {
 
   @Override
   public Snapshot encodeSnapshot() {
-    Delta.Builder buffer =
-        encodeHeader().setItems(entries.encodeItems()).setCleared(entries.hidesTree());
+    return encodeBuffers(entries.encodeItems());
+  }
+
+  private Snapshot encodeBuffers(ByteString items) {
+    Delta.Builder buffer = encodeHeader().setItems(items).setCleared(entries.hidesTree());
     IdRecords records = ids.getRecords();
     if (records.getCount() > 0) {
       buffer.setIds(records.encode(0, records.getCount()));
@@ -531,6 +537,27 @@ final class PagedKeyState implements KeyState {
         round, erasure, completed -> writeCheckpoint(round, completed, callback));
   }
 
+  @Override
+  public void abandonCheckpointPages() {
+    lifecycle.abandonPages();
+  }
+
+  @Override
+  public @Nullable Checkpoint prepareCheckpointWithoutPages(long round) {
+    if (isErasurePending()
+        || entries.countBaseItems() > MAX_REPACKED_ITEM_COUNT
+        || getCarriedBytes() + getLogBytes() > pages.getMaxWriteBytes()) {
+      return null;
+    }
+    lifecycle.beginCheckpoint(round, /* erasure= */ null, unused -> {});
+    ChunkedItems items = ChunkedItems.packItems(entries.openCursor(ScanRange.ALL));
+    Snapshot snapshot = encodeBuffers(items.encode());
+    long idBytes = ids.getRecords().getSizeBytes();
+    var result = new CheckpointWriter.Result(layout, items, /* flushedIdCount= */ 0, List.of());
+    return new Checkpoint(
+        snapshot, () -> completeCheckpoint(round, snapshot, idBytes, result, Node.EMPTY_ROOT));
+  }
+
   private void writeCheckpoint(
       long round, ErasureMark completedErasure, Consumer<CheckpointResult> callback) {
     vacantVersion = findVacantVersion();
@@ -561,14 +588,20 @@ final class PagedKeyState implements KeyState {
           callback.accept(
               new Checkpoint(
                   snapshot,
-                  () -> {
-                    Layout previous = layout;
-                    rebaseOnCheckpoint(snapshot, idBytes, result);
-                    lifecycle.completeCheckpoint(
-                        round, getErasure().getVersion(), previous, result, clearedRoot);
-                  }));
+                  () -> completeCheckpoint(round, snapshot, idBytes, result, clearedRoot)));
         };
     lifecycle.writePages(round, capture, onWritten, callback::accept);
+  }
+
+  private void completeCheckpoint(
+      long round,
+      Snapshot snapshot,
+      long bufferedIdBytes,
+      CheckpointWriter.Result result,
+      Node clearedRoot) {
+    Layout previous = layout;
+    rebaseOnCheckpoint(snapshot, bufferedIdBytes, result);
+    lifecycle.completeCheckpoint(round, getErasure().getVersion(), previous, result, clearedRoot);
   }
 
   private void rebaseOnCheckpoint(

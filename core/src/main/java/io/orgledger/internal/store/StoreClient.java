@@ -66,6 +66,9 @@ public final class StoreClient {
 
     /** Reads the object, and ends the swap if an attempt has landed without a response. */
     void readBack();
+
+    /** Ends the swap without a callback or a further attempt. An earlier one may still land. */
+    void abandon();
   }
 
   public StoreClient(ObjectStore store, Scheduler scheduler, BooleanSupplier isActive) {
@@ -409,6 +412,14 @@ public final class StoreClient {
           });
     }
 
+    @Override
+    public void abandon() {
+      finished = true;
+      if (hedgeTimer != null) {
+        hedgeTimer.cancel();
+      }
+    }
+
     private void sendPut() {
       if (!isPending()) {
         return;
@@ -459,10 +470,7 @@ public final class StoreClient {
 
     private void finish(SwapResult result) {
       if (!finished) {
-        finished = true;
-        if (hedgeTimer != null) {
-          hedgeTimer.cancel();
-        }
+        abandon();
         callback.accept(result);
       }
     }

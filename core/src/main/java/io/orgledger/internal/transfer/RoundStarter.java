@@ -59,6 +59,7 @@ final class RoundStarter {
     private final long previousLogId;
     private final long takeoverStartNanos;
     private StoreClient.@Nullable PendingSwap swap;
+    private final long startNanos = scheduler.getNanos();
     private boolean mayHedge;
     private boolean hedgedImmediately;
 
@@ -66,6 +67,14 @@ final class RoundStarter {
       cause = ended.getCause();
       previousLogId = ended.getLogId();
       this.takeoverStartNanos = takeoverStartNanos;
+    }
+
+    /** Should the put still land, the next takeover releases its round (safety rule 4). */
+    void abandonPut() {
+      if (swap != null) {
+        swap.abandon();
+        hedging.finishPut(scheduler.getNanos() - startNanos);
+      }
     }
 
     /** A call that meets a handoff waits for three puts, so they are hedged at once. */
@@ -158,7 +167,6 @@ final class RoundStarter {
     Attempt attempt = new Attempt(ended, takeoverStartNanos);
     // Each attempt copies the head to direct memory, and a rejected one reads it back.
     attempt.mayHedge = finalState.getCarriedBytes() <= StateSettings.MAX_CARRIED_BYTES;
-    long startNanos = scheduler.getNanos();
     long hedgeDelayNanos =
         hedging.startPut() * (attempt.cause == Cause.SEALED ? CRASH_HEDGE_FACTOR : 1);
     attempt.swap =
@@ -169,7 +177,7 @@ final class RoundStarter {
             attempt.cause == Cause.CREATED ? firstRound.getAsLong() : 0,
             isUrgent && attempt.mayHedge ? hedgeDelayNanos : 0,
             stored -> {
-              hedging.finishPut(scheduler.getNanos() - startNanos);
+              hedging.finishPut(scheduler.getNanos() - attempt.startNanos);
               conflictCount.add(stored == null ? 1 : 0);
               callback.accept(stored == null ? null : addKey(stored, finalState, attempt));
             });

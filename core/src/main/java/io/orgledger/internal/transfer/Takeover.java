@@ -61,6 +61,9 @@ final class Takeover {
 
   private static final long SHARD_RETRY_NANOS = SECONDS.toNanos(1);
 
+  /** For this long after a failure, a large key yields its memory to the other keys. */
+  private static final long FAILURE_AGE_NANOS = SECONDS.toNanos(5);
+
   /** Bounds one event. The remaining reads of an absent key wait for another head read. */
   private static final long MAX_ABSENT_READ_NANOS = MILLISECONDS.toNanos(20);
 
@@ -128,6 +131,8 @@ final class Takeover {
 
   /** Changes with the state, which discards the results of the reads of the previous one. */
   private int stepNumber;
+
+  private long stepStartNanos;
 
   /** False in a state that needs a slot while the step waits for a failing object. */
   private boolean hasSlot;
@@ -301,11 +306,15 @@ final class Takeover {
     long headBytes = stored == null ? 0 : stored.head().getSerializedSize();
     long offerBytes = offers.stream().mapToLong(Offer::getSerializedSize).sum();
     if (!memory.tryResize(BASE_BYTES + headBytes + offerBytes)) {
-      retainedHead = null;
-      offers.replaceAll(
-          offer -> offer.toBuilder().clearHead().clearHasRecords().clearDeltas().build());
-      memory.resize(BASE_BYTES);
+      dropRecords();
     }
+  }
+
+  private void dropRecords() {
+    retainedHead = null;
+    offers.replaceAll(
+        offer -> offer.toBuilder().clearHead().clearHasRecords().clearDeltas().build());
+    memory.resize(BASE_BYTES);
   }
 
   /** Returns whether the takeover is running, and therefore queues the refused call. */
@@ -321,6 +330,15 @@ final class Takeover {
     if (!calls.isEmpty()) {
       releaseExpiredCalls();
     }
+    if (attempt != null
+        && headMemory != null
+        && reader
+            .getFailingObjects()
+            .hasKeyFailedWithin(key, scheduler.getNanos() - stepStartNanos)) {
+      // The store has the head and its records, and other keys wait for their memory.
+      attempt.abandonPut();
+      retryFailingKey();
+    }
     // The slots also bound the memory of small heads.
     if (hasSlot
         && isStepFailing()
@@ -335,6 +353,12 @@ final class Takeover {
         && scheduler.getNanos() - activityNanos > IDLE_TIMEOUT_NANOS) {
       finish(null, router::route);
     }
+  }
+
+  private void retryFailingKey() {
+    transitionTo(State.QUEUED);
+    dropRecords();
+    scheduleInStep(SHARD_RETRY_NANOS, this::waitForSlot);
   }
 
   private void releaseExpiredCalls() {
@@ -375,6 +399,7 @@ final class Takeover {
     }
     state = newState;
     stepNumber++;
+    stepStartNanos = scheduler.getNanos();
     attempt = null;
   }
 
@@ -608,7 +633,8 @@ final class Takeover {
 
   /**
    * Runs {@code next} with memory for a head and records of {@code sizeBytes}. The slots bound the
-   * memory of small keys. A large one waits for its own, without a slot.
+   * memory of small keys. A large one waits for its own, without a slot. A key that has just failed
+   * gets memory only while no large takeover has any.
    */
   private void reserveMemory(long sizeBytes, Runnable next) {
     long copyBytes = ReadReservation.estimateHeapBytes(sizeBytes);
@@ -619,29 +645,32 @@ final class Takeover {
       next.run();
       return;
     }
+    MemoryBudget.Account account = memory.getAccount().getLargeItemAccount();
+    if (account.getHeldBytes() > 0
+        && reader.getFailingObjects().hasKeyFailedWithin(key, FAILURE_AGE_NANOS)) {
+      retryFailingKey();
+      return;
+    }
     transitionTo(State.QUEUED);
     int expectedStepNumber = stepNumber;
-    memory
-        .getAccount()
-        .getLargeItemAccount()
-        .reserveAsync(
-            copyBytes,
-            scheduler::execute,
-            reservation -> {
-              if (stepNumber != expectedStepNumber) {
-                reservation.release();
-                return;
-              }
-              headMemory = reservation;
-              if (placement.isDraining() && offers.isEmpty()) {
-                finish(null, router::route);
-              } else if (starter.admitsRound(sizeBytes)) {
-                next.run();
-              } else {
-                // The custodian repeats its offer.
-                finish(null, call -> router.refuseCall(call, Refusals.LOG_FULL));
-              }
-            });
+    account.reserveAsync(
+        copyBytes,
+        scheduler::execute,
+        reservation -> {
+          if (stepNumber != expectedStepNumber) {
+            reservation.release();
+            return;
+          }
+          headMemory = reservation;
+          if (placement.isDraining() && offers.isEmpty()) {
+            finish(null, router::route);
+          } else if (starter.admitsRound(sizeBytes)) {
+            next.run();
+          } else {
+            // The custodian repeats its offer.
+            finish(null, call -> router.refuseCall(call, Refusals.LOG_FULL));
+          }
+        });
   }
 
   private void replayRecords(EndedRound ended) {

@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ObjLongConsumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -200,14 +201,115 @@ class HeapAccountingTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the healthy key's write is saved")
   void servesOtherKeysWhileTheCheckpointsOfManyNeverComplete() {
+    assertHealthyKeyIsServed(ObjectNames::getPagePrefix);
+  }
+
+  @Test
+  @ExpectedFailure(message = "the healthy key's write is saved")
+  void servesOtherKeysWhileTheHeadPutsOfManyFail() {
+    assertHealthyKeyIsServed(ObjectNames::getHeadName);
+  }
+
+  @Test
+  void keepsTheWritesOfCheckpointsWithoutPagesAfterACrash() {
+    SimulatedReplica holder = startReplica("a", 64 * MEGABYTE);
+    List<String> keys = IntStream.range(0, 13).mapToObj(index -> "failing-" + index).toList();
+    List<Request> writes = keys.stream().map(key -> createWrite(key, PUT_VALUE, 600_000)).toList();
+    failPagePuts(ObjectNames.PAGE_PREFIX);
+    for (Request write : writes) {
+      assertThat(bucket.submitRequest(holder, write).getStatus()).isEqualTo(Status.STATUS_SAVED);
+      bucket.world.runFor(Duration.ofSeconds(3));
+    }
+    assertThat(holder.getMetric("checkpoints_total")).isPositive();
+    keys.forEach(key -> assertThat(trySave(holder, key, PUT_VALUE, 1)).isTrue());
+    holder.getProcess().crash();
+
+    SimulatedReplica successor = startReplica("b", DEFAULT_MEMORY_BYTES);
+
+    assertKeysRecover(successor, keys, 2);
+    assertThat(writes)
+        .allSatisfy(
+            write -> assertThat(bucket.submitRequest(successor, write).getVersion()).isEqualTo(1));
+  }
+
+  @Test
+  void takesOverAHealthyKeyWhileTheHeadPutsOfLargeKeysFail() {
+    SimulatedReplica holder = startReplica("a", DEFAULT_MEMORY_BYTES);
+    List<String> keys = List.of("failing-0", "failing-1", "failing-2", "failing-3");
+    keys.forEach(key -> assertThat(trySave(holder, key, PUT_VALUE, 1)).isTrue());
+    failPagePuts(keys.stream().map(ObjectNames::getHeadName).toArray(String[]::new));
+    keys.forEach(key -> assertThat(trySave(holder, key, PUT_VALUE, 2_000_000)).isTrue());
+    assertThat(trySave(holder, "healthy", PUT_VALUE, 100_000)).isTrue();
+
+    SimulatedReplica successor = replaceHolder(holder, keys, ObjectNames::getHeadName);
+
+    assertThat(trySave(successor, "healthy", READ_VALUES, 1)).isTrue();
+    assertKeysRecover(successor, keys, 2);
+  }
+
+  @Test
+  void takesOverAHealthyKeyWhileOthersCannotCheckpointTheirCarriedWrites() {
+    SimulatedReplica holder = startReplica("a", DEFAULT_MEMORY_BYTES);
+    List<String> keys = IntStream.range(0, 12).mapToObj(index -> "failing-" + index).toList();
+    failPagePuts(ObjectNames.PAGE_PREFIX);
+    keys.forEach(key -> assertThat(trySave(holder, key, PUT_VALUE, 2_000_000)).isTrue());
+    assertThat(trySave(holder, "healthy", PUT_VALUE, 2_000_000)).isTrue();
+
+    SimulatedReplica successor = replaceHolder(holder, keys, ObjectNames::getPagePrefix);
+
+    assertThat(trySave(successor, "healthy", READ_VALUES, 1)).isTrue();
+    // Each load unloads another failing key, with its logged write.
+    for (String key : keys) {
+      bucket.world.runFor(Duration.ofSeconds(3));
+      assertThat(trySave(successor, key, PUT_VALUE, 1)).as(key).isTrue();
+    }
+    assertKeysRecover(successor, keys, 2);
+  }
+
+  /** The successor tries all of {@code failingKeys} before it can read the key "healthy". */
+  private SimulatedReplica replaceHolder(
+      SimulatedReplica holder, List<String> failingKeys, UnaryOperator<String> getFailingPrefix) {
+    holder.getProcess().crash();
+    List<String> prefixes = failingKeys.stream().map(getFailingPrefix).toList();
+    bucket
+        .world
+        .getStore()
+        .setFaultSelector(
+            request ->
+                request.isGet(ObjectNames.getHeadName("healthy"))
+                        || prefixes.stream().anyMatch(request::isPut)
+                    ? StoreFault.FAIL
+                    : StoreFault.NONE);
+    SimulatedReplica successor = startReplica("b", 64 * MEGABYTE);
+    for (String key : failingKeys) {
+      GoldenBucket.startRequest(
+          successor, createWrite(key, READ_VALUES, 0), GoldenBucket.TIMEOUT, response -> {});
+    }
+    bucket.world.runFor(Duration.ofSeconds(20));
+    failPagePuts(prefixes.toArray(String[]::new));
+    return successor;
+  }
+
+  private void assertKeysRecover(SimulatedReplica replica, List<String> keys, int valueCount) {
+    bucket.world.getStore().heal();
+    bucket.world.runFor(Duration.ofSeconds(10));
+    keys.forEach(
+        key -> assertThat(trySave(replica, key, READ_VALUES, valueCount)).as(key).isTrue());
+    bucket.world.waitUntil(
+        () -> replica.getMemoryBudget().getReservedBytes() == 0, Duration.ofMinutes(2));
+  }
+
+  private void assertHealthyKeyIsServed(UnaryOperator<String> getFailingPrefix) {
     SimulatedReplica replica = startReplica("a", 64 * MEGABYTE);
     List<String> keys = IntStream.range(0, 24).mapToObj(index -> "stalled-" + index).toList();
-    failPagePuts(keys.stream().map(ObjectNames::getPagePrefix).toArray(String[]::new));
+    keys.forEach(key -> trySave(replica, key, PUT_VALUE, 1));
+    failPagePuts(keys.stream().map(getFailingPrefix).toArray(String[]::new));
     keys.forEach(key -> trySave(replica, key, PUT_VALUE, 600_000));
+    // An object counts as failing after a second.
+    bucket.world.runFor(Duration.ofSeconds(3));
 
-    assertThat(trySave(replica, "healthy", PUT_VALUE, 600_000))
+    assertThat(trySave(replica, "healthy", PUT_VALUE, 1_000_000))
         .as("the healthy key's write is saved")
         .isTrue();
   }
