@@ -23,13 +23,15 @@ import io.vertx.core.http.impl.HttpClientConnection;
 import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.internal.buffer.BufferInternal;
 import java.nio.ByteBuffer;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.http.SdkHttpRequest;
 
 /**
  * One signed HTTP request and its response, with no retry. Its deadline starts again whenever a
- * body advances, since a retry would repeat the transfer on the same link. Store thread only.
+ * body advances, since a retry would repeat the transfer on the same link. A download that outlasts
+ * its first deadline is hedged once, since only its connection may be slow. Store thread only.
  */
 final class S3Exchange {
   /** A body extends the deadline by its transfer time at 2 MB/s, a fortieth of S3's usual rate. */
@@ -48,6 +50,12 @@ final class S3Exchange {
   private @Nullable HttpClientRequest request;
   private @Nullable ScheduledFuture<?> timer;
   private long receivedProgressBytes;
+
+  /** Progress does not extend a hedge's deadline, which bounds its cost on a slow link. */
+  private boolean isHedge;
+
+  /** Null unless this is a GET that may still be hedged. */
+  private @Nullable Runnable hedgeSender;
 
   /**
    * An HTTP response. Unless {@code framed}, its body ended with the connection, possibly early.
@@ -91,6 +99,9 @@ final class S3Exchange {
             .setConnectTimeout(baseTimeoutMillis);
     signed.forEachHeader((name, values) -> options.putHeader(name, values.get(0)));
     setDeadline(baseTimeoutMillis, body.size());
+    if (!isHedge && options.getMethod().equals(HttpMethod.GET)) {
+      hedgeSender = () -> sendHedge(signed, requestKey, baseTimeoutMillis);
+    }
     addresses
         .startAttempt(requestKey)
         .compose(started -> openRequest(options, started))
@@ -104,6 +115,41 @@ final class S3Exchange {
     if (attempt != null) {
       attempt.finish(failed);
     }
+  }
+
+  /** All shards share one permit, since a hedge takes bandwidth and an unreserved buffer. */
+  private Semaphore getHedgePermit() {
+    return (Semaphore)
+        context.contextData().computeIfAbsent(S3Exchange.class, unused -> new Semaphore(1));
+  }
+
+  /** Repeats the GET, and then releases the hedge permit. A failure of the hedge is ignored. */
+  private void sendHedge(SdkHttpRequest signed, Object requestKey, long baseTimeoutMillis) {
+    hedgeSender = null;
+    S3Exchange hedge = new S3Exchange(context, client, addresses);
+    hedge.isHedge = true;
+    hedge
+        .sendRequest(signed, requestKey, ByteString.EMPTY, baseTimeoutMillis)
+        .onComplete(
+            result -> {
+              getHedgePermit().release();
+              if (hedge.attempt != null) {
+                hedge.attempt.cancel();
+              }
+              if (result.succeeded()
+                  && result.result().status() / 100 == 2
+                  && promise.tryComplete(result.result())) {
+                abortConnection();
+              }
+            });
+    promise
+        .future()
+        .onComplete(
+            unused -> {
+              if (hedge.promise.tryFail("the hedged request has ended")) {
+                hedge.abortConnection();
+              }
+            });
   }
 
   private Future<HttpClientRequest> openRequest(
@@ -174,14 +220,22 @@ final class S3Exchange {
       response.request().connection().shutdown();
     }
     ByteBuf body = Unpooled.buffer((int) Math.min(length, MAX_INITIAL_BUFFER_BYTES));
+    long hedgeNanos =
+        System.nanoTime() + MILLISECONDS.toNanos(computeTimeoutMillis(baseTimeoutMillis, length));
     response
         .exceptionHandler(promise::tryFail)
         .handler(
             chunk -> {
               body.writeBytes(((BufferInternal) chunk).getByteBuf());
-              if (body.writerIndex() - receivedProgressBytes >= PROGRESS_BYTES) {
+              if (!isHedge && body.writerIndex() - receivedProgressBytes >= PROGRESS_BYTES) {
                 receivedProgressBytes = body.writerIndex();
                 setDeadline(baseTimeoutMillis, length);
+              }
+              if (hedgeSender != null
+                  && body.writerIndex() != length
+                  && System.nanoTime() - hedgeNanos >= 0
+                  && getHedgePermit().tryAcquire()) {
+                hedgeSender.run();
               }
             })
         .endHandler(
@@ -211,11 +265,15 @@ final class S3Exchange {
       return;
     }
     cancelDeadline();
-    long timeoutMillis = baseTimeoutMillis + bodyBytes / MIN_BYTES_PER_MILLISECOND;
+    long timeoutMillis = computeTimeoutMillis(baseTimeoutMillis, bodyBytes);
     timer =
         context
             .nettyEventLoop()
             .schedule(() -> expireRequest(timeoutMillis), timeoutMillis, MILLISECONDS);
+  }
+
+  private static long computeTimeoutMillis(long baseTimeoutMillis, long bodyBytes) {
+    return baseTimeoutMillis + bodyBytes / MIN_BYTES_PER_MILLISECOND;
   }
 
   private void cancelDeadline() {

@@ -328,6 +328,33 @@ class S3ResponseTest {
     }
   }
 
+  /** The first response advances for 30 s and never ends; the second is immediate. */
+  @Test
+  void hedgesDownloadThatOutlastsItsFirstDeadline() throws Exception {
+    byte[] content = new byte[1_000_000];
+    AtomicInteger requestCount = new AtomicInteger();
+    CompletableFuture<Void> slowConnectionClose = new CompletableFuture<>();
+    ObjectStore store =
+        startRawServer(
+            (socket, requestLine) -> {
+              socket.write(formatResponseHead(content.length));
+              if (requestCount.incrementAndGet() > 1) {
+                socket.write(Buffer.buffer(content));
+                return;
+              }
+              socket.closeHandler(slowConnectionClose::complete);
+              for (int index = 1; index <= 300; index++) {
+                loop.getStoreContext()
+                    .setTimer(100L * index, unused -> socket.write(Buffer.buffer(new byte[3300])));
+              }
+            });
+
+    assertThat(getObject(store))
+        .isEqualTo(new ObjectStore.Found(ByteString.copyFrom(content), "1"));
+    slowConnectionClose.get();
+    assertThat(requestCount).hasValue(2);
+  }
+
   private static String formatResponseHead(int contentLength) {
     return "HTTP/1.1 200 OK\r\nETag: 1\r\nContent-Length: " + contentLength + "\r\n\r\n";
   }
