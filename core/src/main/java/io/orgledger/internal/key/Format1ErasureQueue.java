@@ -53,7 +53,7 @@ final class Format1ErasureQueue {
       state.searchFormat1Erasure(pins);
     } catch (PageMissException e) {
       // A page that keeps failing must not occupy a slot.
-      pins.abandonLoadsWhen(() -> true);
+      pins.abandonLoadsWhen(() -> loader.getFailingObjects().isKeyFailing(held.getKey()));
       loader.loadPages(
           held,
           state,

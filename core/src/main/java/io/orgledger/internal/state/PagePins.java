@@ -85,8 +85,8 @@ public final class PagePins {
   }
 
   /**
-   * Makes a load report a failure, in place of the retry of a failed store request, once {@code
-   * condition} holds. By default a load retries without limit.
+   * Makes a load report a failure, in place of the retry of a failed store request or a wait for
+   * memory, once {@code condition} holds. By default a load retries without limit.
    */
   public void abandonLoadsWhen(BooleanSupplier condition) {
     isAbandoned = condition;

@@ -43,9 +43,10 @@ final class PageReservations {
     return reservation != null;
   }
 
-  void reservePagesAsync(Account account, List<PageAddress> addresses, Runnable onReserved) {
+  /** Returns the action that cancels the wait, unless the memory has been granted. */
+  Runnable reservePagesAsync(Account account, List<PageAddress> addresses, Runnable onReserved) {
     long totalBytes = sumBytes(addresses);
-    account
+    return account
         .selectBySize(totalBytes)
         .reserveAsync(
             totalBytes,

@@ -1,6 +1,7 @@
 package io.orgledger.internal.state;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.MemoryBudget;
@@ -25,11 +26,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica's page I/O and cache. */
 final class PageStore {
+  /** How often a load that waits for memory checks that it still needs that memory. */
+  private static final long WAIT_CHECK_NANOS = SECONDS.toNanos(1);
 
   private final Scheduler scheduler;
   private final ClusterClock clock;
   private final PageCache cache;
   private final PageReservations reservations;
+  private final PageReservations retryReservations;
+  private final MemoryBudget.Account retryAccount;
   private final MemoryBudget.Account writeAccount;
   private final Loader foreground;
   private final Loader background;
@@ -66,6 +71,8 @@ final class PageStore {
     this.clock = new ClusterClock(scheduler, foreground);
     this.cache = new PageCache(settings.cacheBytes(), memory, scheduler);
     this.reservations = new PageReservations(scheduler, settings);
+    this.retryReservations = new PageReservations(scheduler, settings);
+    this.retryAccount = memory.getAccount("page_retries", MemoryBudget.Priority.BACKGROUND);
     this.writeAccount = memory.getAccount("page_writes", MemoryBudget.Priority.RECLAIM);
     this.foreground = new Loader(foreground, foregroundAccount, new HashMap<>());
     this.background =
@@ -121,60 +128,157 @@ final class PageStore {
   /**
    * Loads, caches and pins all misses of {@code pins}, then reports one failure or null. All its
    * pages have a reservation until {@code callback} returns. A load that must wait for memory first
-   * unpins its pages, so no two loads wait for each other.
+   * unpins its pages, so no two loads wait for each other. The foreground loads of failing keys
+   * move to an account of their own.
    */
   void loadMisses(PagePins pins, Priority priority, Consumer<@Nullable PageFailure> callback) {
     List<PageAddress> addresses = new ArrayList<>(pins.takeMisses());
     int missCount = addresses.size();
     addresses.addAll(pins.getPinnedAddresses());
     pins.reservationCount++;
-    Consumer<@Nullable PageFailure> onDone =
-        failure -> {
-          pins.releaseReservation();
-          pins.release =
+    new MissLoad(addresses, missCount, pins, priority, callback).startLoad(missCount);
+  }
+
+  /** One attempt of {@link #loadMisses}, in the account for either healthy or failing keys. */
+  private final class MissLoad {
+    private final List<PageAddress> addresses;
+    private final int missCount;
+    private final PagePins pins;
+    private final Priority priority;
+    private final Consumer<@Nullable PageFailure> callback;
+    private final boolean isRetry;
+    private final PageReservations pool;
+    private Scheduler.@Nullable Cancellable waitTimer;
+    private boolean isWaitCancelled;
+    private boolean needsRestart;
+
+    MissLoad(
+        List<PageAddress> addresses,
+        int missCount,
+        PagePins pins,
+        Priority priority,
+        Consumer<@Nullable PageFailure> callback) {
+      this.addresses = addresses;
+      this.missCount = missCount;
+      this.pins = pins;
+      this.priority = priority;
+      this.callback = callback;
+      isRetry = needsRetryAccount(addresses, priority);
+      pool = isRetry ? retryReservations : reservations;
+    }
+
+    /** All but the first {@code unpinnedCount} addresses are pinned. */
+    void startLoad(int unpinnedCount) {
+      MemoryBudget.Account account =
+          isRetry
+              ? retryAccount
+              : (priority == Priority.FOREGROUND ? foreground : background).account();
+      if (pool.tryReservePages(account, addresses)) {
+        loadPages(unpinnedCount);
+      } else {
+        pins.retainPages(Set.of());
+        scheduleWaitCheck(pool.reservePagesAsync(account, addresses, this::handleGrant));
+      }
+    }
+
+    private boolean isWaitObsolete() {
+      return pins.isAbandoned.getAsBoolean() || isRetry != needsRetryAccount(addresses, priority);
+    }
+
+    private void scheduleWaitCheck(Runnable cancelWait) {
+      waitTimer =
+          scheduler.schedule(
+              WAIT_CHECK_NANOS,
               () -> {
-                pins.reservationCount--;
-                reservations.releasePages(addresses);
-              };
-          callback.accept(failure);
-          if (!pins.reservationExtended) {
-            pins.releaseReservation();
-          }
-        };
-    MemoryBudget.Account account =
-        (priority == Priority.FOREGROUND ? foreground : background).account();
-    if (reservations.tryReservePages(account, addresses)) {
-      loadPages(addresses.subList(0, missCount), missCount, pins, priority, onDone);
-    } else {
-      pins.retainPages(Set.of());
-      reservations.reservePagesAsync(
-          account, addresses, () -> loadPages(addresses, missCount, pins, priority, onDone));
+                if (isWaitObsolete()) {
+                  isWaitCancelled = true;
+                  cancelWait.run();
+                  restartUnlessAbandoned();
+                } else {
+                  scheduleWaitCheck(cancelWait);
+                }
+              });
+    }
+
+    private void handleGrant() {
+      requireNonNull(waitTimer).cancel();
+      if (isWaitCancelled) {
+        pool.releasePages(addresses);
+      } else if (isWaitObsolete()) {
+        pool.releasePages(addresses);
+        restartUnlessAbandoned();
+      } else {
+        loadPages(addresses.size());
+      }
+    }
+
+    /**
+     * Only the first {@code missCount} pages can fail: a checkpoint may have replaced the others.
+     */
+    private void loadPages(int pageCount) {
+      Countdown countdown = new Countdown(scheduler, pageCount, this::finishLoad);
+      for (int index = 0; index < pageCount; index++) {
+        PageAddress address = addresses.get(index);
+        Consumer<Page> onLoaded =
+            page -> {
+              pins.pin(address, page);
+              countdown.succeed();
+            };
+        load(
+            address,
+            priority,
+            new Waiter(
+                this::handleFailedRead,
+                onLoaded,
+                index < missCount ? countdown::fail : unused -> countdown.succeed()));
+      }
+    }
+
+    /** Returns whether this attempt stops waiting for the page. */
+    private boolean handleFailedRead() {
+      if (pins.isAbandoned.getAsBoolean()) {
+        return true;
+      }
+      needsRestart |= !isRetry && needsRetryAccount(addresses, priority);
+      return needsRestart;
+    }
+
+    private void finishLoad(@Nullable PageFailure failure) {
+      if (needsRestart) {
+        pins.retainPages(Set.of());
+        pool.releasePages(addresses);
+        restartUnlessAbandoned();
+      } else {
+        reportResult(failure, addresses);
+      }
+    }
+
+    private void restartUnlessAbandoned() {
+      if (pins.isAbandoned.getAsBoolean()) {
+        reportResult(new PageFailure("the page load was abandoned", false), List.of());
+      } else {
+        new MissLoad(addresses, missCount, pins, priority, callback).startLoad(addresses.size());
+      }
+    }
+
+    private void reportResult(@Nullable PageFailure failure, List<PageAddress> reservedAddresses) {
+      pins.releaseReservation();
+      pins.release =
+          () -> {
+            pins.reservationCount--;
+            pool.releasePages(reservedAddresses);
+          };
+      callback.accept(failure);
+      if (!pins.reservationExtended) {
+        pins.releaseReservation();
+      }
     }
   }
 
-  /** Only the first {@code missCount} pages can fail: a checkpoint may have replaced the others. */
-  private void loadPages(
-      List<PageAddress> addresses,
-      int missCount,
-      PagePins pins,
-      Priority priority,
-      Consumer<@Nullable PageFailure> callback) {
-    Countdown countdown = new Countdown(scheduler, addresses.size(), callback);
-    for (int index = 0; index < addresses.size(); index++) {
-      PageAddress address = addresses.get(index);
-      Consumer<Page> onLoaded =
-          page -> {
-            pins.pin(address, page);
-            countdown.succeed();
-          };
-      load(
-          address,
-          priority,
-          new Waiter(
-              pins.isAbandoned,
-              onLoaded,
-              index < missCount ? countdown::fail : unused -> countdown.succeed()));
-    }
+  private boolean needsRetryAccount(List<PageAddress> addresses, Priority priority) {
+    return priority == Priority.FOREGROUND
+        && !addresses.isEmpty()
+        && foreground.client().getFailingObjects().isKeyFailing(addresses.get(0).key());
   }
 
   private void load(PageAddress address, Priority priority, Waiter waiter) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.log.LogSettings;
+import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.state.StateSettings;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.testkit.simulation.StoreFault;
@@ -155,7 +156,54 @@ class FailingObjectScenarioTest {
         scenario.waitForResponse(
             scenario.cluster.submitNoTakeoverRead(a, HEALTHY_KEYS.get(0), ofSeconds(5)));
 
-    assertThat(read.getResponse().getErrorCode()).isEmpty();
+    assertThat(read.getStatus()).isEqualTo(Status.STATUS_READ);
+  }
+
+  /** The failing pages need three times the memory that page loads may hold. */
+  @ParameterizedTest
+  @EnumSource(names = {"FAIL", "TIME_OUT"})
+  void readsLargeValuesWhilePagesOfOtherKeysFail(StoreFault fault) {
+    var engine =
+        new EngineSettings(
+            LogSettings.DEFAULT,
+            FREQUENT_CHECKPOINTS,
+            new StateSettings(0, 192, /* pageBytes= */ 100_000, 2, 32, 256L << 20, 2),
+            4 << 20);
+    scenario =
+        new Scenario(
+            new ClusterSettings(engine, ClusterSettings.DEFAULT.listInterval(), Duration.ZERO));
+    SimulatedReplica a = scenario.startReplica("a");
+    List<String> failingKeys = FAILING_KEYS.subList(0, 40);
+    for (List<String> keys : List.of(failingKeys, HEALTHY_KEYS)) {
+      for (String key : keys) {
+        var write =
+            scenario.cluster.createWrite(key, Action.Kind.PUT, 0, 100_000, /* timestamped= */ true);
+        scenario.waitForResponse(scenario.cluster.submitWrite(a, write, Scenario.TIMEOUT));
+        scenario.world.runFor(ofMillis(300));
+      }
+    }
+    scenario.world.runFor(ofSeconds(4));
+    addFault(matchFailingKeys().and(request -> request.isGet("pages/")), fault);
+    for (int index = 0; index < 200; index++) {
+      scenario.cluster.submitRead(a, failingKeys.get(index % failingKeys.size()), ofSeconds(3));
+      scenario.world.runFor(ofMillis(50));
+    }
+
+    Call read = scenario.cluster.submitRead(a, HEALTHY_KEYS.get(0), ofMillis(500));
+
+    assertThat(scenario.waitForResponse(read).getStatus()).isEqualTo(Status.STATUS_READ);
+    scenario.world.runFor(ofSeconds(7));
+    assertThat(a.getMetric("pending_requests")).isZero();
+    assertThat(a.getMemoryBudget().getReservedBytes()).isZero();
+
+    List<Call> reads =
+        failingKeys.stream()
+            .map(key -> scenario.cluster.submitRead(a, key, ofSeconds(30)))
+            .toList();
+    scenario.world.runFor(ofSeconds(5));
+    scenario.store.heal();
+    assertThat(reads)
+        .allMatch(call -> scenario.waitForResponse(call).getStatus() == Status.STATUS_READ);
   }
 
   @Test
@@ -169,7 +217,7 @@ class FailingObjectScenarioTest {
 
     Call read = scenario.cluster.submitNoTakeoverRead(a, FAILING_KEYS.get(0), ofSeconds(5));
 
-    assertThat(scenario.waitForResponse(read).getResponse().getErrorCode()).isEmpty();
+    assertThat(scenario.waitForResponse(read).getStatus()).isEqualTo(Status.STATUS_READ);
   }
 
   /**
