@@ -43,6 +43,10 @@ public final class HttpMemory {
   private final Account mediumBuffers;
   private final Account largeBuffers;
   private final AtomicLong refusalCount = new AtomicLong();
+
+  /** The part of {@code largeBuffers} that holds bodies which are still arriving. */
+  private final AtomicLong totalUploadingBytes = new AtomicLong();
+
   private volatile long contentionEndNanos = System.nanoTime();
 
   public HttpMemory(MemoryBudget budget) {
@@ -121,6 +125,7 @@ public final class HttpMemory {
     private Reservation reservation = requests.createReservation();
     private Account account = requests;
     private long expectedBytes;
+    private long uploadingBytes;
 
     /** Selects the account by the size that the buffer will grow to. */
     void setExpectedBytes(long expectedBytes) {
@@ -146,8 +151,8 @@ public final class HttpMemory {
     }
 
     /**
-     * Like {@link #tryResize}, for a request's body. The other large buffers must leave the memory
-     * for processing it, or queued bodies would hold all that the first of them waits for.
+     * Like {@link #tryResize}, for a request's body. The complete large buffers must leave the
+     * memory for processing it, or queued bodies would hold all that the first of them waits for.
      */
     boolean tryResizeBody(long byteCount) {
       long bodyBytes = Math.max(byteCount, expectedBytes);
@@ -157,12 +162,26 @@ public final class HttpMemory {
             limitBytes
                 - MemoryBudget.getHeadroomBytes(bodyBytes, limitBytes)
                 - (1 + PROCESSING_BYTES_PER_BODY_BYTE) * bodyBytes;
-        if (largeBuffers.getHeldBytes() - getByteCount() > Math.max(spareBytes, bodyBytes / 2)) {
+        if (largeBuffers.getHeldBytes() - totalUploadingBytes.get()
+            > Math.max(spareBytes, bodyBytes / 2)) {
           recordRefusal();
           return false;
         }
       }
-      return tryResize(byteCount);
+      boolean isResized = tryResize(byteCount);
+      setUploadingBytes(account == largeBuffers ? getByteCount() : 0);
+      return isResized;
+    }
+
+    void finishUpload() {
+      setUploadingBytes(0);
+    }
+
+    private void setUploadingBytes(long byteCount) {
+      if (byteCount != uploadingBytes) {
+        totalUploadingBytes.addAndGet(byteCount - uploadingBytes);
+        uploadingBytes = byteCount;
+      }
     }
 
     /** Like {@link #tryResize}, but may take half of what large items leave for small ones. */
@@ -182,6 +201,7 @@ public final class HttpMemory {
 
     void release() {
       reservation.release();
+      finishUpload();
     }
 
     /** One buffer may have any size that the budget allows. */

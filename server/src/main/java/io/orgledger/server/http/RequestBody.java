@@ -66,6 +66,11 @@ final class RequestBody {
     }
   }
 
+  /** Records that the last chunk has arrived. Idempotent. */
+  void finishUpload() {
+    reservation.finishUpload();
+  }
+
   /** Returns the content as one array, which replaces the segments. */
   byte[] getBytes() {
     if (segment.length != length || segmentLength != length) {

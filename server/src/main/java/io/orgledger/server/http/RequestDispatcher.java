@@ -58,6 +58,7 @@ public final class RequestDispatcher {
     if (!exchange.isBuffering()) {
       return;
     }
+    exchange.getBody().finishUpload();
     int bodyBytes = exchange.getBody().getLength();
     if (!replicaStart.isDone()) {
       Object unused =

@@ -34,6 +34,18 @@ class BodyWorkersTest {
   }
 
   @Test
+  void parsesBodyWhileOtherUploadsAreUnfinished() {
+    for (int index = 0; index < 7; index++) {
+      var upload = new RequestBody(memory.createBufferReservation(), /* headBytes= */ 1000);
+      upload.beginBody(8_000_000);
+      upload.appendChunk(Unpooled.wrappedBuffer(new byte[7_000_000]));
+    }
+
+    assertThat(tryBufferBody()).isTrue();
+    assertThat(tryRunHandler(BODY_BYTES)).isTrue();
+  }
+
+  @Test
   void parsesSmallerBodyAfterWaitForMemoryHasTimedOut() {
     budget
         .getAccount("other", MemoryBudget.Priority.REQUEST)
@@ -49,6 +61,7 @@ class BodyWorkersTest {
     try {
       body.beginBody(BODY_BYTES);
       body.appendChunk(Unpooled.wrappedBuffer(new byte[BODY_BYTES]));
+      body.finishUpload();
       return true;
     } catch (Problem refusal) {
       body.releaseMemory();
