@@ -23,4 +23,4 @@ an invoice has its original time. Counting runs in place of mapping times would 
 **Test.** `JobRestoreTest` and `JobPeriodPropertyTest`
 
 The clock tester then found three more sequences with one id on two invoices. The index of invoice ids now also has each period id,
-which every release checks before it creates an invoice.
+and an invoice whose name is taken gets another. Skipping such an invoice was tried first, and dropped a run; 0ae465f still skips it.

@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -88,6 +89,7 @@ class OperationsApiTest {
   }
 
   @Test
+  @Timeout(60)
   void namesTheSameOwnerThroughEveryReplica() throws InterruptedException {
     // A join may move the key between the two reads.
     for (ApiClient client : List.of(api, FLEET.getClient(1))) {

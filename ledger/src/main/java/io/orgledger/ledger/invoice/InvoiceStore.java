@@ -20,10 +20,11 @@ final class InvoiceStore {
     return view.get(EntryNames.ofInvoice(number), Codecs.INVOICE);
   }
 
-  /** Finds an invoice by its id or its period id. */
+  /** Ignores an index entry that only reserves a period id. */
   static @Nullable Invoice findInvoice(StateView view, String id) {
     long number = view.getLong(EntryNames.ofInvoiceId(id));
-    return number == 0 ? null : findInvoice(view, number);
+    Invoice invoice = number == 0 ? null : findInvoice(view, number);
+    return invoice != null && invoice.getId().equals(id) ? invoice : null;
   }
 
   static Invoice getInvoice(StateView view, String id) {

@@ -166,7 +166,7 @@ public final class Invoices {
   }
 
   public static boolean hasInvoice(StateView view, String id) {
-    return view.callInNamespace(NAMESPACE, () -> view.getLong(EntryNames.ofInvoiceId(id)) != 0);
+    return InvoiceStore.findInvoice(view, id) != null;
   }
 
   /** Returns whether the last collection ended as declined without an answer of the provider. */
@@ -194,11 +194,14 @@ public final class Invoices {
     return putInvoice(transaction, invoice.setStatus(Status.STATUS_VOID));
   }
 
-  /** Runs {@link #CREATE} for a job. Unless empty, {@code periodId} determines the webhook ids. */
+  /**
+   * Runs {@link #CREATE} for a job. Unless empty, {@code preferredPeriodId} determines the webhook
+   * ids.
+   */
   public static Invoice createInvoice(
-      Transaction transaction, InvoiceRequest request, String periodId) {
+      Transaction transaction, InvoiceRequest request, String preferredPeriodId) {
     InvoiceDraft.checkRequest(request);
-    if (hasInvoice(transaction, request.getId(), periodId)) {
+    if (hasInvoice(transaction, request.getId())) {
       throw new RejectedException(
           Rejections.ALREADY_EXISTS,
           "invoice " + InvalidInputException.quoteText(request.getId()) + " already exists");
@@ -206,10 +209,10 @@ public final class Invoices {
     if (transaction.getFiredTimer() == null) {
       InvoiceDraft.checkCurrency(request.getCurrency());
     }
+    String periodId = findUnusedPeriodId(transaction, request.getId(), preferredPeriodId);
     long number = transaction.add(EntryNames.LAST_INVOICE_NUMBER, 1);
     transaction.put(EntryNames.ofInvoiceId(request.getId()), Codec.LONG, number);
-    if (!periodId.isEmpty() && !hasInvoice(transaction, periodId)) {
-      // No holder, of any release, then creates a second invoice with these webhook ids.
+    if (!periodId.isEmpty()) {
       transaction.put(EntryNames.ofInvoiceId(periodId), Codec.LONG, number);
     }
     Invoice.Builder invoice =
@@ -223,16 +226,14 @@ public final class Invoices {
   }
 
   /**
-   * Returns whether an invoice has {@code id}, or the webhook ids that one with {@code periodId}
-   * would get.
+   * Returns {@code periodId}, or a longer one if another invoice has that name. The index of ids
+   * also has the period ids, so that an earlier release does not reuse one.
    */
-  public static boolean hasInvoice(StateView view, String id, String periodId) {
-    Invoice byId = InvoiceStore.findInvoice(view, id);
+  private static String findUnusedPeriodId(StateView view, String id, String periodId) {
     String name = InvoiceCollection.getWebhookName(id, periodId);
-    Invoice byName = periodId.isEmpty() ? byId : InvoiceStore.findInvoice(view, name);
-    return (byId != null && byId.getId().equals(id))
-        || (byName != null
-            && InvoiceCollection.getWebhookName(byName.getId(), byName.getPeriodId()).equals(name));
+    return view.getLong(EntryNames.ofInvoiceId(name)) != 0
+        ? findUnusedPeriodId(view, id, name + "+")
+        : periodId;
   }
 
   private static Page listInvoices(StateView view, PageRequest request) {

@@ -52,7 +52,7 @@ final class JobActions {
       InvoiceRequest request = toInvoiceRequest(job, scheduledTime);
       String periodId = formatPeriodId(job, scheduledTime, periodTime);
       // An operator may have created this run's invoice manually while the job was failing.
-      if (!Invoices.hasInvoice(transaction, request.getId(), periodId)) {
+      if (!Invoices.hasInvoice(transaction, request.getId())) {
         Invoices.createInvoice(transaction, request, periodId);
       }
     } else {

@@ -102,6 +102,31 @@ class JobEditTest {
   }
 
   @Test
+  void changesZoneOfScheduleWithHundredsOfRunsPerDay() {
+    fixture.advanceTo("01-20T12:00");
+    fixture.putJob(createCronJob("*/5 * * * 1-5", 1).setTimezone("America/Los_Angeles"));
+    fixture.advanceTo("01-20T12:06");
+
+    assertThat(
+            fixture
+                .putJob(createCronJob("*/5 * * * 1-5", 1).setTimezone("Europe/Berlin"))
+                .getNextRunAtMillis())
+        .isEqualTo(parseTime("01-20T12:10").toEpochMilli());
+  }
+
+  @Test
+  @ExpectedFailure(message = "Expected size: 120")
+  void keepsRunsOfEveryMinuteOfTwoHoursThatMoveEast() {
+    fixture.advanceTo("01-20T08:00");
+    fixture.putJob(createCronJob("* 9-10 * * *", 1));
+    fixture.advanceTo("01-20T09:00");
+    fixture.putJob(createCronJob("* 9-10 * * *", 1).setTimezone("Europe/Berlin"));
+    fixture.advanceTo("01-20T12:00");
+
+    assertThat(listRuns(fixture)).hasSize(120);
+  }
+
+  @Test
   void billsADateOnceAcrossAnInterimSchedule() {
     fixture.advanceTo("01-20T00:00");
     fixture.putJob(createCronJob("0 0 1 * *", 1));

@@ -67,7 +67,7 @@ class JobRestoreTest {
   }
 
   @Test
-  void createsOneInvoiceForPeriodUnderAnyOfItsTimes() {
+  void createsEveryInvoiceOfOnePeriodWithItsOwnWebhookId() {
     try (JobFixture fixture = new JobFixture()) {
       fixture.advanceTo("01-31T14:30");
       fixture.putJob(createJob("0 0 1 * *"));
@@ -78,13 +78,15 @@ class JobRestoreTest {
       fixture.putJob(createJob("0 0 1 * *").setTimezone("Europe/Athens"));
       fixture.advanceTo("02-01T12:00");
 
-      assertThat(fixture.listInvoices()).hasSize(1);
-      assertThat(
-              fixture
-                  .submitWrite(
-                      Invoices.CREATE, FEE.toBuilder().setId("j-2099-02-01T00:00:00Z").build())
-                  .errorCode())
-          .isEqualTo("already_exists");
+      String originalId = "j-2099-02-01T00:00:00Z";
+      assertThat(fixture.submitWrite(Invoices.PAY, originalId).errorCode()).isEqualTo("not_found");
+      fixture
+          .submitWrite(Invoices.CREATE, FEE.toBuilder().setId(originalId).build())
+          .requireValue();
+      assertThat(fixture.listInvoices())
+          .extracting(Invoice::getCollectionId)
+          .hasSize(3)
+          .doesNotHaveDuplicates();
     }
   }
 
@@ -98,7 +100,7 @@ class JobRestoreTest {
   @Test
   void sharesNoWebhookIdBetweenRunAndManualInvoice() {
     assertThat(listCollectionIds("0 9-11 * * *", "02-01T09:00")).hasSize(3).doesNotHaveDuplicates();
-    assertThat(listCollectionIds("0 0 1 * *", "02-01T00:00")).hasSize(1);
+    assertThat(listCollectionIds("0 0 1 * *", "02-01T00:00")).hasSize(2).doesNotHaveDuplicates();
   }
 
   private static List<String> listCollectionIds(String cron, String manualInvoiceTime) {
