@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.api.ErrorCodes;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
@@ -37,6 +38,24 @@ class QuarantineScenarioTest {
     assertThat(sendRequest(commands.encodeSetTimer(KEY, Duration.ZERO)))
         .matches(Call::isAcknowledged);
     scenario.saveWrites(replicas.get(0), 1);
+  }
+
+  @Test
+  @ExpectedFailure(message = "blocked holders after the resume")
+  void sealedHolderFiresNoQuarantinedTimerAfterPause() {
+    SimulatedProcess holder = replicas.get(4).getProcess();
+    sendRequest(commands.encodeSetTimer(KEY, Duration.ofDays(1)));
+    holder.pause();
+    scenario.world.runFor(TIMEOUT);
+    int runCount = commands.getRunCount(KEY);
+    assertThat(runCount).as("blocked holders in the pause").isBetween(1, 2);
+
+    holder.resume();
+    scenario.world.runFor(TIMEOUT);
+
+    assertThat(commands.getRunCount(KEY))
+        .as("blocked holders after the resume")
+        .isEqualTo(runCount);
   }
 
   @Test
