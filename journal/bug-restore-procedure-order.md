@@ -14,3 +14,6 @@ repeated request from a new one.
 **Cost.** Callers wait until the repetition is done.
 
 **Test.** None in this repository; the tester ran the procedure on real processes.
+
+The first rewrite recreated only the invoices of new cron jobs. A third tester, a model, still charged usage twice after replaced and edited
+jobs. The current text, which recreates every invoice without collecting it, passed that tester's 29 histories.

@@ -23,3 +23,6 @@ Jobs therefore still follow a jump of both clocks.
 **Cost.** Two more clock readings for each request, and up to 40 gets after a step. Nothing stored or sent changes.
 
 **Tests.** `ExecutionClockTest`, two cases each of `ClockStepScenarioTest` and `ClockStepTest`, and the simulator's ledger seeds.
+
+The object `clock` at first began at the store's time. A tester, a model, upgraded beside a store that was 10 minutes ahead, and a job ran
+early. It now begins at the earlier clock (`ClusterClockTest.startsAtWallTimeIfStoreIsAhead`).

@@ -107,7 +107,10 @@ public final class ClusterClock {
         result -> {
           if (!(result instanceof Found found)) {
             long storeMillis = getStoreMillis();
-            ClockRecord.Time time = SteadyTime.startPeriod(storeMillis, storeMillis);
+            // Only the earlier of the two times has certainly passed.
+            ClockRecord.Time time =
+                SteadyTime.startPeriod(
+                    Math.min(scheduler.getWallMillis(), storeMillis), storeMillis);
             putRecord(ClockRecord.newBuilder().setRecent(time).setRetention(time), null);
           } else if (latest != null && latest.etag().equals(found.etag())) {
             putRecord(advanceRecord(latest), found.etag());

@@ -49,6 +49,14 @@ class ClusterClockTest {
   }
 
   @Test
+  void startsAtWallTimeIfStoreIsAhead() {
+    var other = new StateFixture(1, StateSettings.TINY);
+    other.storeMillis += 600_000;
+
+    assertThat(other.startReplica().getClock().getSteadyMillis()).isEqualTo(other.getWallMillis());
+  }
+
+  @Test
   void keepsEventThroughStepThatLastsForDays() {
     Request event = saveRequest(createEvent(Duration.ZERO));
 
