@@ -5,11 +5,15 @@ until a release.
 
 **Cause.** A JVM that exits at `OutOfMemoryError` leaves the same provisional entry as one that is killed during a run that allocates much.
 
-**Fix.** A confirmed entry applies for 30 s, after a further exit for 20 minutes, and then for 12 hours. A large run that survives removes it. Entries
-that earlier releases confirmed expire too. Heap occupancy was considered as evidence, but a full page cache has the same, and a run that really fills
-the heap leaves no time for a second put.
+**Open.** An operator must release the item.
 
-**Cost.** An operation that really fills the heap costs one more holder at each expiry, unless an operator adds a permanent item. The entry has a new
-field, `repeat_count`. Replicas of 0ae465f ignore it and apply a confirmed entry without expiry.
+**Failed attempt.** A confirmed entry expired after 30 s, then 20 minutes, then 12 hours. That was reverted, since a tester of the fix, a model, showed
+that it removed the bound on lost holders:
 
-**Test.** `QuarantineTest`.
+- A large run that survived deleted the entry and its repeat count. With alternating correct and heap-filling inputs, two replicas exited every 35 s.
+- After an expiry, the entry applied again only if the exiting process completed a get and a put. With gets 600 ms slower, all four replicas exited.
+
+Another attempt must renew the entry in the store before a trial run, and keep it after a run that survives. Heap occupancy is no evidence: a full
+page cache has the same, and a run that really fills the heap leaves no time for a second put.
+
+**Test.** `QuarantineTest.correctCommandRunsAgainAfterTwoKills`, an expected failure.

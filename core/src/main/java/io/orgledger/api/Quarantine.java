@@ -7,9 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The operations that no replica runs on certain keys. A replica adds one that has {@linkplain
- * ReplicaBuilder#setCommandTimeout blocked} or stopped it, and only an operator releases it, except
- * that an item for exits with a full heap expires. Requests for it get the code {@link
- * ErrorCodes#QUARANTINED}, and its timers and outbox entries wait.
+ * ReplicaBuilder#setCommandTimeout blocked} or stopped it, and only an operator releases it.
+ * Requests for it get the code {@link ErrorCodes#QUARANTINED}, and its timers and outbox entries
+ * wait.
  *
  * <p>The methods use the bucket, need no replica, block, and throw {@link OrgledgerException} if
  * the store fails. Running replicas apply a change within about 5 seconds. Thread-safe.

@@ -10,6 +10,7 @@ import static io.orgledger.api.Counters.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.Invariants;
 import io.orgledger.internal.direct.DirectQuarantine;
 import io.orgledger.internal.proto.QuarantineEntry;
@@ -170,23 +171,14 @@ class QuarantineTest {
   }
 
   @Test
-  void quarantineAfterExitsExpiresLaterWithEachExit() {
+  @ExpectedFailure(message = "quarantined")
+  void correctCommandRunsAgainAfterTwoKills() {
     fault = () -> {};
     addProvisionalEntry(/* processId= */ 2, Duration.ofMinutes(2));
     addProvisionalEntry(/* processId= */ 4, Duration.ofMinutes(1));
-    Replica replica = addReplica();
-
-    save(replica, KEY, faulty, Empty.INSTANCE);
-    assertThat(cluster.getQuarantine().listItems()).isEmpty();
-
-    addProvisionalEntry(/* processId= */ 6, Duration.ofMinutes(1));
-    cluster.stop(replica);
-    replica = addReplica();
-    assertThat(submitFaulty(replica).errorCode()).isEqualTo(ErrorCodes.QUARANTINED);
-
-    cluster.stop(replica);
     cluster.advanceClock(Duration.ofHours(1));
-    save(addReplica(), KEY, faulty, Empty.INSTANCE);
+
+    assertThat(submitFaulty(addReplica()).errorCode()).isNotEqualTo(ErrorCodes.QUARANTINED);
   }
 
   @Test

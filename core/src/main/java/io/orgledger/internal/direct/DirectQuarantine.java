@@ -68,12 +68,12 @@ public final class DirectQuarantine implements Quarantine {
     return waitForEntries(removeEntries(filter)).stream().anyMatch(filter);
   }
 
-  /** Completes with the entries that applied before the change. */
+  /** Completes with the entries before the change. */
   public CompletableFuture<List<QuarantineEntry>> addEntry(QuarantineEntry entry) {
     return submitAccess("change", (object, callback) -> object.addEntry(entry, callback));
   }
 
-  /** Completes with the entries that applied before the change. */
+  /** Completes with the entries before the change. */
   public CompletableFuture<List<QuarantineEntry>> removeEntries(Predicate<QuarantineEntry> filter) {
     return submitAccess("change", (object, callback) -> object.removeEntries(filter, callback));
   }
@@ -105,7 +105,7 @@ public final class DirectQuarantine implements Quarantine {
   private static List<QuarantineEntry> waitForEntries(
       CompletableFuture<List<QuarantineEntry>> future) {
     try {
-      return future.join();
+      return future.join().stream().filter(QuarantineObject::isEffective).toList();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
@@ -115,11 +115,7 @@ public final class DirectQuarantine implements Quarantine {
       implements QuarantineObject.Callback {
     @Override
     public void onCompleted(List<QuarantineEntry> previousEntries) {
-      long nowMillis = operation.scheduler.getWallMillis();
-      operation.complete(
-          previousEntries.stream()
-              .filter(entry -> QuarantineObject.isEffective(entry, nowMillis))
-              .toList());
+      operation.complete(previousEntries);
     }
 
     @Override

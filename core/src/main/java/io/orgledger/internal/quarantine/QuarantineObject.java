@@ -30,12 +30,6 @@ public final class QuarantineObject {
   /** Exits that are further apart do not confirm a provisional entry. */
   private static final long UNCONFIRMED_EXPIRY_MILLIS = Duration.ofDays(1).toMillis();
 
-  private static final int FIRST_DURATION_MILLIS = 30_000;
-  private static final int DURATION_FACTOR = 40;
-
-  /** Shorter than the expiry, so that the next exit still finds the entry. */
-  private static final double MAX_DURATION_MILLIS = UNCONFIRMED_EXPIRY_MILLIS / 2.0;
-
   private final Scheduler scheduler;
   private final StoreClient store;
 
@@ -57,17 +51,9 @@ public final class QuarantineObject {
     return entry.getKey().equals(key) && entry.getOperation().equals(operation);
   }
 
-  /**
-   * A kill leaves the same provisional entry as a full heap. That of one process therefore does not
-   * apply, and a confirmed one only for a time.
-   */
-  public static boolean isEffective(QuarantineEntry entry, long nowMillis) {
-    double durationMillis =
-        Math.min(
-            MAX_DURATION_MILLIS,
-            FIRST_DURATION_MILLIS * Math.pow(DURATION_FACTOR, entry.getRepeatCount()));
-    return entry.getProvisionalProcessId() == 0
-        || (entry.getConfirmed() && Math.abs(nowMillis - entry.getTimeMillis()) < durationMillis);
+  /** Returns false for the provisional entry of one process, which may merely have been killed. */
+  public static boolean isEffective(QuarantineEntry entry) {
+    return entry.getProvisionalProcessId() == 0 || entry.getConfirmed();
   }
 
   public void readEntries(Callback callback) {
@@ -82,23 +68,15 @@ public final class QuarantineObject {
     updateEntries(
         entries -> {
           long expiryMillis = entry.getTimeMillis() - UNCONFIRMED_EXPIRY_MILLIS;
-          entries.removeIf(
-              other ->
-                  other.getProvisionalProcessId() != 0 && other.getTimeMillis() < expiryMillis);
-          QuarantineEntry.Builder added = entry.toBuilder();
-          for (QuarantineEntry other : entries) {
-            if (processId != 0
-                && isSame.test(other)
-                && other.getProvisionalProcessId() != processId) {
-              added
-                  .setConfirmed(true)
-                  .setRepeatCount(other.getConfirmed() ? other.getRepeatCount() + 1 : 0);
-            }
-          }
+          entries.removeIf(other -> !isEffective(other) && other.getTimeMillis() < expiryMillis);
+          boolean isConfirmed =
+              processId != 0
+                  && entries.stream()
+                      .anyMatch(isSame.and(other -> other.getProvisionalProcessId() != processId));
 
           entries.removeIf(isSame.and(other -> other.getProvisionalProcessId() != 0));
           if (entries.stream().noneMatch(isSame)) {
-            entries.add(added.build());
+            entries.add(entry.toBuilder().setConfirmed(isConfirmed).build());
           }
         },
         callback);

@@ -163,7 +163,7 @@ public final class QuarantineTable {
   }
 
   private void indexEntry(QuarantineEntry entry) {
-    if (QuarantineObject.isEffective(entry, scheduler.getWallMillis())
+    if (QuarantineObject.isEffective(entry)
         && (!entry.getConfirmed() || entry.getProvisionalProcessId() != processId)) {
       entriesByOperation
           .computeIfAbsent(entry.getOperation(), unused -> new HashMap<>())
