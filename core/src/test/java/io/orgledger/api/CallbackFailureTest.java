@@ -9,17 +9,21 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.orgledger.harness.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionHandler;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
@@ -179,6 +183,18 @@ class CallbackFailureTest {
   @MethodSource("listRejectionHandlers")
   void fullExecutorKeepsListenerOffProtocolThread(RejectedExecutionHandler handler)
       throws Exception {
+    checkListenerThread(handler, executor -> executor);
+  }
+
+  @Test
+  @ExpectedFailure(message = "orgledger-callback")
+  void fullDelegatingExecutorKeepsListenerOffProtocolThread() throws Exception {
+    checkListenerThread(
+        new ThreadPoolExecutor.CallerRunsPolicy(), Executors::unconfigurableExecutorService);
+  }
+
+  private void checkListenerThread(
+      RejectedExecutionHandler handler, UnaryOperator<ExecutorService> wrapper) throws Exception {
     var executor = new ThreadPoolExecutor(1, 1, 0, SECONDS, new SynchronousQueue<>(), handler);
     CompletableFuture<String> threadName = new CompletableFuture<>();
     executor.execute(threadName::join);
@@ -188,7 +204,7 @@ class CallbackFailureTest {
           .submitAll(
               List.of(Write.of("acme", RequestId.random(), ADD, 1L)),
               TIMEOUT,
-              executor,
+              wrapper.apply(executor),
               (index, result) -> threadName.complete(Thread.currentThread().getName()));
 
       assertThat(threadName.get()).startsWith("orgledger-callback");
