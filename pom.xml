@@ -267,6 +267,7 @@
                       <exclude>META-INF/MANIFEST.MF</exclude>
                       <exclude>META-INF/io.netty.versions.properties</exclude>
                       <exclude>META-INF/native-image/**</exclude>
+                      <exclude>META-INF/versions/**</exclude>
                       <exclude>google/protobuf/**</exclude>
                     </excludes>
                   </filter>

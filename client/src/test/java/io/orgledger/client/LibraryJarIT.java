@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.jar.JarFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -44,6 +45,17 @@ class LibraryJarIT {
         return cluster.getReplica(0).submit(write, Duration.ofSeconds(30)).get().status()
             + " "
             + client.submit(write, Duration.ofMillis(500)).get().errorCode();
+      }
+    }
+  }
+
+  /** The shade plugin relocates the content of such entries, but not their paths. */
+  @Test
+  void containsNoMultiReleaseEntries() throws Exception {
+    for (String module : List.of("core", "client")) {
+      try (var jar = new JarFile("../" + module + "/target/library.jar")) {
+        assertThat(jar.stream().filter(entry -> entry.getName().startsWith("META-INF/versions/")))
+            .isEmpty();
       }
     }
   }
