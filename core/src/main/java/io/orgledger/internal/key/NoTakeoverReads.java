@@ -104,6 +104,10 @@ final class NoTakeoverReads {
     this.store = store;
     this.fairScheduler = fairScheduler;
     memory.getAccount(ACCOUNT_NAME, MemoryBudget.Priority.LOAD, lifetime);
+    memory.getAccount(
+        ACCOUNT_NAME + PagedStateStore.RETRY_ACCOUNT_SUFFIX,
+        MemoryBudget.Priority.BACKGROUND,
+        lifetime);
     account = memory.getAccount("scanned_keys", MemoryBudget.Priority.LOAD, lifetime);
     uncachedStates =
         new PagedStateStore(

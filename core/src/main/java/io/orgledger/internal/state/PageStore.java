@@ -72,7 +72,10 @@ final class PageStore {
     this.cache = new PageCache(settings.cacheBytes(), memory, scheduler);
     this.reservations = new PageReservations(scheduler, settings);
     this.retryReservations = new PageReservations(scheduler, settings);
-    this.retryAccount = memory.getAccount("page_retries", MemoryBudget.Priority.BACKGROUND);
+    this.retryAccount =
+        memory.getAccount(
+            foregroundAccount.getName() + PagedStateStore.RETRY_ACCOUNT_SUFFIX,
+            MemoryBudget.Priority.BACKGROUND);
     this.writeAccount = memory.getAccount("page_writes", MemoryBudget.Priority.RECLAIM);
     this.foreground = new Loader(foreground, foregroundAccount, new HashMap<>());
     this.background =
@@ -182,7 +185,9 @@ final class PageStore {
     }
 
     private boolean isWaitObsolete() {
-      return pins.isAbandoned.getAsBoolean() || isRetry != needsRetryAccount(addresses, priority);
+      return !foreground.client().isActive()
+          || pins.isAbandoned.getAsBoolean()
+          || isRetry != needsRetryAccount(addresses, priority);
     }
 
     private void scheduleWaitCheck(Runnable cancelWait) {
@@ -254,6 +259,10 @@ final class PageStore {
     }
 
     private void restartUnlessAbandoned() {
+      if (!foreground.client().isActive()) {
+        // Callbacks have ended, so nothing would release a new reservation.
+        return;
+      }
       if (pins.isAbandoned.getAsBoolean()) {
         reportResult(new PageFailure("the page load was abandoned", false), List.of());
       } else {

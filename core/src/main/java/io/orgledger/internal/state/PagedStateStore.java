@@ -17,6 +17,9 @@ import java.util.function.LongSupplier;
 
 /** Keeps states in immutable pages of the object store. */
 public final class PagedStateStore implements StateStore {
+  /** Follows {@code accountName} in the name of the account for the loads of failing keys. */
+  public static final String RETRY_ACCOUNT_SUFFIX = "_retries";
+
   private static final int WARM_BATCH_PAGE_COUNT = 32;
   private static final long STANDALONE_LOAD_BYTES = 128 << 20;
 

@@ -207,6 +207,28 @@ class FailingObjectScenarioTest {
   }
 
   @Test
+  void releasesRetryMemoryOfScanWhenLogIsSealed() {
+    SimulatedReplica a = startWithCheckpointedKeys(FREQUENT_CHECKPOINTS.withMaxMemoryBytes(1));
+    addFault(matchFailingKeys().and(request -> request.isGet("pages/")), StoreFault.FAIL);
+    scenario.cluster.submitRead(a, FAILING_KEYS.get(0), ofSeconds(2));
+    scenario.world.runFor(ofSeconds(3));
+    scenario.store.heal();
+    scenario.store.addRule(request -> request.isGet("pages/"), StoreFault.NONE, ofMillis(2500));
+    scenario.cluster.submitNoTakeoverRead(a, FAILING_KEYS.get(0), ofSeconds(5));
+    scenario.world.runFor(ofMillis(300));
+
+    scenario.cluster.sendSeal(a.getLogId());
+    scenario.world.runFor(ofMillis(300));
+    submitWrites(a, HEALTHY_KEYS, Scenario.TIMEOUT);
+    submitWrites(a, List.of("new-key"), Scenario.TIMEOUT);
+    scenario.world.runFor(ofSeconds(5));
+    scenario.store.heal();
+    scenario.world.runFor(Duration.ofMinutes(2));
+
+    assertThat(a.getMemoryBudget().getReservedBytes()).isZero();
+  }
+
+  @Test
   void scansKeyRightAfterItsFailuresHaveEnded() {
     SimulatedReplica a = startWithCheckpointedKeys(FREQUENT_CHECKPOINTS.withMaxMemoryBytes(1));
     addFault(matchFailingKeys(), StoreFault.FAIL);
