@@ -75,7 +75,7 @@ public final class Connection<T> implements FrameChannel {
   private boolean writingLargeMessage;
   private boolean finishing;
 
-  /** Volatile for {@link #getReceivedBytes}. */
+  /** Volatile for {@link #getReceivedBytes} and {@link #hasConnected}. */
   private volatile @Nullable FrameSocket socket;
 
   /**
@@ -232,6 +232,11 @@ public final class Connection<T> implements FrameChannel {
       writeUnsentMessages();
       socket.closeOutput();
     }
+  }
+
+  /** Returns whether the handshake has succeeded. Any thread. */
+  boolean hasConnected() {
+    return socket != null;
   }
 
   Future<Void> getClosedFuture() {

@@ -24,7 +24,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  * works.
  *
  * <p>Bulk messages have a second connection to each address. On a slow link they take seconds, and
- * pings that waited behind them would indicate a partition.
+ * pings that waited behind them would indicate a partition. If that connection fails to open, they
+ * share the first one until a later attempt succeeds.
  */
 public final class TcpNetwork implements Network, AutoCloseable {
   private static final int ACCEPT_BACKLOG = 4_096;
@@ -60,6 +63,9 @@ public final class TcpNetwork implements Network, AutoCloseable {
   private final Map<String, Connection<PeerMessage>> connectionsByAddress = new HashMap<>();
   private final Map<String, Connection<PeerMessage>> bulkConnectionsByAddress = new HashMap<>();
   private final Map<Long, PeerListener> listenersByLogId = new HashMap<>();
+
+  /** The addresses whose last bulk connection failed to open. */
+  private final Set<String> bulkFallbackAddresses = new HashSet<>();
 
   /** The accepted connections, by the address that their peer advertises. */
   private final Map<String, PeerListener> acceptedByAddress = new HashMap<>();
@@ -193,13 +199,20 @@ public final class TcpNetwork implements Network, AutoCloseable {
 
   private Connection<PeerMessage> selectConnection(String address, PeerMessage message) {
     if (isBulk(message)) {
-      return bulkConnectionsByAddress.computeIfAbsent(
-          address,
-          unused -> {
-            PeerListener bulkListener = new PeerListener(address, null);
-            bulkListener.carriesBulk = true;
-            return bulkListener.connection;
-          });
+      Connection<PeerMessage> bulkConnection =
+          bulkConnectionsByAddress.computeIfAbsent(
+              address,
+              unused -> {
+                PeerListener bulkListener = new PeerListener(address, null);
+                bulkListener.carriesBulk = true;
+                return bulkListener.connection;
+              });
+      if (bulkConnection.hasConnected()) {
+        bulkFallbackAddresses.remove(address);
+      }
+      if (!bulkFallbackAddresses.contains(address)) {
+        return bulkConnection;
+      }
     }
     PeerListener latest =
         message.hasOwnership() && message.getDestinationAddress().isEmpty()
@@ -356,14 +369,21 @@ public final class TcpNetwork implements Network, AutoCloseable {
         return;
       }
       connectionsByAddress.remove(address, connection);
-      bulkConnectionsByAddress.remove(address, connection);
+      boolean isBulkConnection = bulkConnectionsByAddress.remove(address, connection);
       failureCounter.increment();
       if (cause == CloseCause.DENIED || cause == CloseCause.UNREACHABLE) {
         warningLog.logWarning("cannot connect to peer {}: {}", address, reason);
       }
+      if (!isBulkConnection || cause == CloseCause.LOST) {
+        bulkFallbackAddresses.remove(address);
+      } else if (!bulkFallbackAddresses.add(address)) {
+        // An attempt during the fallback has no queued message to resend.
+        return;
+      }
       Listener currentListener = listener;
       if (currentListener != null) {
-        currentListener.onConnectionFailure(address, cause == CloseCause.REFUSED);
+        currentListener.onConnectionFailure(
+            address, !isBulkConnection && cause == CloseCause.REFUSED);
       }
     }
   }

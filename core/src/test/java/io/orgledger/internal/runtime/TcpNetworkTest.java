@@ -40,6 +40,7 @@ import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
@@ -303,6 +304,40 @@ class TcpNetworkTest {
     otherFrames.release();
     assertThat(receiver.events.take().equals(large)).isTrue();
     assertThat(getDroppedCount(sender)).isEqualTo(1);
+  }
+
+  @Test
+  void sendsBulkMessageOnEstablishedConnectionIfPortRefusesNewOnes() throws Exception {
+    Peer sender = new Peer(bucket, null, false);
+    Peer receiver = new Peer(bucket, null, false);
+    PeerMessage small = createOwnershipMessage(1, 2);
+    PeerMessage bulk = createMessage(70_000).toBuilder().mergeFrom(small).build();
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    String proxyAddress;
+    Socket inbound;
+    try (ServerSocket proxy = new ServerSocket(0, 1, loopback)) {
+      proxyAddress = "127.0.0.1:" + proxy.getLocalPort();
+      sender.sendMessages(proxyAddress, List.of(small));
+      inbound = proxy.accept();
+    }
+    try (inbound;
+        Socket outbound = new Socket(loopback, receiver.network.getPort())) {
+      startCopy(inbound, outbound);
+      startCopy(outbound, inbound);
+      assertThat(receiver.events.take()).isEqualTo(small);
+
+      sender.sendMessages(proxyAddress, List.of(bulk));
+      assertThat(sender.events.take()).isEqualTo(new Failure(proxyAddress, false));
+      sender.sendMessages(proxyAddress, List.of(bulk));
+
+      assertThat(receiver.events.poll(10_000, MILLISECONDS)).isEqualTo(bulk);
+    }
+  }
+
+  /** The thread ends when either socket is closed. */
+  private static void startCopy(Socket source, Socket target) {
+    new Thread(new FutureTask<>(() -> source.getInputStream().transferTo(target.getOutputStream())))
+        .start();
   }
 
   private static MemoryBudget.Account getLargeInputAccount(Peer peer) {
