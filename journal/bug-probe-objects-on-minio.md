@@ -1,0 +1,13 @@
+# Health probes left objects on MinIO
+
+Found by the membership tester, a model.
+
+**Symptom.** After puts under a prefix had failed, `.probe` objects remained under `heads/`, `pages/` and `logs/`, also after an erasure.
+
+**Cause.** The [probe of a prefix](bug-prefix-fault-keeps-keys.md) sends `If-Match` for an absent object, which MinIO accepts.
+
+**Fix.** A probe that stores or finds the object deletes it. The object remains if the last response is lost or the last delete fails.
+
+**Cost.** Up to two deletes for each such probe on MinIO.
+
+**Test.** `ShardProbeTest`
