@@ -109,13 +109,15 @@ final class FailureDetector {
     lastExtensionTick = clock.getTick();
   }
 
-  /** Returns whether a peer has never answered, although the store has not shown it to be dead. */
+  /** Returns whether a peer has never answered, and its root is neither stalled nor unreadable. */
   boolean hasUnreachedPeer() {
     for (Member peer : overlay.getPeers()) {
       RootWatch watch = watches.get(peer.logId());
       boolean isDead =
           watch != null
-              && (watch.isUnreadable() || watch.getStalledTicks() >= challenge.getAnswerTicks());
+              && (watch.isUnreadable()
+                  || watch.hasReadTimedOut()
+                  || watch.getStalledTicks() >= challenge.getAnswerTicks());
       if (!isDead && links.getLink(peer).lastAckTick == NEVER) {
         return true;
       }

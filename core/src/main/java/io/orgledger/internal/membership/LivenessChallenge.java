@@ -79,6 +79,11 @@ final class LivenessChallenge {
     return POLL_INTERVAL_TICKS + ANSWER_MARGIN_TICKS + clock.sealWaitTicks;
   }
 
+  /** Returns how long a join waits for one read of a silent peer's root. */
+  long getRootReadTimeoutTicks() {
+    return 2 * getAnswerTicks();
+  }
+
   /** Runs {@code onStored} when the store has accepted a challenge put after this call. */
   void issueChallenge(Runnable onStored) {
     waitingCallbacks.add(onStored);

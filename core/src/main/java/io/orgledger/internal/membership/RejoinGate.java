@@ -5,13 +5,19 @@ import static io.orgledger.internal.membership.TickClock.PING_INTERVAL_TICKS;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.placement.Member;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a fenced replica back until each of its peers answers, or the store shows that it is not
- * running. A replica that rejoined earlier would attract keys that nobody can forward to it.
+ * running. A replica that rejoined earlier would attract keys that nobody can forward to it. A
+ * silent peer whose root cannot be read does not hold it back.
  */
 final class RejoinGate {
 
@@ -27,6 +33,10 @@ final class RejoinGate {
   private final long winnerLogId;
   private final long earliestTick;
   private final long ackCountAtFence;
+
+  /** The logs with a root read that has timed out, and that the store client still retries. */
+  private final Set<Long> timedOutLogIds = new HashSet<>();
+
   private boolean checkInProgress;
   private boolean othersAreDead;
   private boolean othersAreAlive;
@@ -122,11 +132,42 @@ final class RejoinGate {
         .toList();
   }
 
+  /** Runs exactly one of {@code onTimeout} and {@code onStatus}. */
+  private void readRootWithTimeout(
+      long logId,
+      LogSealer.@Nullable Open previous,
+      Runnable onTimeout,
+      Consumer<LogSealer.RootStatus> onStatus) {
+    if (timedOutLogIds.contains(logId)) {
+      onTimeout.run();
+      return;
+    }
+    AtomicBoolean isDone = new AtomicBoolean();
+    scheduler.schedule(
+        challenge.getRootReadTimeoutTicks() * clock.tickNanos,
+        () -> {
+          if (!isDone.get()) {
+            timedOutLogIds.add(logId);
+            onTimeout.run();
+          }
+        });
+    sealer.readRoot(
+        logId,
+        previous,
+        status -> {
+          isDone.set(true);
+          if (!timedOutLogIds.remove(logId)) {
+            onStatus.accept(status);
+          }
+        });
+  }
+
   private void readBaselines(Iterator<Member> targets, List<LogSealer.Open> baselines) {
     if (targets.hasNext()) {
-      sealer.readRoot(
+      readRootWithTimeout(
           targets.next().logId(),
           null,
+          () -> readBaselines(targets, baselines),
           status -> {
             if (status instanceof LogSealer.Ended) {
               // The table has changed, so the targets are chosen again.
@@ -155,9 +196,10 @@ final class RejoinGate {
       return;
     }
     LogSealer.Open baseline = baselines.next();
-    sealer.readRoot(
+    readRootWithTimeout(
         baseline.root().getLogId(),
         baseline,
+        () -> compareBaselines(baselines),
         status -> {
           if (status.equals(baseline)) {
             compareBaselines(baselines);

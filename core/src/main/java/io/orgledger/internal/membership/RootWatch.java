@@ -44,6 +44,9 @@ final class RootWatch {
   /** The healthy tick count from which the suspect has had a reason to advance its root. */
   private long waitStart = NEVER;
 
+  /** The healthy tick count at the start of the pending read, or {@code NEVER} without one. */
+  private long readStart = NEVER;
+
   private boolean requestInFlight;
   private boolean readRequested;
   private boolean unreadable;
@@ -76,6 +79,12 @@ final class RootWatch {
 
   boolean isUnreadable() {
     return unreadable;
+  }
+
+  /** Returns whether a read is overdue although this replica's own commits succeed. */
+  boolean hasReadTimedOut() {
+    return readStart != NEVER
+        && heartbeat.getHealthyTickCount() - readStart >= challenge.getRootReadTimeoutTicks();
   }
 
   /** Returns for how many healthy ticks the root has stayed unchanged although it should not. */
@@ -125,11 +134,13 @@ final class RootWatch {
     requestInFlight = true;
     readRequested = false;
     lastReadTick = clock.getTick();
+    readStart = heartbeat.getHealthyTickCount();
     sealer.readRoot(link.logId, baseline, this::onRootStatus);
   }
 
   private void onRootStatus(LogSealer.RootStatus status) {
     requestInFlight = false;
+    readStart = NEVER;
     unreadable = status instanceof LogSealer.Unreadable;
     if (cancelled || !(status instanceof LogSealer.Open open)) {
       return;

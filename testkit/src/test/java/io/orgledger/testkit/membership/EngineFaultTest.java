@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.testkit.membership.Seeds.SeededTest;
 import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.cluster.Call;
@@ -142,6 +143,59 @@ class EngineFaultTest {
     loaded.world.getNetwork().heal();
     loaded.world.runFor(Fleet.RECOVERY_TIMEOUT);
     loaded.assertEveryWriteSucceeds(joiners);
+  }
+
+  @Test
+  @ExpectedFailure(message = "seals by the serving replica")
+  void keepsServingReplicaThatUnreachableJoinersOutnumber() {
+    LoadedCluster loaded = new LoadedCluster(0, 1);
+    loaded
+        .world
+        .getNetwork()
+        .partition(List.of("first:7000", "second:7000"), loaded.getAddresses());
+    loaded.cluster.startReplica("first", "first:7000");
+    loaded.world.runFor(Duration.ofMillis(500));
+    loaded.cluster.startReplica("second", "second:7000");
+
+    loaded.world.runFor(Duration.ofSeconds(40));
+
+    assertThat(loaded.replicas.get(0).getMetric("seals_total"))
+        .as("seals by the serving replica")
+        .isZero();
+  }
+
+  @SeededTest
+  void completesColdStartWhileGetsOfOneDeadRootFail(long seed) {
+    LoadedCluster loaded = new LoadedCluster(seed, 3);
+    failGetsOfFirstRoot(loaded, seed);
+    loaded.replicas.forEach(replica -> replica.getProcess().powerOff());
+
+    SimulatedReplica joiner = loaded.cluster.startReplica("joiner", "joiner:7000");
+    loaded.world.runFor(Fleet.RECOVERY_TIMEOUT);
+
+    assertThat(joiner.isReady()).isTrue();
+  }
+
+  @SeededTest
+  void rejoinsWhileGetsOfOneDeadRootFail(long seed) {
+    LoadedCluster loaded = new LoadedCluster(seed, 3);
+    failGetsOfFirstRoot(loaded, seed);
+    loaded.replicas.get(0).getProcess().powerOff();
+    SimulatedReplica paused = loaded.replicas.get(1);
+
+    paused.getProcess().pause();
+    loaded.world.runFor(Duration.ofSeconds(5));
+    paused.getProcess().resume();
+    loaded.world.runFor(Fleet.RECOVERY_TIMEOUT);
+
+    assertThat(paused.getMetric("fences_total")).isEqualTo(1);
+    assertThat(paused.isReady()).isTrue();
+  }
+
+  private static void failGetsOfFirstRoot(LoadedCluster loaded, long seed) {
+    String rootName = ObjectNames.getRootName(loaded.replicas.get(0).getLogId());
+    StoreFault fault = seed % 2 == 0 ? StoreFault.FAIL : StoreFault.TIME_OUT;
+    loaded.world.getStore().addRule(request -> request.isGet(rootName), fault, Duration.ZERO);
   }
 
   @Test
