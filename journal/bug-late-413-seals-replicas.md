@@ -10,7 +10,7 @@ key moves to the next.
 write is rejected and its id stays unused. Uploading the required 64 MiB at each start was rejected as too slow. A small input that writes much, or
 several writes that only together exceed the limit, still end the log.
 
-**Cost.** One more upload, a quarter larger than the input, for the first write of each size in a process. Under a limit, writes above half the
-refused size are rejected for a minute although some would fit.
+**Cost.** One more upload, a quarter larger than the input, for the first write of each size in a process. [Further probes](bug-size-probe-rejects-fitting-write.md)
+follow a refusal.
 
 **Test.** `SizeLimitTest`.

@@ -160,6 +160,7 @@ public final class LogEngine implements Engine {
     stateStore.setLogConfirmation(uploads);
     writeSizeLimit = new WriteSizeLimit(scheduler, store, metrics);
     stateStore.setMaxWriteBytes(writeSizeLimit::getMaxWriteBytes);
+    stateStore.setMinRefusedBytes(writeSizeLimit::getMinRefusedBytes);
     history =
         new RoundHistory(
             metrics,

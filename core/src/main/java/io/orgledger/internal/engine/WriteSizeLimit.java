@@ -20,10 +20,12 @@ import java.util.List;
 
 /**
  * Limits writes after the store has refused the size of an object. The refusal of a log object ends
- * the log, so a write of a new size first waits for the put of a temporary object of that size.
+ * the log, so a write of a new size first waits for the put of a temporary object of that size. If
+ * the store refuses that probe, further probes bisect its limit.
  */
 final class WriteSizeLimit implements WriteSizeProbe {
   private static final ByteString PROBE_BLOCK = ByteString.copyFrom(new byte[64 << 10]);
+  private static final int PRECISION_BYTES = 4 << 10;
 
   /** Afterwards a write finds out whether an operator has raised the store's limit. */
   private static final long DURATION_NANOS = MINUTES.toNanos(1);
@@ -32,6 +34,8 @@ final class WriteSizeLimit implements WriteSizeProbe {
   private final ObjectStore store;
   private final List<Runnable> probeCallbacks = new ArrayList<>();
   private long probedBytes = StateSettings.LARGE_INPUT_BYTES;
+  private long refusedProbeBytes = Long.MAX_VALUE;
+  private long probeRefusalNanos;
   private long refusedBytes;
   private long refusalNanos;
 
@@ -43,7 +47,7 @@ final class WriteSizeLimit implements WriteSizeProbe {
         .setSource(
             "write size limit",
             sink -> {
-              if (isActive()) {
+              if (getMinRefusedBytes() != Long.MAX_VALUE) {
                 sink.accept(new Problem(Problem.Kind.WRITE_SIZE_LIMIT, null, describeRefusal()));
               }
             });
@@ -51,7 +55,10 @@ final class WriteSizeLimit implements WriteSizeProbe {
 
   @Override
   public boolean needsProbe(int inputBytes) {
-    return inputBytes > probedBytes && getMaxWriteBytes() > probedBytes;
+    // One eighth covers the log's encoding.
+    return inputBytes > StateSettings.LARGE_INPUT_BYTES
+        && inputBytes + inputBytes / 8L > probedBytes
+        && getMaxWriteBytes() - probedBytes > PRECISION_BYTES;
   }
 
   @Override
@@ -60,10 +67,12 @@ final class WriteSizeLimit implements WriteSizeProbe {
     if (probeCallbacks.size() > 1) {
       return;
     }
-    // One eighth saves a probe for each slightly larger input, and one covers the log's encoding.
-    long coveredBytes = Math.min(inputBytes + inputBytes / 8L, getMaxWriteBytes());
-    int blockCount = (int) ((coveredBytes + coveredBytes / 8) / PROBE_BLOCK.size());
-    ByteString body = ByteString.copyFrom(Collections.nCopies(blockCount, PROBE_BLOCK));
+    // A second eighth saves a probe for each slightly larger input.
+    long midpointBytes = probedBytes + (getMaxWriteBytes() - probedBytes) / 2;
+    int bodyBytes = (int) Math.min(inputBytes + inputBytes / 4L, midpointBytes);
+    int blockCount = bodyBytes / PROBE_BLOCK.size() + 1;
+    ByteString body =
+        ByteString.copyFrom(Collections.nCopies(blockCount, PROBE_BLOCK)).substring(0, bodyBytes);
     String name =
         ObjectNames.PROBE_PREFIX + HexFormat.of().toHexDigits(scheduler.getRandom().nextLong());
     store.put(
@@ -72,10 +81,11 @@ final class WriteSizeLimit implements WriteSizeProbe {
         PutCondition.IF_ABSENT,
         result -> {
           if (result instanceof Failed failure && failure.kind() == FailureKind.TOO_LARGE) {
-            recordRefusal(body.size());
+            refusedProbeBytes = bodyBytes;
+            probeRefusalNanos = scheduler.getNanos();
           } else {
             // Any other failure says nothing about the size, and the commit retries it.
-            probedBytes = coveredBytes;
+            probedBytes = bodyBytes;
             store.delete(List.of(name), deleted -> {});
           }
           probeCallbacks.forEach(scheduler::execute);
@@ -89,14 +99,23 @@ final class WriteSizeLimit implements WriteSizeProbe {
     refusalNanos = scheduler.getNanos();
   }
 
-  /** The store's limit is unknown, and each further refusal halves this estimate. */
+  /** A refused log object may hold several writes, so each such refusal halves this estimate. */
   long getMaxWriteBytes() {
-    return isActive() ? refusedBytes / 2 : Long.MAX_VALUE;
+    return Math.min(getMinRefusedBytes(), isActive() ? refusedBytes / 2 : Long.MAX_VALUE);
+  }
+
+  /** Returns the smallest size of a recently refused object, or {@link Long#MAX_VALUE}. */
+  long getMinRefusedBytes() {
+    return Math.min(
+        scheduler.getNanos() - probeRefusalNanos < DURATION_NANOS
+            ? refusedProbeBytes
+            : Long.MAX_VALUE,
+        isActive() ? refusedBytes : Long.MAX_VALUE);
   }
 
   String describeRefusal() {
     return "the store or its proxy has refused an object of %d bytes as too large"
-        .formatted(refusedBytes);
+        .formatted(isActive() ? refusedBytes : refusedProbeBytes);
   }
 
   private boolean isActive() {

@@ -163,7 +163,9 @@ final class RequestRunner {
     } catch (WriteTooLargeException e) {
       // A final error would make callers drop small writes, which any working store accepts.
       boolean isFinal =
-          request.getInput().size() > StateSettings.LARGE_INPUT_BYTES && !command.isReserved();
+          e.hasRefusedSize()
+              && request.getInput().size() > StateSettings.LARGE_INPUT_BYTES
+              && !command.isReserved();
       return Outcomes.createError(
           isFinal ? Status.STATUS_REJECTED : Status.STATUS_UNAVAILABLE,
           round,

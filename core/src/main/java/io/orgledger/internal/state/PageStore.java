@@ -45,6 +45,7 @@ final class PageStore {
   private final List<Consumer<String>> transferListeners = new ArrayList<>();
   private Uploader uploader;
   private LongSupplier maxWriteBytes = () -> Long.MAX_VALUE;
+  private LongSupplier minRefusedBytes = () -> Long.MAX_VALUE;
 
   /** The loads in flight at one priority, each with the callbacks that wait for it. */
   private record Loader(
@@ -424,6 +425,14 @@ final class PageStore {
 
   void setLogConfirmation(Uploader.LogConfirmation confirmation) {
     uploader = new Uploader(background.client(), confirmation);
+  }
+
+  long getMinRefusedBytes() {
+    return minRefusedBytes.getAsLong();
+  }
+
+  void setMinRefusedBytes(LongSupplier minRefusedBytes) {
+    this.minRefusedBytes = minRefusedBytes;
   }
 
   long getMaxWriteBytes() {

@@ -445,6 +445,7 @@ final class PagedKeyState implements KeyState {
         result,
         pins,
         pages.getMaxWriteBytes(),
+        pages.getMinRefusedBytes(),
         mayExceedStateLimit);
   }
 

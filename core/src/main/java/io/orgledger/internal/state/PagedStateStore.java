@@ -93,6 +93,11 @@ public final class PagedStateStore implements StateStore {
     pages.setMaxWriteBytes(maxWriteBytes);
   }
 
+  /** Sets the source of the smallest object size that the store is known to refuse. */
+  public void setMinRefusedBytes(LongSupplier minRefusedBytes) {
+    pages.setMinRefusedBytes(minRefusedBytes);
+  }
+
   @Override
   public KeyState openState(String key, Snapshot snapshot) throws CorruptObjectException {
     return createState(key, SnapshotReplay.decodeSnapshot(key, snapshot));

@@ -31,6 +31,7 @@ final class SizeLimits {
       ByteString result,
       PagePins pins,
       long maxWriteBytes,
+      long minRefusedBytes,
       boolean mayExceedStateLimit) {
     if (result.size() > StateSettings.MAX_RESULT_BYTES) {
       return describe("the result", result.size(), StateSettings.MAX_RESULT_BYTES);
@@ -56,7 +57,8 @@ final class SizeLimits {
     if (addedBytes + result.size() > maxWriteBytes) {
       throw new WriteTooLargeException(
           describe("the write", addedBytes + result.size(), maxWriteBytes)
-              + " that applies since the store has refused an object as too large");
+              + " that applies since the store has refused an object as too large",
+          addedBytes + result.size() >= minRefusedBytes);
     }
     if (!mutations.isEmpty() && mutations.get(0) == Mutation.CLEAR) {
       return findTotalViolation(addedBytes);

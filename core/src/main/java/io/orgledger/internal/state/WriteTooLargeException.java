@@ -7,7 +7,15 @@ package io.orgledger.internal.state;
 public final class WriteTooLargeException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  WriteTooLargeException(String message) {
+  private final boolean hasRefusedSize;
+
+  WriteTooLargeException(String message, boolean hasRefusedSize) {
     super(message, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+    this.hasRefusedSize = hasRefusedSize;
+  }
+
+  /** Returns whether the store has refused an object that is no larger than this write. */
+  public boolean hasRefusedSize() {
+    return hasRefusedSize;
   }
 }

@@ -68,16 +68,39 @@ class SizeLimitTest {
         0);
   }
 
+  @Test
+  void savesFittingWriteAfterRefusedProbe() throws Exception {
+    checkFittingWrite(
+        Write.of("org", RequestId.of("large"), PUT, LARGE_VALUE), WriteResult.Status.SAVED);
+  }
+
+  @Test
+  void keepsFittingWriteRetryableAfterRefusedCommit() throws Exception {
+    checkFittingWrite(
+        Write.of("org", RequestId.of("large"), PUT_LARGE, Empty.INSTANCE),
+        WriteResult.Status.UNAVAILABLE);
+  }
+
+  private void checkFittingWrite(Write<Long> largeWrite, WriteResult.Status expectedStatus)
+      throws Exception {
+    try (var emulator = Emulator.start(new EmulatorOptions(directory, "ledger").setThreadCount(1));
+        var proxy = new StoreProxy(emulator.getEndpoint(), Long.MAX_VALUE, etag -> etag);
+        Replica replica = buildReplica(proxy, "a")) {
+      replica.start();
+      proxy.setMaxBodyBytes(2 << 20);
+      assertThat(replica.submit(largeWrite, TIMEOUT).join().errorMessage()).contains("too large");
+
+      assertThat(putValue(replica, "fitting", "x".repeat(1_900_000)).status())
+          .isEqualTo(expectedStatus);
+    }
+  }
+
   private void checkRefusal(
       Write<Long> largeWrite, WriteResult.Status expectedStatus, long expectedSealCount)
       throws Exception {
     try (var emulator = Emulator.start(new EmulatorOptions(directory, "ledger").setThreadCount(1));
         var proxy = new StoreProxy(emulator.getEndpoint(), Long.MAX_VALUE, etag -> etag);
-        Replica replica =
-            JoinTest.newBuilder(proxy.getEndpoint().toString(), "a")
-                .addCommand(PUT)
-                .addCommand(PUT_LARGE)
-                .build()) {
+        Replica replica = buildReplica(proxy, "a")) {
       replica.start();
       assertThat(putValue(replica, "before", "small").requireValue()).isEqualTo(1);
       proxy.setMaxBodyBytes(1 << 20);
@@ -94,15 +117,18 @@ class SizeLimitTest {
       // A new process has no write size limit, and the refusal must not have used the request id.
       proxy.setMaxBodyBytes(Long.MAX_VALUE);
       replica.close();
-      try (Replica successor =
-          JoinTest.newBuilder(proxy.getEndpoint().toString(), "b")
-              .addCommand(PUT)
-              .addCommand(PUT_LARGE)
-              .build()) {
+      try (Replica successor = buildReplica(proxy, "b")) {
         successor.start();
         assertThat(successor.submit(largeWrite, TIMEOUT).join().requireValue()).isEqualTo(3);
       }
     }
+  }
+
+  private static Replica buildReplica(StoreProxy proxy, String name) throws Exception {
+    return JoinTest.newBuilder(proxy.getEndpoint().toString(), name)
+        .addCommand(PUT)
+        .addCommand(PUT_LARGE)
+        .build();
   }
 
   private static WriteResult<Long> putValue(Replica replica, String id, String value) {
