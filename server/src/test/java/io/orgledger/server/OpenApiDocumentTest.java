@@ -44,6 +44,19 @@ class OpenApiDocumentTest {
     checkSchemas(document, schema -> !schema.path("properties").has("equals"));
   }
 
+  /** With additional properties, TypeScript also sends each property under its generated name. */
+  @Test
+  void openSchemasHaveNoRenamedProperties() {
+    checkSchemas(
+        document,
+        schema ->
+            !schema.path("additionalProperties").asBoolean()
+                || schema
+                    .path("properties")
+                    .propertyStream()
+                    .noneMatch(property -> property.getKey().matches("exists|.*_.*")));
+  }
+
   @Test
   void nullablePropertiesAreNotInRequired() {
     checkSchemas(
