@@ -6,7 +6,7 @@
 
 **Cause.** A takeover kept its reservation while it retried the put, and all takeovers above 64 KB wait in that account.
 
-**Fix.** Such a takeover abandons a failing put, frees its memory, and starts again from the store. For 5 s after a failure it yields to other large takeovers. An abandoned put may still land; safety rule 4 and `model/fencing.pml` already covered that.
+**Fix.** Such a takeover abandons a failing put, frees its memory, and starts again from the store. For 5 s after a failure it yields to other large takeovers. An abandoned put may still land; safety rule 4 and `model/fencing.pml` already covered the safety of that, and [the takeover continues](bug-abandoned-head-put-leaves-no-owner.md) until the outcome is known.
 
 **Cost.** Each retry reads the head and records again, and holds its memory until its put has failed. A put that lands late costs one round. No change of format or protocol.
 

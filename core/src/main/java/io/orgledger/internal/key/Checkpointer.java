@@ -118,8 +118,9 @@ final class Checkpointer {
    * Returns whether timers must wait for checkpoints and unloads, as they do before small writes.
    */
   boolean isBehind(HeldKey held) {
-    return evictor.isMemoryFull()
-        || !backlog.admitsWrite(held, settings.checkpointBytes() / 16, /* overheadBytes= */ 0);
+    // After a failed checkpoint only small writes are admitted; admitsFiring checks the exact size.
+    long writeBytes = held.checkpointFailed ? 0 : settings.checkpointBytes() / 16;
+    return evictor.isMemoryFull() || !backlog.admitsWrite(held, writeBytes, /* overheadBytes= */ 0);
   }
 
   /** The writes of keys that are not due count as states, so their limit applies too. */

@@ -69,7 +69,7 @@ final class RoundStarter {
       this.takeoverStartNanos = takeoverStartNanos;
     }
 
-    /** Should the put still land, the next takeover releases its round (safety rule 4). */
+    /** Should the put still land, its takeover releases the round (safety rule 4). */
     void abandonPut() {
       if (swap != null) {
         swap.abandon();

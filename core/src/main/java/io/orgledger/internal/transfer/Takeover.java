@@ -158,6 +158,15 @@ final class Takeover {
   /** The head put, in WRITING_HEAD. */
   private RoundStarter.@Nullable Attempt attempt;
 
+  /**
+   * The round of an abandoned head put whose outcome is unknown, or 0. The takeover continues until
+   * it is known, since no other replica can release a round that names this log.
+   */
+  private long unresolvedRound;
+
+  /** The round that {@link #attempt} starts, or a lower bound if it creates the key. */
+  private long attemptRound;
+
   Takeover(
       String key,
       Host host,
@@ -216,7 +225,7 @@ final class Takeover {
   }
 
   private boolean isAwaited() {
-    return !offers.isEmpty() || !calls.stream().allMatch(Call::isAnswered);
+    return unresolvedRound != 0 || !offers.isEmpty() || !calls.stream().allMatch(Call::isAnswered);
   }
 
   /** Starts as the CPU allows, within {@code delayNanos}, if {@code shouldStart} holds then. */
@@ -337,6 +346,7 @@ final class Takeover {
             .hasKeyFailedWithin(key, scheduler.getNanos() - stepStartNanos)) {
       // The store has the head and its records, and other keys wait for their memory.
       attempt.abandonPut();
+      unresolvedRound = Math.max(unresolvedRound, attemptRound);
       retryFailingKey();
     }
     // The slots also bound the memory of small heads.
@@ -515,7 +525,10 @@ final class Takeover {
     if (ended == null && offer != null) {
       ended = EndedRound.findInOffer(stored, offer, !isLive);
     }
-    boolean isPrefetch = calls.isEmpty() && offers.isEmpty();
+    if (logId != placement.getLogId()) {
+      resolveAbandonedPut(stored);
+    }
+    boolean isPrefetch = calls.isEmpty() && offers.isEmpty() && unresolvedRound == 0;
     if ((placement.isDraining() && offer == null) || (isPrefetch && logId != holderLogId)) {
       finish(null, router::route);
     } else if (ended != null) {
@@ -534,6 +547,13 @@ final class Takeover {
     } else {
       retainHead(stored);
       awaitOffer(logId, offer != null);
+    }
+  }
+
+  /** {@code stored} names another log, or a round that this log has released. */
+  private void resolveAbandonedPut(StoredHead stored) {
+    if (stored.head().getRound() >= unresolvedRound) {
+      unresolvedRound = 0;
     }
   }
 
@@ -610,7 +630,13 @@ final class Takeover {
     }
     transitionTo(State.WRITING_HEAD);
     starter.releaseAbandonedRound(
-        stored, records.getDeltas(key), () -> finish(null, router::route), this::fail);
+        stored,
+        records.getDeltas(key),
+        () -> {
+          resolveAbandonedPut(stored);
+          finish(null, router::route);
+        },
+        this::fail);
   }
 
   private void forwardCalls(long logId) {
@@ -694,6 +720,7 @@ final class Takeover {
     unreservedHeadBytes =
         headMemory == null ? ReadReservation.estimateHeapBytes(ended.getSizeBytes()) : 0;
     boolean isUrgent = !calls.isEmpty() || offers.stream().anyMatch(Offer::getUrgent);
+    attemptRound = ended.getRound() + 1;
     attempt = starter.startRound(ended, finalState, isUrgent, activityNanos, this::onHeadPut);
     if (!calls.isEmpty()) {
       attempt.onCallWaiting();
@@ -731,6 +758,12 @@ final class Takeover {
   }
 
   private void finish(@Nullable HeldKey held, Consumer<Call> callHandler) {
+    // A drain ends with the seal of this log, which ends the round of a late put.
+    if (held == null && unresolvedRound != 0 && !placement.isDraining()) {
+      retryFailingKey();
+      removeCalls().forEach(callHandler);
+      return;
+    }
     transitionTo(State.FINISHED);
     // A task that the scheduler still has refers to this takeover.
     offers.clear();

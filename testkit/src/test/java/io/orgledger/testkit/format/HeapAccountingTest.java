@@ -17,6 +17,7 @@ import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.testkit.simulation.HeldRequest;
 import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.cluster.ClusterSettings;
 import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
@@ -31,6 +32,8 @@ import java.util.function.ObjLongConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Keys and their writes are counted by the heap that they take, on every path to a holder. */
 class HeapAccountingTest {
@@ -265,6 +268,83 @@ class HeapAccountingTest {
       assertThat(trySave(successor, key, PUT_VALUE, 1)).as(key).isTrue();
     }
     assertKeysRecover(successor, keys, 2);
+  }
+
+  @Test
+  void firesTheTimersOfKeysWhoseCheckpointsWereAbandoned() {
+    SimulatedReplica replica = startReplica("a", DEFAULT_MEMORY_BYTES);
+    long dueMillis = bucket.world.getWallMillis() + Duration.ofSeconds(50).toMillis();
+    failPagePuts(ObjectNames.PAGE_PREFIX);
+    for (int index = 0; index < 14; index++) {
+      assertThat(trySave(replica, "org-" + index, SET_TIMER, dueMillis)).isTrue();
+      assertThat(trySave(replica, "org-" + index, PUT_VALUE, 3_000_000)).isTrue();
+      bucket.world.runFor(Duration.ofSeconds(3));
+    }
+    assertThat(replica.getMetric("keys_with_timers")).isEqualTo(14);
+
+    bucket.world.runFor(
+        Duration.ofMillis(dueMillis - bucket.world.getWallMillis()).plusSeconds(20));
+
+    assertThat(replica.getMetric("timers_fired_total")).isEqualTo(14);
+  }
+
+  private enum TakeoverExit {
+    EXPIRED_CALLS,
+    CORRUPT_HEAD,
+    DRAIN
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void servesKeysWhoseAbandonedHeadPutsLandLate(TakeoverExit exit) {
+    SimulatedReplica holder = startReplica("a", DEFAULT_MEMORY_BYTES);
+    List<SimulatedReplica> survivors =
+        List.of(startReplica("b", DEFAULT_MEMORY_BYTES), startReplica("c", DEFAULT_MEMORY_BYTES));
+    bucket.world.runFor(Duration.ofSeconds(10));
+    List<String> allKeys = IntStream.range(0, 24).mapToObj(index -> "org-" + index).toList();
+    allKeys.forEach(key -> assertThat(trySave(holder, key, PUT_VALUE, 100_000)).isTrue());
+    List<String> keys = allKeys.stream().filter(holder::holdsKey).toList();
+    List<String> headNames = keys.stream().map(ObjectNames::getHeadName).toList();
+    assertThat(keys).isNotEmpty();
+    // Without offers, only the calls keep a takeover running.
+    bucket
+        .world
+        .getNetwork()
+        .setDropFilter((source, target, message) -> message.getOwnership().getOffersCount() > 0);
+    holder.getProcess().crash();
+    var latePuts =
+        headNames.stream()
+            .map(name -> bucket.world.getStore().holdNext(request -> request.isPut(name)))
+            .toList();
+    failPagePuts(headNames.toArray(String[]::new));
+    bucket.world.runFor(Duration.ofSeconds(5));
+    for (String key : keys) {
+      GoldenBucket.startRequest(
+          survivors.get(0),
+          createWrite(key, READ_VALUES, 1),
+          Duration.ofSeconds(5),
+          response -> {});
+    }
+    bucket.world.runFor(Duration.ofSeconds(20));
+    if (exit == TakeoverExit.CORRUPT_HEAD) {
+      var originalObjects = new HashMap<>(bucket.objects);
+      originalObjects.keySet().retainAll(headNames);
+      headNames.forEach(name -> bucket.putObject(name, ByteString.copyFromUtf8("damaged")));
+      bucket.world.runFor(Duration.ofSeconds(10));
+      bucket.objects.putAll(originalObjects);
+    }
+    SimulatedReplica restarted = startReplica("a", DEFAULT_MEMORY_BYTES);
+    if (exit == TakeoverExit.DRAIN) {
+      survivors.forEach(survivor -> survivor.drain(Duration.ofSeconds(20)));
+    }
+    bucket.world.runFor(Duration.ofSeconds(10));
+
+    failPagePuts();
+    latePuts.forEach(HeldRequest::release);
+    bucket.world.getNetwork().heal();
+    bucket.world.runFor(Duration.ofSeconds(10));
+
+    keys.forEach(key -> assertThat(trySave(restarted, key, READ_VALUES, 1)).as(key).isTrue());
   }
 
   /** The successor tries all of {@code failingKeys} before it can read the key "healthy". */
