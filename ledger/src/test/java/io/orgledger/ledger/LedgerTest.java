@@ -16,6 +16,7 @@ import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.job.Jobs;
 import io.orgledger.ledger.proto.EntryOperation;
 import io.orgledger.ledger.proto.Invoice;
+import io.orgledger.ledger.proto.InvoiceLine;
 import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.JobDefinition;
 import io.orgledger.ledger.proto.PageRequest;
@@ -178,6 +179,26 @@ class LedgerTest {
   }
 
   /** Runs many commands in one transaction, which is faster than submitting each. */
+  @Test
+  void findsAnInvoiceFromTheApplicationsNamespace() {
+    var request =
+        InvoiceRequest.newBuilder()
+            .setId("i")
+            .setCurrency("USD")
+            .addLines(InvoiceLine.newBuilder().setDescription("fee").setAmount(1))
+            .build();
+    cluster
+        .getStoreWriter()
+        .importKey(
+            ORG,
+            transaction -> {
+              Invoices.CREATE.execute(transaction, request);
+              assertThat(Invoices.hasInvoice(transaction, "i")).isTrue();
+              assertThat(Invoices.hasInvoice(transaction, "j")).isFalse();
+            })
+        .join();
+  }
+
   private void importState(Consumer<Transaction> content) {
     cluster
         .getStoreWriter()

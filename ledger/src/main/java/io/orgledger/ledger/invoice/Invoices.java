@@ -166,7 +166,7 @@ public final class Invoices {
   }
 
   public static boolean hasInvoice(StateView view, String id) {
-    return InvoiceStore.findInvoice(view, id) != null;
+    return view.callInNamespace(NAMESPACE, () -> InvoiceStore.findInvoice(view, id) != null);
   }
 
   /** Returns whether the last collection ended as declined without an answer of the provider. */
