@@ -24,3 +24,5 @@ an invoice has its original time. Counting runs in place of mapping times would 
 
 The clock tester then found three more sequences with one id on two invoices. The index of invoice ids now also has each period id,
 and an invoice whose name is taken gets another. Skipping such an invoice was tried first, and dropped a run; 0ae465f still skips it.
+0ae465f also ignores that other name, so it collects such an invoice with the first one's webhook id. Refusing a caller's invoice
+with a reserved id would prevent that, but the restore procedure creates exactly such an invoice to suppress a run. Both are known issues.

@@ -122,6 +122,25 @@ class HealthTest {
   }
 
   @Test
+  @ExpectedFailure(message = "write through the withdrawn replica")
+  void forwardsToItsOnlyPeerAfterThatPeerChangesItsLog() {
+    startCluster(0, 2, 2);
+    int lostShard = store.getShardIndex(ObjectNames.getRootName(faulty.getLogId()));
+    store.addRule(selectShard(faulty, lostShard), StoreFault.THROTTLE, Duration.ZERO);
+    store.addRule(selectShard(faulty, 0), StoreFault.THROTTLE, Duration.ZERO);
+    loaded.runLoad(loaded.replicas, Fleet.RECOVERY_TIMEOUT);
+    loaded.assertAcknowledged(List.of(loaded.submitWrite(faulty, 0)));
+    loaded.cluster.sendSeal(peers.get(0).getLogId());
+    loaded.runLoad(peers, Fleet.RECOVERY_TIMEOUT);
+
+    Call call = loaded.submitWrite(faulty, 0);
+    loaded.world.runFor(Fleet.RECOVERY_TIMEOUT);
+
+    assertThat(faulty.isReady()).isFalse();
+    assertThat(call.isAcknowledged()).as("write through the withdrawn replica").isTrue();
+  }
+
+  @Test
   @ExpectedFailure(message = "writes after 10 s")
   void servesKeysOfRootThatNobodyCanPut() {
     startCluster(0, 3, 1);
