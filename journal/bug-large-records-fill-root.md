@@ -6,11 +6,12 @@
 
 **Cause.** Records of up to 64 KB filled the root to 8 MB. Beyond that, every write waits for a spill, which then has tens of megabytes.
 
-**Fix.** Once the root has 1 MB, records above 4 KB wait for a spill. The p99 is 216 ms.
+**Fix.** Once the root has 1 MB, records above 4 KB wait for a spill. The p99 is 216 ms. Records just below 4 KB on 3,200 keys then filled the root (p99 876 ms), so that limit now falls with
+the square of the root's size. Only records about as small as a write can keep it out of the root.
 
 **Cost.** While the root is that large, those records need two puts in turn. The format is unchanged.
 
-**Open.** Records below 4 KB on 3,200 keys still fill the root (p99 876 ms); their size does not tell them from another tenant's. A soak run of 45 s, on four cores of a busy machine, had a p99 of
-475 ms before and 396 ms after, one run each. The simulator charges no CPU for bytes, so it lacks [the copying](soak.md) that probably dominates there.
+**Open.** A soak run of 45 s, on four cores of a busy machine, had a p99 of
+475 ms before and 396 ms with the fixed limit, one run each. The simulator charges no CPU for bytes, so it lacks [the copying](soak.md) that probably dominates there.
 
-**Test.** `LargeWriteBurstScenarioTest`, with an expected failure for the open part.
+**Test.** `LargeWriteBurstScenarioTest`. Only the soak test shows the open part.

@@ -50,7 +50,10 @@ public final class LogWriter {
   /** Beyond this size of the root's batches, all new writes wait for a spill. */
   private static final int MAX_ROOT_BYTES = 8 << 20;
 
-  /** Beyond this size, records above {@link #SMALL_RECORD_BYTES} wait for a spill. */
+  /**
+   * Beyond this size, records above {@link #SMALL_RECORD_BYTES} wait for a spill. That limit falls
+   * with the square of the root's size, to 64 bytes at {@link #MAX_ROOT_BYTES}.
+   */
   private static final int LARGE_ROOT_BYTES = 1 << 20;
 
   private static final int SMALL_RECORD_BYTES = 4 << 10;
@@ -563,9 +566,12 @@ public final class LogWriter {
     if (rootBytes > MAX_ROOT_BYTES) {
       return 0;
     }
-    return rootBytes > LARGE_ROOT_BYTES
-        ? Math.min(SMALL_RECORD_BYTES, settings.maxRootRecordBytes())
-        : settings.maxRootRecordBytes();
+    if (rootBytes <= LARGE_ROOT_BYTES) {
+      return settings.maxRootRecordBytes();
+    }
+    double excessRatio = (double) rootBytes / LARGE_ROOT_BYTES;
+    return Math.min(
+        (int) (SMALL_RECORD_BYTES / (excessRatio * excessRatio)), settings.maxRootRecordBytes());
   }
 
   private void startConfirmation(String etag) {

@@ -3,7 +3,6 @@ package io.orgledger.testkit.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.emulator.admin.LatencyModel;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.testkit.simulation.model.Action;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,7 +28,6 @@ class LargeWriteBurstScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = "p99 of small writes")
   void savesSmallWritesWithinTheBoundBesideManySmallRecords() {
     assertThat(measureSmallWriteP99Millis(3200, 100))
         .as("p99 of small writes")
