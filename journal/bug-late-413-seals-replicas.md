@@ -6,11 +6,15 @@ final answer.
 **Cause.** A refused commit ends the log, since the state before the write no longer exists. The limit that follows belongs to one replica, and the
 key moves to the next.
 
-**Fix.** A write whose input exceeds 512 KiB and every size probed so far waits for the put of a temporary object of its size. If that gets 413, the
-write is rejected and its id stays unused. Uploading the required 64 MiB at each start was rejected as too slow. A small input that writes much, or
-several writes that only together exceed the limit, still end the log.
+**Fix.** A write that exceeds 512 KiB and every size probed so far is aborted like a page miss, and runs again after the put of a temporary object of its size.
+If that gets 413, the write is rejected and its id stays unused. Uploading the required 64 MiB at each start was rejected as too slow.
 
-**Cost.** One more upload, a quarter larger than the input, for the first write of each size in a process. [Further probes](bug-size-probe-rejects-fitting-write.md)
-follow a refusal.
+**Failed attempt.** Probing by the size of the input missed timers, small inputs that write much, and the names of deleted entries.
+
+**Still open.** Concurrent writes share a run, and those of one key share a record, which cannot be split since the states between them no longer exist. A limit that is
+lowered after a probe also ends one log.
+
+**Cost.** One more upload and one more run of the command for the first write of each size in a process. [A second probe](bug-size-probe-rejects-fitting-write.md)
+follows a refusal.
 
 **Test.** `SizeLimitTest`.

@@ -5,9 +5,10 @@ minute so did other keys' writes of 600 KB.
 
 **Cause.** The probe is a quarter larger than the input. Its refusal set the limit to half its size, and that estimate caused final errors.
 
-**Fix.** After a refused probe, further probes bisect the store's limit, until the input fits or the limit is known to 4 KiB. An error is final only
-if the write is at least as large as a refused object.
+**Fix.** A refused probe is followed by one of the write's size plus 36 KiB, for the rest of its run. Only that refusal makes the error final.
 
-**Cost.** About ten uploads for the first oversized write in a minute. A write within about 4 KiB of the limit can still end the log.
+**Failed attempt.** Bisecting the store's limit took about ten uploads, and a write within its precision of 4 KiB still ended the log.
+
+**Cost.** A write within 36 KiB of the limit is rejected.
 
 **Test.** `SizeLimitTest`.

@@ -159,8 +159,7 @@ public final class LogEngine implements Engine {
 
     stateStore.setLogConfirmation(uploads);
     writeSizeLimit = new WriteSizeLimit(scheduler, store, metrics);
-    stateStore.setMaxWriteBytes(writeSizeLimit::getMaxWriteBytes);
-    stateStore.setMinRefusedBytes(writeSizeLimit::getMinRefusedBytes);
+    stateStore.setSizeProbe(writeSizeLimit);
     history =
         new RoundHistory(
             metrics,
@@ -174,7 +173,6 @@ public final class LogEngine implements Engine {
             runner,
             router,
             history,
-            writeSizeLimit,
             settings.ownership(),
             memory,
             metrics);

@@ -6,8 +6,9 @@ import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Problem;
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.key.WriteSizeProbe;
+import io.orgledger.internal.state.PagePins;
 import io.orgledger.internal.state.StateSettings;
+import io.orgledger.internal.state.WriteSizeProbe;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.ObjectStore.Failed;
@@ -17,15 +18,17 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits writes after the store has refused the size of an object. The refusal of a log object ends
- * the log, so a write of a new size first waits for the put of a temporary object of that size. If
- * the store refuses that probe, further probes bisect its limit.
+ * the log, so a write of a new size first waits for the put of a temporary object of that size.
  */
 final class WriteSizeLimit implements WriteSizeProbe {
   private static final ByteString PROBE_BLOCK = ByteString.copyFrom(new byte[64 << 10]);
-  private static final int PRECISION_BYTES = 4 << 10;
+
+  /** The rest of a write's run: its index, and the root's records, which spill at 32 KiB. */
+  private static final int RUN_OVERHEAD_BYTES = 36 << 10;
 
   /** Afterwards a write finds out whether an operator has raised the store's limit. */
   private static final long DURATION_NANOS = MINUTES.toNanos(1);
@@ -33,7 +36,7 @@ final class WriteSizeLimit implements WriteSizeProbe {
   private final Scheduler scheduler;
   private final ObjectStore store;
   private final List<Runnable> probeCallbacks = new ArrayList<>();
-  private long probedBytes = StateSettings.LARGE_INPUT_BYTES;
+  private long probedBytes = StateSettings.LARGE_WRITE_BYTES;
   private long refusedProbeBytes = Long.MAX_VALUE;
   private long probeRefusalNanos;
   private long refusedBytes;
@@ -54,22 +57,29 @@ final class WriteSizeLimit implements WriteSizeProbe {
   }
 
   @Override
-  public boolean needsProbe(int inputBytes) {
-    // One eighth covers the log's encoding.
-    return inputBytes > StateSettings.LARGE_INPUT_BYTES
-        && inputBytes + inputBytes / 8L > probedBytes
-        && getMaxWriteBytes() - probedBytes > PRECISION_BYTES;
+  public PagePins.@Nullable Prerequisite findProbe(long writeBytes) {
+    return needsProbe(writeBytes) ? onEnded -> probeSize(writeBytes, onEnded) : null;
   }
 
-  @Override
-  public void startProbe(int inputBytes, Runnable onEnded) {
-    probeCallbacks.add(onEnded);
-    if (probeCallbacks.size() > 1) {
+  private boolean needsProbe(long writeBytes) {
+    return writeBytes > probedBytes && writeBytes <= getMaxWriteBytes();
+  }
+
+  private void probeSize(long writeBytes, Runnable onEnded) {
+    if (!needsProbe(writeBytes)) {
+      scheduler.execute(onEnded);
       return;
     }
-    // A second eighth saves a probe for each slightly larger input.
-    long midpointBytes = probedBytes + (getMaxWriteBytes() - probedBytes) / 2;
-    int bodyBytes = (int) Math.min(inputBytes + inputBytes / 4L, midpointBytes);
+    probeCallbacks.add(() -> probeSize(writeBytes, onEnded));
+    if (probeCallbacks.size() == 1) {
+      // The surplus saves a probe for each slightly larger write.
+      long paddedBytes = writeBytes + writeBytes / 8;
+      putProbe(needsProbe(paddedBytes) ? paddedBytes : writeBytes);
+    }
+  }
+
+  private void putProbe(long writeBytes) {
+    int bodyBytes = Math.toIntExact(writeBytes + RUN_OVERHEAD_BYTES);
     int blockCount = bodyBytes / PROBE_BLOCK.size() + 1;
     ByteString body =
         ByteString.copyFrom(Collections.nCopies(blockCount, PROBE_BLOCK)).substring(0, bodyBytes);
@@ -81,11 +91,11 @@ final class WriteSizeLimit implements WriteSizeProbe {
         PutCondition.IF_ABSENT,
         result -> {
           if (result instanceof Failed failure && failure.kind() == FailureKind.TOO_LARGE) {
-            refusedProbeBytes = bodyBytes;
+            refusedProbeBytes = writeBytes;
             probeRefusalNanos = scheduler.getNanos();
           } else {
             // Any other failure says nothing about the size, and the commit retries it.
-            probedBytes = bodyBytes;
+            probedBytes = writeBytes;
             store.delete(List.of(name), deleted -> {});
           }
           probeCallbacks.forEach(scheduler::execute);
@@ -94,18 +104,19 @@ final class WriteSizeLimit implements WriteSizeProbe {
   }
 
   void recordRefusal(long objectBytes) {
-    probedBytes = StateSettings.LARGE_INPUT_BYTES;
+    probedBytes = StateSettings.LARGE_WRITE_BYTES;
     refusedBytes = objectBytes;
     refusalNanos = scheduler.getNanos();
   }
 
   /** A refused log object may hold several writes, so each such refusal halves this estimate. */
-  long getMaxWriteBytes() {
-    return Math.min(getMinRefusedBytes(), isActive() ? refusedBytes / 2 : Long.MAX_VALUE);
+  @Override
+  public long getMaxWriteBytes() {
+    return Math.min(getMinRefusedBytes() - 1, isActive() ? refusedBytes / 2 : Long.MAX_VALUE);
   }
 
-  /** Returns the smallest size of a recently refused object, or {@link Long#MAX_VALUE}. */
-  long getMinRefusedBytes() {
+  @Override
+  public long getMinRefusedBytes() {
     return Math.min(
         scheduler.getNanos() - probeRefusalNanos < DURATION_NANOS
             ? refusedProbeBytes
@@ -115,7 +126,7 @@ final class WriteSizeLimit implements WriteSizeProbe {
 
   String describeRefusal() {
     return "the store or its proxy has refused an object of %d bytes as too large"
-        .formatted(isActive() ? refusedBytes : refusedProbeBytes);
+        .formatted(isActive() ? refusedBytes : refusedProbeBytes + RUN_OVERHEAD_BYTES);
   }
 
   private boolean isActive() {

@@ -13,7 +13,6 @@ import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.PageMissException;
 import io.orgledger.internal.state.PagePins;
 import io.orgledger.internal.state.RequestLookup;
-import io.orgledger.internal.state.StateSettings;
 import io.orgledger.internal.state.WriteRefusedException;
 import io.orgledger.internal.state.WriteTooLargeException;
 import java.util.Optional;
@@ -161,11 +160,7 @@ final class RequestRunner {
           ErrorCodes.OVERLOADED,
           "the replica has no memory for the write");
     } catch (WriteTooLargeException e) {
-      // A final error would make callers drop small writes, which any working store accepts.
-      boolean isFinal =
-          e.hasRefusedSize()
-              && request.getInput().size() > StateSettings.LARGE_INPUT_BYTES
-              && !command.isReserved();
+      boolean isFinal = e.hasRefusedSize() && !command.isReserved();
       return Outcomes.createError(
           isFinal ? Status.STATUS_REJECTED : Status.STATUS_UNAVAILABLE,
           round,

@@ -67,7 +67,6 @@ public final class KeyTable {
     private final OperationRunner runner;
     private final Router router;
     private final RoundHistory history;
-    private final WriteSizeProbe sizeProbe;
     private final OwnershipSettings settings;
     private final MemoryBudget memory;
     private final Metrics metrics;
@@ -79,7 +78,6 @@ public final class KeyTable {
         OperationRunner runner,
         Router router,
         RoundHistory history,
-        WriteSizeProbe sizeProbe,
         OwnershipSettings settings,
         MemoryBudget memory,
         Metrics metrics) {
@@ -89,7 +87,6 @@ public final class KeyTable {
       this.runner = runner;
       this.router = router;
       this.history = history;
-      this.sizeProbe = sizeProbe;
       this.settings = settings;
       this.memory = memory;
       this.metrics = metrics;
@@ -171,7 +168,6 @@ public final class KeyTable {
             loader,
             fairScheduler,
             checkpointer,
-            factory.sizeProbe,
             memory,
             explainer,
             corruption);

@@ -30,7 +30,6 @@ final class RequestExecutor {
   private final StateLoader loader;
   private final FairScheduler fairScheduler;
   private final Checkpointer checkpointer;
-  private final WriteSizeProbe sizeProbe;
   private final MemoryBudget memory;
   private final KeyExplainer explainer;
   private final CorruptionReporter corruption;
@@ -43,7 +42,6 @@ final class RequestExecutor {
       StateLoader loader,
       FairScheduler fairScheduler,
       Checkpointer checkpointer,
-      WriteSizeProbe sizeProbe,
       MemoryBudget memory,
       KeyExplainer explainer,
       CorruptionReporter corruption) {
@@ -54,7 +52,6 @@ final class RequestExecutor {
     this.loader = loader;
     this.fairScheduler = fairScheduler;
     this.checkpointer = checkpointer;
-    this.sizeProbe = sizeProbe;
     this.memory = memory;
     this.explainer = explainer;
     this.corruption = corruption;
@@ -72,10 +69,6 @@ final class RequestExecutor {
     if (KeyExplainer.isDiagnosticRequest(call.request)) {
       Completed explanation = new Completed(explainer.explainHeldKey(held, state), null);
       committer.commitOutcome(held, explanation, call, scheduler.getNanos());
-      return;
-    }
-    if (call.isWrite() && sizeProbe.needsProbe(call.request.getInput().size())) {
-      sizeProbe.startProbe(call.request.getInput().size(), () -> router.route(call));
       return;
     }
     long startNanos = scheduler.getNanos();

@@ -30,6 +30,7 @@ public final class PagePins {
   private @Nullable Map<PageAddress, Page> pages;
   private @Nullable Set<PageAddress> misses;
   private @Nullable List<PageAddress> measuredLeaves;
+  private @Nullable Prerequisite prerequisite;
 
   /** How many pages the next scan miss reads ahead, beyond those that the scan's limit needs. */
   int readaheadCount;
@@ -42,6 +43,9 @@ public final class PagePins {
 
   /** Releases the reservation of the latest finished load. */
   @Nullable Runnable release;
+
+  /** The probe that the write needs. It starts only if the write passes all other checks. */
+  @Nullable Prerequisite sizeProbe;
 
   boolean reservationExtended;
 
@@ -57,6 +61,12 @@ public final class PagePins {
     boolean admitsWrite(long writeBytes, long overheadBytes);
   }
 
+  /** Work other than a page load that must end before a write runs again. */
+  public interface Prerequisite {
+    /** Runs {@code onEnded} in a later event, whatever the outcome. */
+    void start(Runnable onEnded);
+  }
+
   public PagePins() {
     writeAdmission = (writeBytes, overheadBytes) -> true;
     limitBytes = Long.MAX_VALUE;
@@ -70,7 +80,10 @@ public final class PagePins {
     this.writeAdmission = writeAdmission;
   }
 
-  /** Throws a {@link WriteRefusedException} unless the request may apply its write. */
+  /**
+   * Throws a {@link WriteRefusedException} if the request may not apply its write, and a {@link
+   * PageMissException} if it must wait for a {@link Prerequisite}.
+   */
   public void checkWriteAdmitted(List<Mutation> mutations, ByteString result) {
     long writeBytes = result.size();
     long overheadBytes = 0;
@@ -82,6 +95,7 @@ public final class PagePins {
     if (!writeAdmission.admitsWrite(writeBytes, overheadBytes)) {
       throw new WriteRefusedException();
     }
+    requirePrerequisite(sizeProbe);
   }
 
   /**
@@ -97,6 +111,26 @@ public final class PagePins {
    */
   public void setHeadPutResolver(Runnable resolver) {
     onWaitForHeadPut = resolver;
+  }
+
+  /** Aborts the run like a page miss, unless {@code required} is null. */
+  private void requirePrerequisite(@Nullable Prerequisite required) {
+    if (required != null) {
+      prerequisite = required;
+      throw new PageMissException();
+    }
+  }
+
+  /** Returns false if no prerequisite has aborted the last run. */
+  boolean tryStartPrerequisite(Runnable onEnded) {
+    Prerequisite required = prerequisite;
+    if (required == null) {
+      return false;
+    }
+    prerequisite = null;
+    pages = null;
+    required.start(onEnded);
+    return true;
   }
 
   public boolean isReserved() {
@@ -163,7 +197,7 @@ public final class PagePins {
    * true if application code catches the {@link PageMissException}.
    */
   public boolean hasMisses() {
-    return misses != null;
+    return misses != null || prerequisite != null;
   }
 
   /** Returns new pins with the same pages, and no misses. */

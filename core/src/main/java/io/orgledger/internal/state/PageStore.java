@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's page I/O and cache. */
@@ -44,8 +43,7 @@ final class PageStore {
   private final Metrics.Counter deleteCount;
   private final List<Consumer<String>> transferListeners = new ArrayList<>();
   private Uploader uploader;
-  private LongSupplier maxWriteBytes = () -> Long.MAX_VALUE;
-  private LongSupplier minRefusedBytes = () -> Long.MAX_VALUE;
+  private WriteSizeProbe sizeProbe = WriteSizeProbe.UNLIMITED;
 
   /** The loads in flight at one priority, each with the callbacks that wait for it. */
   private record Loader(
@@ -427,20 +425,12 @@ final class PageStore {
     uploader = new Uploader(background.client(), confirmation);
   }
 
-  long getMinRefusedBytes() {
-    return minRefusedBytes.getAsLong();
+  WriteSizeProbe getSizeProbe() {
+    return sizeProbe;
   }
 
-  void setMinRefusedBytes(LongSupplier minRefusedBytes) {
-    this.minRefusedBytes = minRefusedBytes;
-  }
-
-  long getMaxWriteBytes() {
-    return maxWriteBytes.getAsLong();
-  }
-
-  void setMaxWriteBytes(LongSupplier maxWriteBytes) {
-    this.maxWriteBytes = maxWriteBytes;
+  void setSizeProbe(WriteSizeProbe sizeProbe) {
+    this.sizeProbe = sizeProbe;
   }
 
   /** Deletes pages that no head references or ever will. */

@@ -444,8 +444,7 @@ final class PagedKeyState implements KeyState {
         mutations,
         result,
         pins,
-        pages.getMaxWriteBytes(),
-        pages.getMinRefusedBytes(),
+        pages.getSizeProbe(),
         mayExceedStateLimit);
   }
 
@@ -514,6 +513,9 @@ final class PagedKeyState implements KeyState {
   @Override
   @SuppressWarnings("ReferenceEquality") // Each checkpoint creates a layout.
   public void loadPages(PagePins pins, Consumer<LoadResult> callback) {
+    if (pins.tryStartPrerequisite(() -> callback.accept(new Loaded()))) {
+      return;
+    }
     Layout missedLayout = pins.layout;
     pages.loadMisses(
         pins,
@@ -547,7 +549,7 @@ final class PagedKeyState implements KeyState {
   public @Nullable Checkpoint prepareCheckpointWithoutPages(long round) {
     if (isErasurePending()
         || entries.countBaseItems() > MAX_REPACKED_ITEM_COUNT
-        || getCarriedBytes() + getLogBytes() > pages.getMaxWriteBytes()) {
+        || getCarriedBytes() + getLogBytes() > pages.getSizeProbe().getMaxWriteBytes()) {
       return null;
     }
     lifecycle.beginCheckpoint(round, /* erasure= */ null, unused -> {});

@@ -13,7 +13,6 @@ import io.orgledger.internal.store.Uploader;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /** Keeps states in immutable pages of the object store. */
 public final class PagedStateStore implements StateStore {
@@ -89,13 +88,8 @@ public final class PagedStateStore implements StateStore {
   }
 
   /** Sets the source of a limit on each write, in addition to the fixed ones. */
-  public void setMaxWriteBytes(LongSupplier maxWriteBytes) {
-    pages.setMaxWriteBytes(maxWriteBytes);
-  }
-
-  /** Sets the source of the smallest object size that the store is known to refuse. */
-  public void setMinRefusedBytes(LongSupplier minRefusedBytes) {
-    pages.setMinRefusedBytes(minRefusedBytes);
+  public void setSizeProbe(WriteSizeProbe sizeProbe) {
+    pages.setSizeProbe(sizeProbe);
   }
 
   @Override

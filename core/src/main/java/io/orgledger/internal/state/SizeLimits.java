@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks a write against the size limits. */
 final class SizeLimits {
+  /** Covers the lengths that precede a small entry in a log record. */
+  private static final int ENTRY_HEADER_BYTES = 6;
+
   private final EntryBuffer buffer;
   private final EntryReader reader;
   private final long maxStateBytes;
@@ -30,13 +33,13 @@ final class SizeLimits {
       List<Mutation> mutations,
       ByteString result,
       PagePins pins,
-      long maxWriteBytes,
-      long minRefusedBytes,
+      WriteSizeProbe sizeProbe,
       boolean mayExceedStateLimit) {
     if (result.size() > StateSettings.MAX_RESULT_BYTES) {
       return describe("the result", result.size(), StateSettings.MAX_RESULT_BYTES);
     }
     long addedBytes = 0;
+    long writeBytes = result.size();
     for (Mutation mutation : mutations) {
       int nameBytes = Text.getUtf8Length(mutation.name());
       if (nameBytes < 0) {
@@ -46,6 +49,7 @@ final class SizeLimits {
         return describe("an entry name", nameBytes, StateSettings.MAX_NAME_BYTES);
       }
       ByteString value = mutation.value();
+      writeBytes += ENTRY_HEADER_BYTES + nameBytes + (value == null ? 0L : value.size());
       if (value != null) {
         if (value.size() > StateSettings.MAX_VALUE_BYTES) {
           return describe(
@@ -54,12 +58,7 @@ final class SizeLimits {
         addedBytes += nameBytes + value.size();
       }
     }
-    if (addedBytes + result.size() > maxWriteBytes) {
-      throw new WriteTooLargeException(
-          describe("the write", addedBytes + result.size(), maxWriteBytes)
-              + " that applies since the store has refused an object as too large",
-          addedBytes + result.size() >= minRefusedBytes);
-    }
+    checkStoreLimit(writeBytes, sizeProbe, pins);
     if (!mutations.isEmpty() && mutations.get(0) == Mutation.CLEAR) {
       return findTotalViolation(addedBytes);
     }
@@ -69,6 +68,19 @@ final class SizeLimits {
       return null;
     }
     return findStateViolation(root, mutations, pins);
+  }
+
+  private static void checkStoreLimit(long writeBytes, WriteSizeProbe sizeProbe, PagePins pins) {
+    long maxWriteBytes = sizeProbe.getMaxWriteBytes();
+    boolean isLarge = writeBytes > StateSettings.LARGE_WRITE_BYTES;
+    if (writeBytes > maxWriteBytes) {
+      // A final error would make callers drop small writes, which any working store accepts.
+      throw new WriteTooLargeException(
+          describe("the write", writeBytes, maxWriteBytes)
+              + " that applies since the store has refused an object as too large",
+          isLarge && writeBytes >= sizeProbe.getMinRefusedBytes());
+    }
+    pins.sizeProbe = isLarge ? sizeProbe.findProbe(writeBytes) : null;
   }
 
   /** Computes exact sizes, which reads the tree, so only a key near its limit pays for it. */

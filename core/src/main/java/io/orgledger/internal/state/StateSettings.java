@@ -23,8 +23,8 @@ public record StateSettings(
   public static final int MAX_VALUE_BYTES = 8 << 20;
   public static final int MAX_RESULT_BYTES = 1 << 20;
 
-  /** Half of the usual body limit of a proxy. A larger input may not fit the store. */
-  public static final int LARGE_INPUT_BYTES = 512 << 10;
+  /** Half of the usual body limit of a proxy. A larger write may not fit the store. */
+  public static final int LARGE_WRITE_BYTES = 512 << 10;
 
   /** A head that carries more writes is checkpointed at once, or every load would read them. */
   public static final int MAX_CARRIED_BYTES = 1 << 20;

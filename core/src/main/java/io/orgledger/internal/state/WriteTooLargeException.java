@@ -14,7 +14,7 @@ public final class WriteTooLargeException extends RuntimeException {
     this.hasRefusedSize = hasRefusedSize;
   }
 
-  /** Returns whether the store has refused an object that is no larger than this write. */
+  /** Returns whether the write is large, and the store is known to refuse its size. */
   public boolean hasRefusedSize() {
     return hasRefusedSize;
   }

@@ -15,6 +15,8 @@ import io.orgledger.emulator.EmulatorOptions;
 import io.orgledger.harness.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(60)
 class SizeLimitTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final int NAME_COUNT = 2000;
   private static final String LARGE_VALUE = "x".repeat(2_200_000);
   private static final Command<String, Long> PUT =
       Command.of(
@@ -43,7 +46,23 @@ class SizeLimitTest {
           Codec.LONG,
           (transaction, none) -> PUT.execute(transaction, LARGE_VALUE));
 
+  private static final Command<Empty, Long> DELETE_LONG_NAMES =
+      Command.of(
+          "delete_long_names",
+          1,
+          Codec.EMPTY,
+          Codec.LONG,
+          (transaction, none) -> {
+            for (int index = 0; index < NAME_COUNT; index++) {
+              transaction.delete(createLongName(index));
+            }
+            return transaction.add("count", 1);
+          });
+
   @TempDir private Path directory;
+
+  /** Whether the replica has probed the size of LARGE_VALUE before the proxy gets its limit. */
+  private boolean hasStaleProbe;
 
   @Test
   void rejectsLargeInputWithoutSeal() throws Exception {
@@ -53,6 +72,7 @@ class SizeLimitTest {
 
   @Test
   void failsOnlyTheWriteThatIsTooLarge() throws Exception {
+    hasStaleProbe = true;
     checkRefusal(
         Write.of("org", RequestId.of("large"), PUT_LARGE, Empty.INSTANCE),
         WriteResult.Status.UNAVAILABLE,
@@ -60,12 +80,43 @@ class SizeLimitTest {
   }
 
   @Test
-  @ExpectedFailure(message = "[REJECTED]")
   void rejectsLargeWriteOfSmallInputWithoutSeal() throws Exception {
     checkRefusal(
         Write.of("org", RequestId.of("large"), PUT_LARGE, Empty.INSTANCE),
         WriteResult.Status.REJECTED,
         0);
+  }
+
+  @Test
+  void rejectsWriteJustBelowTheLimitWithoutSeal() throws Exception {
+    checkRefusal(
+        Write.of("org", RequestId.of("large"), PUT, "x".repeat((1 << 20) - 50)),
+        WriteResult.Status.REJECTED,
+        0);
+  }
+
+  @Test
+  void rejectsDeletionOfLongNamesWithoutSeal() throws Exception {
+    checkRefusal(
+        Write.of("org", RequestId.of("large"), DELETE_LONG_NAMES, Empty.INSTANCE),
+        WriteResult.Status.REJECTED,
+        0);
+  }
+
+  @Test
+  @ExpectedFailure(message = "seals after concurrent writes")
+  void savesConcurrentWritesThatOnlyTogetherExceedTheLimit() throws Exception {
+    try (var emulator = Emulator.start(new EmulatorOptions(directory, "ledger").setThreadCount(1));
+        var proxy = new StoreProxy(emulator.getEndpoint(), Long.MAX_VALUE, etag -> etag);
+        Replica replica = buildReplica(proxy, "a")) {
+      replica.start();
+      putValuesConcurrently(replica, "small");
+      limitBodySize(replica, proxy, 1 << 20);
+
+      putValuesConcurrently(replica, "x".repeat(500_000));
+
+      assertThat(countSeals(replica)).as("seals after concurrent writes").isZero();
+    }
   }
 
   @Test
@@ -76,6 +127,7 @@ class SizeLimitTest {
 
   @Test
   void keepsFittingWriteRetryableAfterRefusedCommit() throws Exception {
+    hasStaleProbe = true;
     checkFittingWrite(
         Write.of("org", RequestId.of("large"), PUT_LARGE, Empty.INSTANCE),
         WriteResult.Status.UNAVAILABLE);
@@ -87,7 +139,7 @@ class SizeLimitTest {
         var proxy = new StoreProxy(emulator.getEndpoint(), Long.MAX_VALUE, etag -> etag);
         Replica replica = buildReplica(proxy, "a")) {
       replica.start();
-      proxy.setMaxBodyBytes(2 << 20);
+      limitBodySize(replica, proxy, 2 << 20);
       assertThat(replica.submit(largeWrite, TIMEOUT).join().errorMessage()).contains("too large");
 
       assertThat(putValue(replica, "fitting", "x".repeat(1_900_000)).status())
@@ -103,7 +155,7 @@ class SizeLimitTest {
         Replica replica = buildReplica(proxy, "a")) {
       replica.start();
       assertThat(putValue(replica, "before", "small").requireValue()).isEqualTo(1);
-      proxy.setMaxBodyBytes(1 << 20);
+      limitBodySize(replica, proxy, 1 << 20);
 
       assertThat(replica.submit(largeWrite, TIMEOUT).join().errorMessage()).contains("too large");
 
@@ -111,8 +163,7 @@ class SizeLimitTest {
       assertThat(replica.submit(largeWrite, TIMEOUT).join())
           .extracting(WriteResult::status, WriteResult::errorCode)
           .containsExactly(expectedStatus, ErrorCodes.LIMIT_EXCEEDED);
-      assertThat(replica.getMetrics().join().getOrDefault("seals_total{reason=\"unhealthy\"}", 0L))
-          .isEqualTo(expectedSealCount);
+      assertThat(countSeals(replica)).isEqualTo(expectedSealCount);
 
       // A new process has no write size limit, and the refusal must not have used the request id.
       proxy.setMaxBodyBytes(Long.MAX_VALUE);
@@ -124,10 +175,39 @@ class SizeLimitTest {
     }
   }
 
+  private void limitBodySize(Replica replica, StoreProxy proxy, long maxBodyBytes)
+      throws InterruptedException {
+    if (hasStaleProbe) {
+      replica.submit("other", RequestId.random(), PUT, LARGE_VALUE).join().requireValue();
+      while (replica.getMetrics().join().getOrDefault("checkpoints_total", 0L) == 0) {
+        Thread.sleep(10);
+      }
+    }
+    proxy.setMaxBodyBytes(maxBodyBytes);
+  }
+
+  private static long countSeals(Replica replica) {
+    return replica.getMetrics().join().getOrDefault("seals_total{reason=\"unhealthy\"}", 0L);
+  }
+
+  private static String createLongName(int index) {
+    return index + "n".repeat(1000);
+  }
+
+  private static void putValuesConcurrently(Replica replica, String value) {
+    IntStream.range(0, 20)
+        .mapToObj(index -> replica.submit("org-" + index, RequestId.random(), PUT, value))
+        .toList()
+        .forEach(CompletableFuture::join);
+    // After a refused commit, this write is saved only in the next log.
+    replica.submit("org-0", RequestId.random(), PUT, "small").join().requireValue();
+  }
+
   private static Replica buildReplica(StoreProxy proxy, String name) throws Exception {
     return JoinTest.newBuilder(proxy.getEndpoint().toString(), name)
         .addCommand(PUT)
         .addCommand(PUT_LARGE)
+        .addCommand(DELETE_LONG_NAMES)
         .build();
   }
 
