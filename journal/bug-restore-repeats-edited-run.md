@@ -7,22 +7,26 @@ Found by the billing tester, a model.
 **Cause.** By the repeated edit the run was due, and kept its old time. The time is part of the webhook id.
 
 **Fix.** The restored cluster cannot know whether the original edit came before the run, so the id must not depend on that. A job
-keeps its schedule from before the edits of zone and time of day, and `JobPeriods` identifies a run by its time in that schedule.
+keeps its first time zone and the distance of each time of day to its original one, and `JobPeriods` identifies a run by that original time.
 Using the local time would be simpler, but would change the ids of unedited jobs, and charge them twice after a restore from an
-older export. These times only increase, so a later `run_at` cannot get the id of another run. An edit to other dates has no
-corresponding run; the restore procedure now cancels the job first, which discards or moves the due run.
+older export. These times only increase, so no two runs share one. `InvoicePeriods` gives each period id to one invoice, and a caller's
+invoice replaces exactly one run. So an invoice that the operator creates again suppresses its run under either time, whichever release
+had issued it. An edit to other dates has no corresponding run; the restore procedure cancels the job first.
 
-**Cost.** Jobs and invoices have new fields. A holder of 0ae465f keeps them, and derives ids from the scheduled time as before.
+**Cost.** Jobs and invoices have new fields and entries, and [0ae465f refuses such a job](bug-old-holder-reuses-period.md).
 
+**Failed attempts.**
 
-**Failed attempt.** The first version used the original time even if another run is now scheduled at it. The billing tester showed
-two invoices with one webhook id and one charge, when 0ae465f or an operator created the other run's invoice. Such a run now keeps
-its scheduled time, which leaves a known issue. A manual invoice for a job's next run gets that run's id, and a run is skipped if
-an invoice has its original time. Counting runs in place of mapping times would cover every edit, but needs a record of the used ids.
+| Attempt | Result |
+| --- | --- |
+| No record of the used period ids | The billing and clock testers got two invoices with one webhook id |
+| A run keeps its scheduled time if another run has its original one | `0 9-17 * * *`, moved by an hour, was still charged twice |
+| Skip every run whose period id is in the index of invoice ids | Dropped a run that a later edit added at that time |
+| Create every invoice, under another period id if necessary | Billed one period up to three times |
+| Forget the original schedule when the number of times of day changes | The same run changed its period |
 
-**Test.** `JobRestoreTest` and `JobPeriodPropertyTest`
+**What remains.** 0ae465f derives the id from the edited time. Take one export and two histories on that release: edit and then run, or run and
+then edit. They send different ids, but the restored cluster gets the same export and the same `PUT`. No derivation repeats both, so only
+the operator's invoice can tell them apart. The same holds for the number of runs when an edit adds or removes some.
 
-The clock tester then found three more sequences with one id on two invoices. The index of invoice ids now also has each period id,
-and an invoice whose name is taken gets another. Skipping such an invoice was tried first, and dropped a run; 0ae465f still skips it.
-0ae465f also ignores that other name, so it collects such an invoice with the first one's webhook id. Refusing a caller's invoice
-with a reserved id would prevent that, but the restore procedure creates exactly such an invoice to suppress a run. Both are known issues.
+**Test.** `JobRestoreTest`, `JobPeriodPropertyTest` and `RestoreBillingTest`

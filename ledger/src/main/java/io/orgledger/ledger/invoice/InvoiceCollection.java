@@ -9,6 +9,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.orgledger.api.Outbox;
 import io.orgledger.api.OutboxEntry;
 import io.orgledger.api.RejectedException;
+import io.orgledger.api.StateView;
 import io.orgledger.api.Transaction;
 import io.orgledger.ledger.proto.CollectionAnswer;
 import io.orgledger.ledger.proto.CollectionRecord;
@@ -88,15 +89,14 @@ final class InvoiceCollection {
         .setFirstAttemptMillis(timeMillis);
   }
 
-  /** Returns the name from which an invoice's webhook ids are derived. */
-  static String getWebhookName(String id, String periodId) {
-    return periodId.isEmpty() ? id : periodId;
+  static String deriveWebhookId(StateView view, String periodId, int collectionCount) {
+    return Deliveries.deriveId(view, "collect " + collectionCount + " " + periodId);
   }
 
   private static Invoice collectUnderNewId(Transaction transaction, Invoice.Builder invoice) {
     int count = invoice.getCollectionCount() + 1;
-    String name = getWebhookName(invoice.getId(), invoice.getPeriodId());
-    String webhookId = Deliveries.deriveId(transaction, "collect " + count + " " + name);
+    String periodId = invoice.getPeriodId().isEmpty() ? invoice.getId() : invoice.getPeriodId();
+    String webhookId = deriveWebhookId(transaction, periodId, count);
     return enqueueCollection(
         transaction,
         invoice.setCollectionCount(count),

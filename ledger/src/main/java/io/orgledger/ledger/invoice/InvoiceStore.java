@@ -14,10 +14,26 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the entry of one invoice. */
 final class InvoiceStore {
+  /**
+   * Added to the stored collection count of an invoice whose id is another invoice's period id. An
+   * earlier release derives webhook ids from the id and that count, and so gets unused ones.
+   */
+  private static final int COLLECTION_COUNT_OFFSET = 1_000_000;
+
   private InvoiceStore() {}
 
+  static Invoice decodeInvoice(byte[] value) {
+    Invoice stored = Codecs.INVOICE.decode(value);
+    return stored.getPeriodId().isEmpty()
+        ? stored
+        : stored.toBuilder()
+            .setCollectionCount(stored.getCollectionCount() % COLLECTION_COUNT_OFFSET)
+            .build();
+  }
+
   static @Nullable Invoice findInvoice(StateView view, long number) {
-    return view.get(EntryNames.ofInvoice(number), Codecs.INVOICE);
+    byte[] value = view.get(EntryNames.ofInvoice(number));
+    return value == null ? null : decodeInvoice(value);
   }
 
   /** Ignores an index entry that only reserves a period id. */
@@ -50,7 +66,14 @@ final class InvoiceStore {
 
   static Invoice putInvoice(Transaction transaction, Invoice.Builder builder) {
     Invoice invoice = builder.build();
-    transaction.put(EntryNames.ofInvoice(invoice.getNumber()), Codecs.INVOICE, invoice);
+    Invoice stored =
+        invoice.getPeriodId().isEmpty()
+                || transaction.getLong(EntryNames.ofPeriodId(invoice.getId())) == 0
+            ? invoice
+            : invoice.toBuilder()
+                .setCollectionCount(invoice.getCollectionCount() + COLLECTION_COUNT_OFFSET)
+                .build();
+    transaction.put(EntryNames.ofInvoice(invoice.getNumber()), Codecs.INVOICE, stored);
     return invoice;
   }
 

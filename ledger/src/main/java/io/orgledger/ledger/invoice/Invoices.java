@@ -14,7 +14,6 @@ import io.orgledger.api.Query;
 import io.orgledger.api.RejectedException;
 import io.orgledger.api.StateView;
 import io.orgledger.api.Transaction;
-import io.orgledger.ledger.job.JobPeriods;
 import io.orgledger.ledger.proto.CollectionAnswer;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.Invoice.Status;
@@ -29,6 +28,7 @@ import io.orgledger.ledger.storage.PagedScan;
 import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.ledger.value.Rejections;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 
 /**
  * The operations on invoices. A {@code String} input is the invoice's id.
@@ -50,9 +50,7 @@ public final class Invoices {
           1,
           Codecs.of(InvoiceRequest::parseFrom),
           InvoiceDraft.RESULT_CODEC,
-          (transaction, request) ->
-              createInvoice(
-                  transaction, request, JobPeriods.findPeriodId(transaction, request.getId())));
+          Invoices::createInvoice);
 
   public static final Command<String, Invoice> PAY =
       newOpenInvoiceCommand(
@@ -195,11 +193,29 @@ public final class Invoices {
   }
 
   /**
-   * Runs {@link #CREATE} for a job. Unless empty, {@code preferredPeriodId} determines the webhook
-   * ids.
+   * Creates the invoice of a job's run, unless a caller has created one with its id or for its
+   * period. Such an invoice replaces one run, even if an edit makes it match two.
    */
-  public static Invoice createInvoice(
-      Transaction transaction, InvoiceRequest request, String preferredPeriodId) {
+  public static void createRunInvoice(
+      Transaction transaction, InvoiceRequest request, String periodId) {
+    if (InvoicePeriods.replaceRun(transaction, InvoicePeriods.findInvoice(transaction, periodId))
+        || InvoicePeriods.replaceRun(
+            transaction, InvoiceStore.findInvoice(transaction, request.getId()))) {
+      return;
+    }
+    InvoiceDraft.checkRequest(request);
+    String id = findUnusedId(request.getId(), name -> hasInvoice(transaction, name));
+    issueInvoice(
+        transaction,
+        request.toBuilder().setId(id).build(),
+        findUnusedId(periodId, name -> InvoicePeriods.findInvoice(transaction, name) != null));
+  }
+
+  private static String findUnusedId(String id, Predicate<String> isUsed) {
+    return isUsed.test(id) ? findUnusedId(id + "_", isUsed) : id;
+  }
+
+  private static Invoice createInvoice(Transaction transaction, InvoiceRequest request) {
     InvoiceDraft.checkRequest(request);
     if (hasInvoice(transaction, request.getId())) {
       throw new RejectedException(
@@ -209,31 +225,25 @@ public final class Invoices {
     if (transaction.getFiredTimer() == null) {
       InvoiceDraft.checkCurrency(request.getCurrency());
     }
-    String periodId = findUnusedPeriodId(transaction, request.getId(), preferredPeriodId);
+    return issueInvoice(
+        transaction, request, InvoicePeriods.selectPeriodId(transaction, request.getId()));
+  }
+
+  private static Invoice issueInvoice(
+      Transaction transaction, InvoiceRequest request, String periodId) {
     long number = transaction.add(EntryNames.LAST_INVOICE_NUMBER, 1);
     transaction.put(EntryNames.ofInvoiceId(request.getId()), Codec.LONG, number);
-    if (!periodId.isEmpty()) {
-      transaction.put(EntryNames.ofInvoiceId(periodId), Codec.LONG, number);
-    }
     Invoice.Builder invoice =
         InvoiceDraft.buildInvoice(transaction, request)
             .setNumber(number)
-            .setPeriodId(periodId)
             .setRequiresAmount(transaction.isRestored());
+    if (!periodId.equals(request.getId())) {
+      invoice.setPeriodId(periodId);
+      InvoicePeriods.reservePeriodId(transaction, periodId, number);
+    }
     return request.getCollect() && InvoiceCollection.isCollectable(invoice)
         ? InvoiceCollection.startCollection(transaction, invoice, /* isConfirmed= */ false)
         : putInvoice(transaction, invoice);
-  }
-
-  /**
-   * Returns {@code periodId}, or a longer one if another invoice has that name. The index of ids
-   * also has the period ids, so that an earlier release does not reuse one.
-   */
-  private static String findUnusedPeriodId(StateView view, String id, String periodId) {
-    String name = InvoiceCollection.getWebhookName(id, periodId);
-    return view.getLong(EntryNames.ofInvoiceId(name)) != 0
-        ? findUnusedPeriodId(view, id, name + "+")
-        : periodId;
   }
 
   private static Page listInvoices(StateView view, PageRequest request) {
@@ -243,7 +253,7 @@ public final class Invoices {
             .readPage(
                 NameRange.ofPrefix(EntryNames.INVOICE_PREFIX),
                 request,
-                entry -> Codecs.INVOICE.decode(entry.value()),
+                entry -> InvoiceStore.decodeInvoice(entry.value()),
                 (Invoice invoice) -> page.addInvoices(invoice));
     return page.setNextCursor(cursor).build();
   }

@@ -79,10 +79,6 @@ final class CronPattern {
     return Long.bitCount(minutes) == 1 && Long.bitCount(hours) == 1;
   }
 
-  boolean hasOneMinute() {
-    return Long.bitCount(minutes) == 1;
-  }
-
   List<LocalTime> listTimesOfDay() {
     return IntStream.range(0, 24 * 60)
         .filter(minute -> containsValue(hours, minute / 60) && containsValue(minutes, minute % 60))

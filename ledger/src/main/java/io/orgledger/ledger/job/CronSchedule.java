@@ -24,9 +24,6 @@ import java.util.Optional;
 public final class CronSchedule {
   private static final int MAX_EXPRESSION_LENGTH = 512;
 
-  /** A change of zone could skip more periods of a denser schedule than a job can postpone. */
-  private static final int MAX_DAILY_PERIOD_COUNT = 48;
-
   private static final Map<String, String> MACROS =
       Map.of(
           "@hourly", "0 * * * *",
@@ -146,10 +143,8 @@ public final class CronSchedule {
     return findNextRun(time.minusMillis(1)).equals(Optional.of(time));
   }
 
-  /** Returns whether each matching local time is a period, which has one run in any zone. */
-  boolean hasLocalPeriods() {
-    return !pattern.matchesEveryHour()
-        && (!followsClock || pattern.listTimesOfDay().size() <= MAX_DAILY_PERIOD_COUNT);
+  boolean hasRulesOf(String timezone) {
+    return zoneRules.equals(ZoneId.of(timezone).getRules());
   }
 
   CronPattern getPattern() {

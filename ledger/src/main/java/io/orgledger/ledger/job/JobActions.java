@@ -49,12 +49,8 @@ final class JobActions {
     if (job.hasEvent()) {
       Usage.RECORD.execute(transaction, toEvent(job.getEvent(), scheduledTime));
     } else if (job.hasInvoice()) {
-      InvoiceRequest request = toInvoiceRequest(job, scheduledTime);
-      String periodId = formatPeriodId(job, scheduledTime, periodTime);
-      // An operator may have created this run's invoice manually while the job was failing.
-      if (!Invoices.hasInvoice(transaction, request.getId())) {
-        Invoices.createInvoice(transaction, request, periodId);
-      }
+      Invoices.createRunInvoice(
+          transaction, toInvoiceRequest(job, scheduledTime), formatInvoiceId(job, periodTime));
     } else {
       enqueueWebhook(transaction, job, scheduledTime, periodTime);
     }
@@ -91,11 +87,7 @@ final class JobActions {
     return request.build();
   }
 
-  private static String formatInvoiceId(JobDefinition job, Instant time) {
+  static String formatInvoiceId(JobDefinition job, Instant time) {
     return job.getId() + "-" + time;
-  }
-
-  static String formatPeriodId(JobDefinition job, Instant scheduledTime, Instant periodTime) {
-    return periodTime.equals(scheduledTime) ? "" : formatInvoiceId(job, periodTime);
   }
 }

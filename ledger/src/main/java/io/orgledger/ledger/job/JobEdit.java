@@ -57,13 +57,13 @@ final class JobEdit {
       // Otherwise no edit could repair a run that fails.
       job.getEarlierRunsBuilderList().forEach(this::replaceAction);
     }
-    updatePeriodSchedule();
-    Optional<Instant> firstRun = findFirstRun(oldNextRun);
+    JobPeriods.updateMapping(job, newDefinition);
     Rejections.checkLimit(
         "a job with due runs",
-        job.getEarlierRunsCount(),
+        job.getEarlierRunsList().stream().filter(runs -> !runs.hasNominalRunMillis()).count(),
         MAX_EARLIER_DEFINITION_COUNT,
         "earlier definitions");
+    Optional<Instant> firstRun = findFirstRun(oldNextRun);
     job.setDefinition(newDefinition).setUpdatedAtMillis(now.toEpochMilli());
     return JobRuns.setDefinitionRun(job, firstRun);
   }
@@ -88,30 +88,17 @@ final class JobEdit {
       return nextRun;
     }
     Instant lastRun = oldSchedule.getLatestRun(nextRun, dueTime);
-    job.addEarlierRuns(
-        DueRuns.newBuilder()
-            .setDefinition(oldDefinition)
-            .setPeriodSchedule(job.getPeriodSchedule())
-            .setFirstRunMillis(nextRun.toEpochMilli())
-            .setLastRunMillis(lastRun.toEpochMilli()));
+    addEarlierRuns(oldDefinition, nextRun, lastRun);
     return oldSchedule.findNextRun(lastRun).orElse(null);
   }
 
-  private void updatePeriodSchedule() {
-    CronSchedule oldCron = oldSchedule.getCron();
-    CronSchedule newCron = newSchedule.getCron();
-    boolean keepsPeriods =
-        oldCron != null
-            && newCron != null
-            && oldCron.getPattern().listTimesOfDay().size()
-                == newCron.getPattern().listTimesOfDay().size();
-    if (!keepsPeriods) {
-      job.clearPeriodSchedule();
-    } else if (!job.hasPeriodSchedule()) {
-      job.getPeriodScheduleBuilder()
-          .setCron(oldDefinition.getCron())
-          .setTimezone(oldDefinition.getTimezone());
-    }
+  private DueRuns.Builder addEarlierRuns(JobDefinition definition, Instant first, Instant last) {
+    DueRuns.Builder runs =
+        job.addEarlierRunsBuilder()
+            .setDefinition(definition)
+            .setFirstRunMillis(first.toEpochMilli())
+            .setLastRunMillis(last.toEpochMilli());
+    return job.hasPeriodMapping() ? runs.setPeriodMapping(job.getPeriodMapping()) : runs;
   }
 
   private boolean hasEquivalentCron() {
@@ -126,10 +113,11 @@ final class JobEdit {
   private void replaceAction(DueRuns.Builder runs) {
     JobDefinition earlier = runs.getDefinition();
     JobDefinition.Builder replaced = newDefinition.toBuilder().setTimezone(earlier.getTimezone());
-    runs.setDefinition(
-        earlier.hasCron()
-            ? replaced.setCron(earlier.getCron())
-            : replaced.setRunAtMillis(earlier.getRunAtMillis()));
+    runs.clearActionNumber()
+        .setDefinition(
+            earlier.hasCron()
+                ? replaced.setCron(earlier.getCron())
+                : replaced.setRunAtMillis(earlier.getRunAtMillis()));
   }
 
   private Optional<Instant> findFirstRun(@Nullable Instant oldNextRun) {
@@ -150,7 +138,7 @@ final class JobEdit {
     boolean missedWhileCancelled = oldNextRun != null && !oldNextRun.isAfter(now) && cancelled;
     if (missedWhileCancelled) {
       after = getLatest(after, now);
-    } else if (oldNextRun != null && cron.hasLocalPeriods() && hasEquivalentCron()) {
+    } else if (oldNextRun != null && !cron.getPattern().matchesEveryHour() && hasEquivalentCron()) {
       return postponeRuns(cron, after, lastRun);
     }
     return cron.findNextRun(getLatest(after, lastRun));
@@ -161,21 +149,17 @@ final class JobEdit {
    * milliseconds after it, and returns the run that follows them.
    */
   private Optional<Instant> postponeRuns(CronSchedule cron, Instant after, Instant lastRun) {
-    Optional<Instant> run = cron.findNextRun(after);
-    for (Instant latest = lastRun;
-        run.isPresent() && !run.get().isAfter(latest);
-        run = cron.findNextRun(run.get())) {
+    Optional<Instant> firstRun = cron.findNextRun(after);
+    Optional<Instant> run = firstRun;
+    Instant latest = lastRun;
+    while (run.isPresent() && !run.get().isAfter(latest)) {
       latest = latest.plusMillis(1);
       newSchedule.findRunDate(run.get()).ifPresent(date -> JobRuns.setLastRunDate(job, date));
-      Instant periodTime =
-          JobPeriods.getPeriodTime(job.getPeriodSchedule(), newDefinition, run.get());
-      job.addEarlierRuns(
-          DueRuns.newBuilder()
-              .setDefinition(newDefinition.toBuilder().setRunAtMillis(latest.toEpochMilli()))
-              .setPeriodSchedule(
-                  JobDefinition.newBuilder().setRunAtMillis(periodTime.toEpochMilli()))
-              .setFirstRunMillis(latest.toEpochMilli())
-              .setLastRunMillis(latest.toEpochMilli()));
+      run = cron.findNextRun(run.get());
+    }
+    if (latest.isAfter(lastRun)) {
+      addEarlierRuns(newDefinition, lastRun.plusMillis(1), latest)
+          .setNominalRunMillis(firstRun.orElseThrow().toEpochMilli());
     }
     return run;
   }

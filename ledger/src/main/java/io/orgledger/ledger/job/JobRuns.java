@@ -1,6 +1,7 @@
 package io.orgledger.ledger.job;
 
 import io.orgledger.ledger.proto.DueRuns;
+import io.orgledger.ledger.proto.DueRunsOrBuilder;
 import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.proto.JobDefinition;
 import io.orgledger.ledger.proto.JobOrBuilder;
@@ -56,12 +57,20 @@ final class JobRuns {
     } else {
       job.setLastPeriodMillis(periodTime.toEpochMilli());
     }
-    setLastRun(job.setRunCount(job.getRunCount() + 1), schedule, run);
+    job.setRunCount(job.getRunCount() + 1);
     if (job.getEarlierRunsCount() == 0) {
+      setLastRun(job, schedule, run);
       return setDefinitionRun(job, nextRun);
     }
     Optional<Instant> definitionRun = findDefinitionRun(job);
     DueRuns.Builder earlier = job.getEarlierRunsBuilder(0);
+    setLastRun(job, earlier, run);
+    if (earlier.hasNominalRunMillis()) {
+      schedule
+          .findNextRun(getNominalTime(earlier))
+          .ifPresent(time -> earlier.setNominalRunMillis(time.toEpochMilli()));
+      nextRun = Optional.of(run.plusMillis(1));
+    }
     if (nextRun.isPresent() && nextRun.get().toEpochMilli() <= earlier.getLastRunMillis()) {
       earlier.setFirstRunMillis(nextRun.get().toEpochMilli());
     } else {
@@ -74,12 +83,24 @@ final class JobRuns {
   static Job.Builder skipEarlierRuns(Job.Builder job) {
     Job.Builder copy = job.clone();
     for (DueRuns runs : job.getEarlierRunsList()) {
-      setLastRun(
-          copy,
-          new JobSchedule(runs.getDefinition()),
-          Instant.ofEpochMilli(runs.getLastRunMillis()));
+      setLastRun(copy, runs, Instant.ofEpochMilli(runs.getLastRunMillis()));
     }
     return copy;
+  }
+
+  /** Returns the time of the first of {@code runs} in their definition's schedule. */
+  static Instant getNominalTime(DueRunsOrBuilder runs) {
+    return Instant.ofEpochMilli(
+        runs.hasNominalRunMillis() ? runs.getNominalRunMillis() : runs.getFirstRunMillis());
+  }
+
+  private static void setLastRun(Job.Builder job, DueRunsOrBuilder runs, Instant run) {
+    if (runs.hasNominalRunMillis()) {
+      // The edit that postponed these runs has set their date.
+      job.setLastRunAtMillis(run.toEpochMilli());
+    } else {
+      setLastRun(job, new JobSchedule(runs.getDefinition()), run);
+    }
   }
 
   static void setLastRun(Job.Builder job, JobSchedule schedule, Instant run) {
@@ -99,7 +120,7 @@ final class JobRuns {
             .clearEarlierRuns()
             .clearDefinitionRunMillis()
             .clearLastRunEpochDay()
-            .clearPeriodSchedule()
+            .clearPeriodMapping()
             .clearLastPeriodMillis();
     int count = job.getEarlierRunsCount();
     if (count > 0 && job.hasNextRunAtMillis()) {

@@ -24,7 +24,7 @@ final class JobStore {
 
   /** Returns the job whose entry has {@code value}, with its progress. */
   static Job decodeJob(StateView view, byte[] value) {
-    Job stored = Codecs.JOB.decode(value);
+    Job stored = JobGuard.removeGuard(Codecs.JOB.decode(value));
     Job progress =
         value.length > MAX_REWRITTEN_BYTES ? view.get(getProgressName(stored), Codecs.JOB) : null;
     if (progress == null) {
@@ -43,19 +43,26 @@ final class JobStore {
   static void putJob(Transaction transaction, Job job) {
     String name = EntryNames.ofJob(job.getDefinition().getId());
     byte[] previous = transaction.get(name);
-    transaction.put(name, Codecs.JOB, job);
+    if (previous != null) {
+      JobActionStore.deleteUnusedActions(transaction, decodeJob(transaction, previous), job);
+    }
+    transaction.put(
+        name, Codecs.JOB, JobGuard.addGuard(JobActionStore.extractActions(transaction, job)));
     if (previous != null && previous.length > MAX_REWRITTEN_BYTES) {
       transaction.delete(getProgressName(job));
     }
   }
 
-  /** Stores {@code job}, which differs from the stored one only by a completed run. */
-  static void putProgress(Transaction transaction, Job job) {
+  /** Stores {@code job}, which differs from {@code previous} only by a completed run. */
+  static void putProgress(Transaction transaction, Job previous, Job job) {
     byte[] stored = transaction.get(EntryNames.ofJob(job.getDefinition().getId()));
-    if (stored == null || stored.length <= MAX_REWRITTEN_BYTES) {
+    if (stored == null
+        || stored.length <= MAX_REWRITTEN_BYTES
+        || JobGuard.isRequired(previous) != JobGuard.isRequired(job)) {
       putJob(transaction, job);
       return;
     }
+    JobActionStore.deleteUnusedActions(transaction, previous, job);
     Job.Builder progress = job.toBuilder().clearDefinition();
     progress.getEarlierRunsBuilderList().forEach(DueRuns.Builder::clearDefinition);
     transaction.put(getProgressName(job), Codecs.JOB, progress.build());

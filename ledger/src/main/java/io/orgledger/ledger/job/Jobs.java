@@ -165,11 +165,11 @@ public final class Jobs {
     Instant scheduledTime = Instant.ofEpochMilli(job.getNextRunAtMillis());
     JobActions.applyAction(
         transaction,
-        JobRuns.getNextDefinition(job),
+        JobActionStore.getNextAction(transaction, job),
         scheduledTime,
         JobPeriods.getNextPeriodTime(job));
     Job advanced = JobRuns.completeRun(job.toBuilder()).build();
-    JobStore.putProgress(transaction, advanced);
+    JobStore.putProgress(transaction, job, advanced);
     updateTimer(transaction, advanced);
     return Empty.INSTANCE;
   }

@@ -42,6 +42,9 @@ public final class EntryNames {
 
   private static final String INVOICE_ID_PREFIX = "n";
   private static final String JOB_PROGRESS_PREFIX = "p";
+  private static final String JOB_ACTION_PREFIX = "s";
+  private static final String PERIOD_ID_PREFIX = "oi";
+  private static final String MATCHED_RUN_COUNT_PREFIX = "or";
   private static final HexFormat HEX = HexFormat.of();
 
   private EntryNames() {}
@@ -88,6 +91,21 @@ public final class EntryNames {
   /** Names a counter that holds the number of the invoice {@code id}. */
   public static String ofInvoiceId(String id) {
     return INVOICE_ID_PREFIX + id;
+  }
+
+  /** Names a counter that holds the number of the invoice with that {@code period_id}. */
+  public static String ofPeriodId(String periodId) {
+    return PERIOD_ID_PREFIX + periodId;
+  }
+
+  /** Names a counter of the runs that found the invoice {@code number} by their id or period. */
+  public static String ofMatchedRunCount(long number) {
+    return MATCHED_RUN_COUNT_PREFIX + HEX.toHexDigits(number);
+  }
+
+  /** Names the action of an earlier definition of a job; see {@code JobActionStore}. */
+  public static String ofJobAction(String id, long number) {
+    return JOB_ACTION_PREFIX + HEX.toHexDigits(number) + id;
   }
 
   public static String ofJob(String id) {

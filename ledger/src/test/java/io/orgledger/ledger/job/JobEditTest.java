@@ -3,7 +3,6 @@ package io.orgledger.ledger.job;
 import static io.orgledger.ledger.job.JobFixture.parseTime;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.proto.InvoiceLine;
 import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.JobDefinition;
@@ -107,15 +106,14 @@ class JobEditTest {
     fixture.putJob(createCronJob("*/5 * * * 1-5", 1).setTimezone("America/Los_Angeles"));
     fixture.advanceTo("01-20T12:06");
 
-    assertThat(
-            fixture
-                .putJob(createCronJob("*/5 * * * 1-5", 1).setTimezone("Europe/Berlin"))
-                .getNextRunAtMillis())
+    fixture.putJob(createCronJob("*/5 * * * 1-5", 1).setTimezone("Europe/Berlin"));
+
+    assertThat(listRuns(fixture)).as("the local times from 04:05 to 13:05").hasSize(109);
+    assertThat(fixture.runQuery(Jobs.GET, "j").getNextRunAtMillis())
         .isEqualTo(parseTime("01-20T12:10").toEpochMilli());
   }
 
   @Test
-  @ExpectedFailure(message = "Expected size: 120")
   void keepsRunsOfEveryMinuteOfTwoHoursThatMoveEast() {
     fixture.advanceTo("01-20T08:00");
     fixture.putJob(createCronJob("* 9-10 * * *", 1));
@@ -260,7 +258,6 @@ class JobEditTest {
   }
 
   @Test
-  @ExpectedFailure(message = "limit is 8388608")
   void keepsDueRunsOfHundredLargeDefinitions() {
     fixture.advanceTo("01-20T00:00");
     fixture.pauseJobs();

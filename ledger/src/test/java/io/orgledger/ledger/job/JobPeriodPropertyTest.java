@@ -7,7 +7,6 @@ import io.orgledger.ledger.proto.JobDefinition;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -33,7 +32,15 @@ class JobPeriodPropertyTest {
           "Pacific/Honolulu",
           "Pacific/Pago_Pago");
   private static final List<String> EXPRESSIONS =
-      List.of("0 0 * * *", "0 1 * * *", "0 2 * * 0", "30 2 * * *", "30 1 * * 0", "0 1,9,17 * * *");
+      List.of(
+          "0 0 * * *",
+          "0 1 * * *",
+          "0 2 * * 0",
+          "30 2 * * *",
+          "30 1 * * 0",
+          "0 1,9,17 * * *",
+          "0 9-17 * * *",
+          "*/20 9-10 * * *");
 
   @Test
   void runsEachLocalTimeOnceAndInOrder() {
@@ -57,8 +64,6 @@ class JobPeriodPropertyTest {
         JobRuns.setDefinitionRun(Job.newBuilder().setDefinition(first), cron.findNextRun(now));
     LocalDateTime expectedTime = cron.getMatchedTime(cron.findNextRun(now).orElseThrow());
     Instant lastPeriodTime = Instant.MIN;
-    List<CronSchedule> usedSchedules = new ArrayList<>();
-    boolean hasConflict = false;
     for (int step = 0; step <= 12; step++) {
       now = now.plus(step == 12 ? Duration.ofDays(3) : Duration.ofMinutes(random.nextInt(1_200)));
       boolean paused = step < 12 && random.nextInt(3) == 0;
@@ -69,16 +74,9 @@ class JobPeriodPropertyTest {
         Instant periodTime = JobPeriods.getNextPeriodTime(job);
         assertThat(periodTime).as("period with seed %d", seed).isAfter(lastPeriodTime);
         lastPeriodTime = periodTime;
-        for (CronSchedule used : usedSchedules) {
-          // The known issue of JobRestoreTest: an edit has moved another run to this period's time.
-          Instant original = cron.toFirstInstant(expectedTime);
-          hasConflict |= used.isRun(original) && !used.hasRun(original, expectedTime);
-        }
-        if (!hasConflict) {
-          assertThat(periodTime)
-              .as("period with seed %d", seed)
-              .isEqualTo(cron.toFirstInstant(expectedTime));
-        }
+        assertThat(periodTime)
+            .as("period with seed %d", seed)
+            .isEqualTo(cron.toFirstInstant(expectedTime));
         JobRuns.completeRun(job);
         expectedTime = cron.getPattern().findNextMatch(expectedTime).orElseThrow();
       }
@@ -86,7 +84,6 @@ class JobPeriodPropertyTest {
         JobDefinition edited = first.toBuilder().setTimezone(selectItem(ZONES, random)).build();
         boolean failed = job.getNextRunAtMillis() <= now.toEpochMilli() && random.nextBoolean();
         job = new JobEdit(job.build(), edited, now).apply(failed);
-        usedSchedules.add(new JobSchedule(edited).getCron());
       }
     }
     assertThat(

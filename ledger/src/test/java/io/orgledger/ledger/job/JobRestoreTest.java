@@ -35,6 +35,8 @@ class JobRestoreTest {
       0 0 1 * *    | 0 6 1 * *    | UTC              | true  | 02-01T12:00
       0 */12 * * * | 0 */12 * * * | Asia/Kolkata     | true  | 02-01T14:00
       0 0,12 * * * | 0 1,13 * * * | UTC              | true  | 02-01T14:00
+      0 9-11 * * * | 0 9-11 * * * | Atlantic/Azores  | false | 02-01T13:00
+      0 9-11 * * * | 0 8-10 * * * | UTC              | true  | 02-01T13:00
       0 * * * *    | 0 * * * *    | Asia/Kolkata     | true  | 01-31T17:45
       """)
   void sendsSameWebhookIdsWhetherEditPrecedesOrFollowsDueTime(
@@ -50,7 +52,6 @@ class JobRestoreTest {
   }
 
   @Test
-  @ExpectedFailure(message = "webhook ids after the restore")
   void sendsSameWebhookIdsWhenEditMovesEachRunToTimeOfAnother() {
     sendsSameWebhookIdsWhetherEditPrecedesOrFollowsDueTime(
         "0 9-11 * * *", "0 9-11 * * *", "Europe/Berlin", true, "02-01T12:00");
@@ -67,7 +68,7 @@ class JobRestoreTest {
   }
 
   @Test
-  void createsEveryInvoiceOfOnePeriodWithItsOwnWebhookId() {
+  void createsOneInvoiceForPeriodUnderAnyOfItsTimes() {
     try (JobFixture fixture = new JobFixture()) {
       fixture.advanceTo("01-31T14:30");
       fixture.putJob(createJob("0 0 1 * *"));
@@ -80,13 +81,12 @@ class JobRestoreTest {
 
       String originalId = "j-2099-02-01T00:00:00Z";
       assertThat(fixture.submitWrite(Invoices.PAY, originalId).errorCode()).isEqualTo("not_found");
-      fixture
-          .submitWrite(Invoices.CREATE, FEE.toBuilder().setId(originalId).build())
-          .requireValue();
-      assertThat(fixture.listInvoices())
-          .extracting(Invoice::getCollectionId)
-          .hasSize(3)
-          .doesNotHaveDuplicates();
+      assertThat(
+              fixture
+                  .submitWrite(Invoices.CREATE, FEE.toBuilder().setId(originalId).build())
+                  .errorCode())
+          .isEqualTo("already_exists");
+      assertThat(fixture.listInvoices()).hasSize(1);
     }
   }
 
@@ -100,7 +100,77 @@ class JobRestoreTest {
   @Test
   void sharesNoWebhookIdBetweenRunAndManualInvoice() {
     assertThat(listCollectionIds("0 9-11 * * *", "02-01T09:00")).hasSize(3).doesNotHaveDuplicates();
-    assertThat(listCollectionIds("0 0 1 * *", "02-01T00:00")).hasSize(2).doesNotHaveDuplicates();
+    assertThat(listCollectionIds("0 0 1 * *", "02-01T00:00")).hasSize(1);
+  }
+
+  /** The operator creates the invoices of the stopped fleet again, whichever release it ran. */
+  @ParameterizedTest
+  @CsvSource({
+    "Europe/Berlin,12:30,08 09 10",
+    "Europe/Berlin,09:30,08 09",
+    "Europe/Berlin,12:30,09 10 11",
+    "Atlantic/Azores,12:30,10 11 12",
+    "Atlantic/Azores,10:30,10",
+    "Atlantic/Azores,12:30,09 11"
+  })
+  void collectsOnlyPeriodsWithoutRecreatedInvoice(String zone, String editTime, String hours) {
+    try (JobFixture fixture = new JobFixture()) {
+      fixture.advanceTo("01-31T14:30");
+      fixture.putJob(createJob("0 9-11 * * *"));
+      fixture.pauseJobs();
+      fixture.advanceTo("02-01T" + editTime);
+      fixture.putJob(createJob("0 9-11 * * *").setTimezone(zone));
+      List<String> recreatedHours = List.of(hours.split(" "));
+      for (String hour : recreatedHours) {
+        createInvoice(fixture, FEE.toBuilder().setCollect(false), "02-01T" + hour + ":00");
+      }
+      fixture.resumeJobs();
+      fixture.advanceTo("02-01T14:00");
+
+      assertThat(fixture.listInvoices())
+          .hasSize(3)
+          .filteredOn(invoice -> invoice.getCollectionCount() == 1)
+          .hasSize(3 - recreatedHours.size());
+    }
+  }
+
+  @Test
+  void billsAddedRunAtOriginalTimeOfManuallyInvoicedRun() {
+    try (JobFixture fixture = new JobFixture()) {
+      fixture.advanceTo("01-31T14:30");
+      fixture.putJob(createJob("0 6 * * *"));
+      fixture.putJob(createJob("0 6 * * *").setTimezone("Europe/Berlin"));
+      createInvoice(fixture, FEE.toBuilder(), "02-01T05:00");
+      fixture.putJob(createJob("0 5,6 * * *"));
+      fixture.putJob(createJob("0 6,7 * * *").setTimezone("Europe/Berlin"));
+      fixture.advanceTo("02-01T12:00");
+
+      assertThat(fixture.listInvoices())
+          .extracting(Invoice::getCollectionId)
+          .hasSize(2)
+          .doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(message = "the id that an earlier release sent")
+  void repeatsWebhookIdOfRunThatEarlierReleaseMoved() {
+    JobDefinition.Builder job = createJob("0 0 1 * *");
+    try (JobFixture withoutJob = new JobFixture()) {
+      assertThat(
+              listWebhookIds(
+                  job, job.clone().setTimezone("Europe/Berlin"), "02-01T12:00", "02-01T12:00"))
+          .as("the id that an earlier release sent")
+          .containsExactly(
+              createInvoice(withoutJob, FEE.toBuilder(), "01-31T23:00").getCollectionId());
+    }
+  }
+
+  private static Invoice createInvoice(
+      JobFixture fixture, InvoiceRequest.Builder request, String runTime) {
+    return fixture
+        .submitWrite(Invoices.CREATE, request.setId("j-" + JobFixture.parseTime(runTime)).build())
+        .requireValue();
   }
 
   private static List<String> listCollectionIds(String cron, String manualInvoiceTime) {
@@ -109,11 +179,7 @@ class JobRestoreTest {
       fixture.putJob(createJob(cron));
       fixture.putJob(createJob(cron).setTimezone("Europe/Berlin"));
       if (manualInvoiceTime != null) {
-        fixture
-            .submitWrite(
-                Invoices.CREATE,
-                FEE.toBuilder().setId("j-" + JobFixture.parseTime(manualInvoiceTime)).build())
-            .requireValue();
+        createInvoice(fixture, FEE.toBuilder(), manualInvoiceTime);
       }
       fixture.advanceTo("02-01T12:00");
       return fixture.listInvoices().stream().map(Invoice::getCollectionId).toList();

@@ -12,9 +12,14 @@ import io.orgledger.ledger.proto.UnitPrice;
 import io.orgledger.ledger.storage.Codecs;
 import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.storage.LedgerOperations;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class LargeJobTest {
@@ -40,6 +45,49 @@ class LargeJobTest {
         .containsExactly(1L, 1L, 1L, 2L, 2L, 3L);
     assertThat(fixture.runQuery(Jobs.GET, "j").getRunCount()).isEqualTo(6);
     assertThat(readJobEntry()).isEqualTo(stored);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void runsAndDeletesActionsThatExceedTheJobEntry(boolean isCorrected) {
+    fixture.advanceTo("01-01T12:00");
+    fixture.pauseJobs();
+    List<Long> amounts = LongStream.rangeClosed(1, 80).boxed().toList();
+    long startMillis = JobFixture.parseTime("01-01T00:00").toEpochMilli();
+    for (long amount : amounts) {
+      fixture
+          .submitWrite(
+              Jobs.PUT, createDailyJob(amount).setRunAtMillis(startMillis + amount).build())
+          .requireValue();
+    }
+    assertThat(countActionEntries()).isPositive();
+    if (isCorrected) {
+      fixture.putJob(createDailyJob(1));
+      fixture.submitWrite(Jobs.CANCEL, "j").requireValue();
+      fixture.putJob(createDailyJob(7));
+      assertThat(countActionEntries()).isOne();
+    }
+
+    fixture.resumeJobs();
+
+    assertThat(fixture.listInvoices())
+        .extracting(Invoice::getTotal)
+        .isEqualTo(isCorrected ? Collections.nCopies(amounts.size(), 7L) : amounts);
+    assertThat(countActionEntries()).isZero();
+  }
+
+  private long countActionEntries() {
+    var query =
+        LedgerOperations.newQuery(
+            "actions",
+            1,
+            Codec.STRING,
+            Codec.LONG,
+            (view, id) ->
+                LongStream.range(0, 100)
+                    .filter(number -> view.get(EntryNames.ofJobAction(id, number)) != null)
+                    .count());
+    return fixture.cluster.getStoreReader().query(JobFixture.ORG, query, "j").join().requireValue();
   }
 
   private Job readJobEntry() {
