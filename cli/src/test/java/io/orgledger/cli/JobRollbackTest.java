@@ -5,6 +5,7 @@ import static io.orgledger.cli.TestDeployment.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.cli.FleetRecording.Exchange;
+import io.orgledger.testkit.cluster.LocalCluster;
 import io.orgledger.testkit.cluster.LocalStore;
 import io.orgledger.testkit.cluster.ProcessSettings;
 import java.net.URI;
