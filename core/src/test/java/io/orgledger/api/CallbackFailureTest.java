@@ -9,7 +9,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.orgledger.harness.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -187,7 +186,6 @@ class CallbackFailureTest {
   }
 
   @Test
-  @ExpectedFailure(message = "orgledger-callback")
   void fullDelegatingExecutorKeepsListenerOffProtocolThread() throws Exception {
     checkListenerThread(
         new ThreadPoolExecutor.CallerRunsPolicy(), Executors::unconfigurableExecutorService);

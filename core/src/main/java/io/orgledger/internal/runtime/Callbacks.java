@@ -55,7 +55,7 @@ public final class Callbacks {
           }
         };
     try {
-      executor.execute(executor instanceof ThreadPoolExecutor ? keepOffEventLoop(task) : task);
+      executor.execute(keepOffEventLoop(task));
     } catch (Throwable refusal) {
       // Dropping the callback would leave its caller waiting forever.
       executeOnOverflowPool(task);
@@ -84,13 +84,28 @@ public final class Callbacks {
 
   /** A full pool with {@link ThreadPoolExecutor.CallerRunsPolicy} runs a task on its caller. */
   private static Runnable keepOffEventLoop(Runnable task) {
+    Thread caller = Thread.currentThread();
     return () -> {
-      if (Context.isOnEventLoopThread()) {
+      if (Thread.currentThread().equals(caller)
+          && Context.isOnEventLoopThread()
+          && isInPoolCall()) {
         executeOnOverflowPool(task);
       } else {
         task.run();
       }
     };
+  }
+
+  /** Only the stack distinguishes a wrapper of a full pool from a direct executor. */
+  private static boolean isInPoolCall() {
+    return StackWalker.getInstance()
+        .walk(
+            frames ->
+                frames
+                    .map(StackWalker.StackFrame::getClassName)
+                    .dropWhile(Callbacks.class.getName()::equals)
+                    .takeWhile(name -> !name.equals(Callbacks.class.getName()))
+                    .anyMatch(ThreadPoolExecutor.class.getName()::equals));
   }
 
   private static void executeOnOverflowPool(Runnable task) {
