@@ -1,4 +1,4 @@
-# A resumed holder runs a quarantined command (open)
+# A resumed holder ran a quarantined timer
 
 **Found by** the simulator: seed 81001619 at commit 51875b15, "a command blocked 3 holders".
 
@@ -7,6 +7,9 @@ The first holder then resumed, fired the same timer and blocked too. Its log was
 
 **Cause.** `QuarantineTable` is a polled copy. After a pause, overdue timers run before the next poll returns, and before the replica learns of its seal.
 
-**Not tried.** Detecting each stall, and deferring all timers and queued requests until a later poll returns. That adds a store read to the recovery from every pause.
+**Fix.** A turn of `TimerQueue` that is a second late is delayed by another second, in which the replica learns of its seal. Waiting for a poll
+was rejected: timers would then depend on one more object.
 
-**Test.** `QuarantineScenarioTest.sealedHolderFiresNoQuarantinedTimerAfterPause`, an expected failure. It fails in the same way at commit 0ae465f.
+**Cost.** Timers fire a second later after a stall. A resumed holder that reaches neither its peers nor the store in that second still runs the timer, and saves nothing.
+
+**Test.** `QuarantineScenarioTest.sealedHolderFiresNoQuarantinedTimerAfterPause`.

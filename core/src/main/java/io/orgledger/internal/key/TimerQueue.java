@@ -68,6 +68,12 @@ final class TimerQueue {
   /** The longest sleep, which bounds the lateness that a jump of the wall clock causes. */
   private static final long MAX_SLEEP_MILLIS = 500;
 
+  /**
+   * Peers may have sealed the log during a stall of this length, and quarantined a timer that is
+   * due here. The next turn is therefore delayed by as much, in which the replica learns of a seal.
+   */
+  private static final long STALL_MILLIS = 1000;
+
   private final Scheduler scheduler;
   private final Lifetime lifetime;
   private final OperationRunner runner;
@@ -231,11 +237,20 @@ final class TimerQueue {
     if (nowMillis + sleepMillis < wakeMillis) {
       wakeMillis = nowMillis + sleepMillis;
       long expectedWakeNumber = ++wakeNumber;
-      scheduleTask(
-          sleepMillis,
+      long wakeNanos = scheduler.getNanos() + MILLISECONDS.toNanos(sleepMillis);
+      Runnable turn =
           () -> {
             if (wakeNumber == expectedWakeNumber) {
               runTurn();
+            }
+          };
+      scheduleTask(
+          sleepMillis,
+          () -> {
+            if (NANOSECONDS.toMillis(scheduler.getNanos() - wakeNanos) < STALL_MILLIS) {
+              turn.run();
+            } else {
+              scheduleTask(STALL_MILLIS, turn);
             }
           });
     }

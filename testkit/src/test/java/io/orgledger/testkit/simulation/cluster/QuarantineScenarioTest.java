@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.api.ErrorCodes;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
@@ -41,7 +40,6 @@ class QuarantineScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = "blocked holders after the resume")
   void sealedHolderFiresNoQuarantinedTimerAfterPause() {
     SimulatedProcess holder = replicas.get(4).getProcess();
     sendRequest(commands.encodeSetTimer(KEY, Duration.ofDays(1)));
