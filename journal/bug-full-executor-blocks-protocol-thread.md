@@ -6,7 +6,7 @@ Found by the library tester, a model. With a bounded queue, slow callbacks stall
 
 **Fix.** Such a task goes to a shared pool. A direct executor such as `Runnable::run` still runs inline, since its user asked for that.
 
-**Open.** A wrapper of a pool with `CallerRunsPolicy` still runs tasks inline: its type does not distinguish it from a direct executor.
+**Failed attempt.** A test of the executor's type missed every wrapper of a pool. A task that runs inline now looks for the pool on its stack, which costs a direct executor a walk of a few frames.
 
 **Cost.** The executor's bound no longer limits the concurrent callbacks.
 

@@ -5,7 +5,11 @@ until a release.
 
 **Cause.** A JVM that exits at `OutOfMemoryError` leaves the same provisional entry as one that is killed during a run that allocates much.
 
-**Open.** An operator must release the item.
+**Fix.** A process that refuses the operation stores its own id in the entry after 30 s, then 20 minutes, 13 hours and so on (`Trials`). The entry keeps
+applying to all other processes, also those of 0ae465f, until that one has run for 20 minutes.
+
+**Cost.** An operation that really fills the heap stops one more replica for each trial: three in the first day. If its bad input comes less often than every
+20 minutes, each costs what the first did. The entry has one more field.
 
 **Failed attempt.** A confirmed entry expired after 30 s, then 20 minutes, then 12 hours. That was reverted, since a tester of the fix, a model, showed
 that it removed the bound on lost holders:
@@ -13,7 +17,7 @@ that it removed the bound on lost holders:
 - A large run that survived deleted the entry and its repeat count. With alternating correct and heap-filling inputs, two replicas exited every 35 s.
 - After an expiry, the entry applied again only if the exiting process completed a get and a put. With gets 600 ms slower, all four replicas exited.
 
-Another attempt must renew the entry in the store before a trial run, and keep it after a run that survives. Heap occupancy is no evidence: a full
+Heap occupancy is no evidence: a full
 page cache has the same, and a run that really fills the heap leaves no time for a second put.
 
-**Test.** `QuarantineTest.correctCommandRunsAgainAfterTwoKills`, an expected failure.
+**Test.** `QuarantineTest.correctCommandRunsAgainAfterTwoKills` and `exitDuringTrialQuarantinesForLongerWithoutAnotherPut`.

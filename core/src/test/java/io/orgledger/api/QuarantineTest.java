@@ -10,7 +10,6 @@ import static io.orgledger.api.Counters.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.Invariants;
 import io.orgledger.internal.direct.DirectQuarantine;
 import io.orgledger.internal.proto.QuarantineEntry;
@@ -171,14 +170,39 @@ class QuarantineTest {
   }
 
   @Test
-  @ExpectedFailure(message = "quarantined")
   void correctCommandRunsAgainAfterTwoKills() {
     fault = () -> {};
     addProvisionalEntry(/* processId= */ 2, Duration.ofMinutes(2));
     addProvisionalEntry(/* processId= */ 4, Duration.ofMinutes(1));
     cluster.advanceClock(Duration.ofHours(1));
 
-    assertThat(submitFaulty(addReplica()).errorCode()).isNotEqualTo(ErrorCodes.QUARANTINED);
+    Replica replica = addReplica();
+    waitForTrial(replica);
+
+    cluster.advanceClock(Duration.ofMinutes(20));
+    waitUntil("the item is removed", () -> cluster.getQuarantine().listItems().isEmpty());
+  }
+
+  @Test
+  void exitDuringTrialQuarantinesForLongerWithoutAnotherPut() {
+    fault = () -> {};
+    addProvisionalEntry(/* processId= */ 2, Duration.ofMinutes(2));
+    addProvisionalEntry(/* processId= */ 4, Duration.ofMinutes(1));
+    Replica first = addReplica();
+    waitForTrial(first);
+    Quarantine.Item trial = waitForItem("faulty");
+
+    addProvisionalEntry(/* processId= */ 6, Duration.ZERO);
+    cluster.kill(first);
+    cluster.advanceClock(Duration.ofMinutes(10));
+    Replica second = addReplica();
+
+    assertThat(second.submit(KEY, RequestId.random(), faulty, Empty.INSTANCE).join().errorCode())
+        .isEqualTo(ErrorCodes.QUARANTINED);
+    save(second, KEY, ADD, 1L);
+    assertThat(waitForItem("faulty")).isEqualTo(trial);
+    cluster.advanceClock(Duration.ofMinutes(10));
+    waitForTrial(second);
   }
 
   @Test
@@ -252,6 +276,14 @@ class QuarantineTest {
             .setProvisionalProcessId(processId)
             .build();
     ((DirectQuarantine) cluster.getQuarantine()).addEntry(entry).join();
+  }
+
+  private void waitForTrial(Replica replica) {
+    waitUntil(
+        "the command is saved",
+        () ->
+            replica.submit(KEY, RequestId.random(), faulty, Empty.INSTANCE).join().status()
+                == WriteResult.Status.SAVED);
   }
 
   private Empty runFault() {

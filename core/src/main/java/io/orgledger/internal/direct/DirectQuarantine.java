@@ -78,6 +78,13 @@ public final class DirectQuarantine implements Quarantine {
     return submitAccess("change", (object, callback) -> object.removeEntries(filter, callback));
   }
 
+  /** Completes with the entries before the change. */
+  public CompletableFuture<List<QuarantineEntry>> replaceEntry(
+      QuarantineEntry expected, @Nullable QuarantineEntry next) {
+    return submitAccess(
+        "change", (object, callback) -> object.replaceEntry(expected, next, callback));
+  }
+
   @Override
   public void close() {
     workers.close();

@@ -53,6 +53,14 @@ final class QuarantineRecorder {
 
   /** Starts the polls of the table. Protocol thread only. */
   void loadTable(Runnable onLoaded) {
+    table.setTrialRecorder(
+        (expected, next) -> {
+          // The table repeats its request after each poll, so a store outage must not queue them
+          // all.
+          if (lastChange.isDone()) {
+            submitTask(() -> applyChange(quarantine -> quarantine.replaceEntry(expected, next)));
+          }
+        });
     table.start(processId, onLoaded);
   }
 
@@ -95,6 +103,7 @@ final class QuarantineRecorder {
     Predicate<QuarantineEntry> isOwn =
         other ->
             other.getProvisionalProcessId() == processId
+                && other.getTrialCount() == 0
                 && QuarantineObject.matches(other, run.key(), run.operation());
     return () -> {
       if (!isPending.getAndSet(false)) {

@@ -121,7 +121,7 @@ final class OutboxTransitions {
     QuarantineEntry quarantined =
         containment
             .quarantine()
-            .findEntry(transaction.getKey(), Containment.getOutboxOperation(stored.getOutbox()));
+            .checkRun(transaction.getKey(), Containment.getOutboxOperation(stored.getOutbox()));
     if (binding == null) {
       unsupportedWork.recordWait(describeUnsupported(stored));
     }

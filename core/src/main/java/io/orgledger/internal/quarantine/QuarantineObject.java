@@ -60,13 +60,20 @@ public final class QuarantineObject {
     updateEntries(entries -> {}, callback);
   }
 
-  /** Adds {@code entry}, unless its key and operation have one that is not provisional. */
+  /**
+   * Adds {@code entry}, unless its key and operation have one that is not provisional. A
+   * provisional one replaces no trial.
+   */
   public void addEntry(QuarantineEntry entry, Callback callback) {
     long processId = entry.getProvisionalProcessId();
     Predicate<QuarantineEntry> isSame =
         other -> matches(other, entry.getKey(), entry.getOperation());
     updateEntries(
         entries -> {
+          if (processId != 0
+              && entries.stream().anyMatch(isSame.and(other -> other.getTrialCount() > 0))) {
+            return;
+          }
           long expiryMillis = entry.getTimeMillis() - UNCONFIRMED_EXPIRY_MILLIS;
           entries.removeIf(other -> !isEffective(other) && other.getTimeMillis() < expiryMillis);
           boolean isConfirmed =
@@ -84,6 +91,18 @@ public final class QuarantineObject {
 
   public void removeEntries(Predicate<QuarantineEntry> filter, Callback callback) {
     updateEntries(entries -> entries.removeIf(filter), callback);
+  }
+
+  /** See {@link Trials.Recorder}. */
+  public void replaceEntry(
+      QuarantineEntry expected, @Nullable QuarantineEntry next, Callback callback) {
+    updateEntries(
+        entries -> {
+          if (entries.remove(expected) && next != null) {
+            entries.add(next);
+          }
+        },
+        callback);
   }
 
   static List<QuarantineEntry> decodeEntries(@Nullable Found object) throws CorruptObjectException {

@@ -16,9 +16,11 @@ import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.ObjectStore.NotModified;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +49,11 @@ public final class QuarantineTable {
 
   private final Map<String, Map<String, QuarantineEntry>> entriesByOperation =
       new LinkedHashMap<>();
+
+  /** The entries whose replacement has been requested since the last poll. */
+  private final Set<QuarantineEntry> replacedEntries = new HashSet<>();
+
+  private Trials.Recorder trialRecorder = (expected, next) -> {};
   private List<QuarantineEntry> storedEntries = List.of();
   private @Nullable String etag;
   private @Nullable Runnable loadCallback;
@@ -75,6 +82,11 @@ public final class QuarantineTable {
     pollObject();
   }
 
+  /** Enables {@link Trials}. */
+  public void setTrialRecorder(Trials.Recorder recorder) {
+    trialRecorder = recorder;
+  }
+
   /** Polls now and then more often for a while, since an operation may have caused a failure. */
   public void onMemberFailed() {
     if (pollTimer != null) {
@@ -88,7 +100,22 @@ public final class QuarantineTable {
     }
   }
 
-  public @Nullable QuarantineEntry findEntry(String key, String operation) {
+  /** Returns the entry that prevents a run, and requests its trial if one is due. */
+  public @Nullable QuarantineEntry checkRun(String key, String operation) {
+    QuarantineEntry entry = findEntry(key, operation);
+    if (entry != null && Trials.isDue(entry, scheduler.getWallMillis())) {
+      replaceEntry(entry, Trials.startTrial(entry, processId, scheduler.getWallMillis()));
+    }
+    return entry;
+  }
+
+  private void replaceEntry(QuarantineEntry expected, @Nullable QuarantineEntry next) {
+    if (replacedEntries.add(expected)) {
+      trialRecorder.replaceEntry(expected, next);
+    }
+  }
+
+  private @Nullable QuarantineEntry findEntry(String key, String operation) {
     Map<String, QuarantineEntry> entriesByKey =
         entriesByOperation.isEmpty() ? null : entriesByOperation.get(operation);
     if (entriesByKey == null) {
@@ -149,6 +176,12 @@ public final class QuarantineTable {
     }
     localEntries.values().removeIf(firstPollNumber -> firstPollNumber <= pollNumber);
     indexEntries();
+    replacedEntries.clear();
+    for (QuarantineEntry entry : storedEntries) {
+      if (Trials.hasPassed(entry, processId, scheduler.getWallMillis())) {
+        replaceEntry(entry, null);
+      }
+    }
     Runnable callback = loadCallback;
     loadCallback = null;
     if (callback != null) {
