@@ -27,7 +27,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Conditional, atomic changes to the application's entries. */
@@ -167,11 +166,11 @@ public final class Transactions {
       }
     }
     // Only HTTP gives a value its canonical spelling.
-    Function<String, JsonFingerprint> hasher =
-        json -> JsonFingerprint.computeFingerprint("equals", json);
-    return fingerprints
-        .computeIfAbsent(leftJson, hasher)
-        .equals(fingerprints.computeIfAbsent(rightJson, hasher));
+    JsonFingerprint expected = JsonFingerprint.computeFingerprint("equals", rightJson);
+    return expected.equals(
+        fingerprints.computeIfAbsent(
+            leftJson,
+            json -> JsonFingerprint.findFingerprint("value", json, expected.valueCount())));
   }
 
   private static String applyAddition(Transaction transaction, String name, Addition addition) {

@@ -6,67 +6,137 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.math.BigDecimal;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A 128-bit hash of a JSON value that ignores white space, the order of members, escapes, and the
  * spelling of numbers. It needs no memory that grows with the value.
+ *
+ * @param valueCount the number of values in it, including itself
  */
-public record JsonFingerprint(long high, long low) {
-
+public record JsonFingerprint(long high, long low, int valueCount) {
   /** Throws {@link InvalidInputException} unless {@code json} is one JSON value. */
   public static JsonFingerprint computeFingerprint(String field, String json) {
-    JsonTexts.checkJson(field, json);
+    return Objects.requireNonNull(findFingerprint(field, json, Integer.MAX_VALUE));
+  }
+
+  /** Returns null, without reading the rest, if {@code json} exceeds {@code maxValueCount}. */
+  public static @Nullable JsonFingerprint findFingerprint(
+      String field, String json, int maxValueCount) {
     try (JsonParser parser = JsonTexts.FACTORY.createParser(json)) {
-      parser.nextToken();
-      HashValue128 hash = putValue(parser, Hashing.xxh3_128().hashStream()).get();
-      return new JsonFingerprint(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private static HashStream128 putValue(JsonParser parser, HashStream128 stream)
-      throws IOException {
-    return switch (parser.currentToken()) {
-      case START_OBJECT -> putMembers(parser, stream.putChar('{'));
-      case START_ARRAY -> {
-        stream.putChar('[');
-        while (parser.nextToken() != JsonToken.END_ARRAY) {
-          putValue(parser, stream);
+      var hasher = new Hasher(parser, maxValueCount);
+      HashStream128 stream = Hashing.xxh3_128().hashStream();
+      if (parser.nextToken() != null) {
+        if (!hasher.putValue(stream)) {
+          return null;
         }
-        yield stream.putChar(']');
+        if (parser.nextToken() == null) {
+          HashValue128 hash = stream.get();
+          return new JsonFingerprint(
+              hash.getMostSignificantBits(), hash.getLeastSignificantBits(), hasher.valueCount);
+        }
       }
-      case VALUE_STRING -> stream.putChar('s').putString(parser.getText());
-      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT ->
-          stream.putChar('n').putString(normalizeNumber(parser.getText()));
-      default -> stream.putChar('l').putString(parser.getText());
-    };
-  }
-
-  private static HashStream128 putMembers(JsonParser parser, HashStream128 stream)
-      throws IOException {
-    long high = 0;
-    long low = 0;
-    HashStream128 member = Hashing.xxh3_128().hashStream();
-    for (String name; (name = parser.nextFieldName()) != null; ) {
-      parser.nextToken();
-      HashValue128 hash = putValue(parser, member.reset().putString(name)).get();
-      high += hash.getMostSignificantBits();
-      low += hash.getLeastSignificantBits();
+    } catch (IOException malformed) {
+      // Reported below.
     }
-    return stream.putLong(high).putLong(low);
+    throw JsonTexts.newInvalidJson(field, json);
   }
 
-  private static String normalizeNumber(String text) {
-    try {
-      // Converting a number takes quadratic time.
-      return text.length() > Decimals.MAX_TEXT_LENGTH
-          ? text
-          : new BigDecimal(text).stripTrailingZeros().toString();
-    } catch (NumberFormatException | ArithmeticException exponentOverflow) {
-      return text;
+  private static final class Hasher {
+    /** A longer exponent may overflow. */
+    private static final int MAX_EXPONENT_LENGTH = 18;
+
+    private final JsonParser parser;
+    private final int maxValueCount;
+    private final Deque<HashStream128> unusedStreams = new ArrayDeque<>();
+    private int valueCount;
+
+    Hasher(JsonParser parser, int maxValueCount) {
+      this.parser = parser;
+      this.maxValueCount = maxValueCount;
+    }
+
+    /** Returns false once there are more than {@code maxValueCount} values. */
+    boolean putValue(HashStream128 stream) throws IOException {
+      if (++valueCount > maxValueCount) {
+        return false;
+      }
+      switch (parser.currentToken()) {
+        case START_OBJECT -> putMembers(stream.putChar('{'));
+        case START_ARRAY -> {
+          stream.putChar('[');
+          while (parser.nextToken() != JsonToken.END_ARRAY) {
+            if (!putValue(stream)) {
+              return false;
+            }
+          }
+          stream.putChar(']');
+        }
+        case VALUE_STRING -> stream.putChar('s').putString(parser.getText());
+        case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> putNumber(stream.putChar('n'));
+        default -> stream.putChar('l').putString(parser.getText());
+      }
+      return valueCount <= maxValueCount;
+    }
+
+    private void putMembers(HashStream128 stream) throws IOException {
+      long high = 0;
+      long low = 0;
+      HashStream128 member =
+          unusedStreams.isEmpty() ? Hashing.xxh3_128().hashStream() : unusedStreams.pop();
+      for (String name; (name = parser.nextFieldName()) != null; ) {
+        parser.nextToken();
+        if (!putValue(member.reset().putString(name))) {
+          return;
+        }
+        HashValue128 hash = member.get();
+        high += hash.getMostSignificantBits();
+        low += hash.getLeastSignificantBits();
+      }
+      unusedStreams.push(member);
+      stream.putLong(high).putLong(low);
+    }
+
+    /** Hashes sign, significant digits and exponent. A BigDecimal would divide once per zero. */
+    private void putNumber(HashStream128 stream) throws IOException {
+      char[] text = parser.getTextCharacters();
+      int start = parser.getTextOffset();
+      int end = start + parser.getTextLength();
+      int firstDigit = -1;
+      int lastDigit = -1;
+      int point = -1;
+      int index = start;
+      for (; index < end && text[index] <= '9'; index++) {
+        if (text[index] == '.') {
+          point = index;
+        } else if (text[index] > '0') {
+          firstDigit = firstDigit < 0 ? index : firstDigit;
+          lastDigit = index;
+        }
+      }
+      if (firstDigit < 0) {
+        stream.putChar('0');
+        return;
+      }
+      point = point < 0 ? index : point;
+      long exponent = point - lastDigit - (lastDigit < point ? 1L : 0L);
+      if (index < end) {
+        String exponentText = new String(text, index + 1, end - index - 1);
+        if (exponentText.length() > MAX_EXPONENT_LENGTH) {
+          stream.putString(exponentText);
+        } else {
+          exponent += Long.parseLong(exponentText);
+        }
+      }
+      for (int digit = firstDigit; digit <= lastDigit; digit++) {
+        if (digit != point) {
+          stream.putByte((byte) text[digit]);
+        }
+      }
+      stream.putChar(text[start] == '-' ? '-' : '+').putLong(exponent);
     }
   }
 }

@@ -21,8 +21,12 @@ public final class JsonTexts {
   /** Throws {@link InvalidInputException} unless {@code text} is exactly one JSON value. */
   public static void checkJson(String field, String text) {
     if (!isOneValue(text)) {
-      throw new InvalidInputException(field, "be one JSON value", text);
+      throw newInvalidJson(field, text);
     }
+  }
+
+  static InvalidInputException newInvalidJson(String field, String text) {
+    return new InvalidInputException(field, "be one JSON value", text);
   }
 
   private static boolean isOneValue(String text) {
