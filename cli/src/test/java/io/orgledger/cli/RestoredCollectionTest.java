@@ -210,6 +210,16 @@ class RestoredCollectionTest {
     assertThat(provider.chargesById.values()).containsExactly(5L);
   }
 
+  @Test
+  void reportsPauseThatErasureKeeps() throws Exception {
+    expectJson(0, target.runCommand("import", "--json", exportSource()));
+    target.startReplica(provider);
+
+    assertThat(target.requestJson("DELETE", "/v1/orgs/other", "").get("paused").asBoolean())
+        .isTrue();
+    assertThat(target.requestJson("GET", "/v1/orgs/other", "").get("paused").asBoolean()).isTrue();
+  }
+
   /** Returns the status of the target's invoice after the provider's answer. */
   private String waitForAnswer(String orgPath, String id) throws Exception {
     Callable<String> readStatus =

@@ -47,7 +47,7 @@ public final class Ledger {
         .addCommand(Transactions.APPLY)
         .addQuery(Entries.GET)
         .addQuery(Entries.LIST)
-        .addCommand(Organizations.ERASE)
+        .addCommand(Organizations.ERASE_AND_GET_PAUSED)
         .addCommand(Organizations.PAUSE)
         .addCommand(Organizations.RESUME)
         .addQuery(Organizations.IS_PAUSED)

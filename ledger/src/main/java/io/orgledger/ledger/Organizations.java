@@ -29,6 +29,22 @@ public final class Organizations {
               (transaction, none) -> eraseState(transaction))
           .asAdminOnly();
 
+  private static final Codec<Boolean> PAUSED =
+      Codec.of(paused -> new byte[paused ? 1 : 0], bytes -> bytes.length != 0);
+
+  /** The same request as {@link #ERASE}. Returns whether the pause of a restore remains. */
+  public static final Command<Empty, Boolean> ERASE_AND_GET_PAUSED =
+      newCommand(
+              "org.erase",
+              1,
+              Codec.EMPTY,
+              PAUSED,
+              (transaction, none) -> {
+                eraseState(transaction);
+                return transaction.isPaused();
+              })
+          .asAdminOnly();
+
   /** Stops jobs and webhooks, including those added later. An import starts paused. */
   public static final Command<Empty, Empty> PAUSE = newPauseCommand("org.pause", true);
 
@@ -36,12 +52,7 @@ public final class Organizations {
   public static final Command<Empty, Empty> RESUME = newPauseCommand("org.resume", false);
 
   public static final Query<Empty, Boolean> IS_PAUSED =
-      newQuery(
-          "org.paused",
-          1,
-          Codec.EMPTY,
-          Codec.of(paused -> new byte[paused ? 1 : 0], bytes -> bytes.length != 0),
-          (view, none) -> view.isPaused());
+      newQuery("org.paused", 1, Codec.EMPTY, PAUSED, (view, none) -> view.isPaused());
 
   /** Returns the latest erasure; rejected with {@code not_found} if there has been none. */
   public static final Query<Empty, Erasure> GET_ERASURE =

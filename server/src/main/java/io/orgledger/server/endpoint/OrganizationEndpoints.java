@@ -47,7 +47,12 @@ record OrganizationEndpoints(OwnerCalls owner) {
   private void eraseOrganization(Exchange exchange) {
     // A retry would otherwise also erase what was written since the first attempt.
     OwnerCalls.requireIdempotencyKey(exchange);
-    runCommand(exchange, Organizations.ERASE);
+    owner.runCommand(
+        exchange,
+        Organizations.ERASE_AND_GET_PAUSED,
+        Empty.INSTANCE,
+        200,
+        OrganizationEndpoints::putPaused);
   }
 
   private void runCommand(Exchange exchange, Command<Empty, Empty> command) {
