@@ -10,7 +10,7 @@ import io.orgledger.internal.proto.Reachability;
  * undercount suffices for the larger side, and any number of replicas may count at once.
  */
 final class Census {
-  private static final int SAMPLE_SIZE = 32;
+  static final int SAMPLE_SIZE = 32;
   private static final int PING_INTERVAL_TICKS = 10;
   private static final int SETTLE_TICKS = 4;
   private static final int REACHED_TICKS = 25;
@@ -78,9 +78,7 @@ final class Census {
     long selfLogId = localMember.getMember().logId();
     int memberCount = 1;
     long lowestLogId = selfLogId;
-    Member member = overlay.findNextMember(selfLogId, /* ascending= */ true);
-    int askedCount = Math.min(memberLimit, table.getRing().size() - 1);
-    for (int index = 0; index < askedCount && member != null; index++) {
+    for (Member member : overlay.listSuccessors(memberLimit)) {
       Link link = links.getLink(member);
       if (isPingDue) {
         links.pingOnce(link, reportsPartition);
@@ -89,7 +87,6 @@ final class Census {
         memberCount++;
         lowestLogId = Math.min(lowestLogId, member.logId());
       }
-      member = overlay.findNextMember(member.logId(), /* ascending= */ true);
     }
     if (memberCount > reachability.getMemberCount()) {
       lastGrowthTick = clock.getTick();

@@ -109,20 +109,29 @@ final class FailureDetector {
     lastExtensionTick = clock.getTick();
   }
 
-  /** Returns whether a peer has never answered, and its root is neither stalled nor unreadable. */
-  boolean hasUnreachedPeer() {
-    for (Member peer : overlay.getPeers()) {
-      RootWatch watch = watches.get(peer.logId());
-      boolean isDead =
-          watch != null
-              && (watch.isUnreadable()
-                  || watch.hasReadTimedOut()
-                  || watch.getStalledTicks() >= challenge.getAnswerTicks());
-      if (!isDead && links.getLink(peer).lastAckTick == NEVER) {
-        return true;
-      }
+  /**
+   * Returns whether a peer, or one of the next members of the ring, may run beyond a partition.
+   * Probes those members once all peers are reached, since all peers may be starting too.
+   */
+  boolean probeUnreachedMembers() {
+    if (overlay.getPeers().stream().anyMatch(this::isUnreached)) {
+      return true;
     }
-    return false;
+    List<Member> unreachedMembers =
+        overlay.listSuccessors(Census.SAMPLE_SIZE).stream().filter(this::isUnreached).toList();
+    unreachedMembers.forEach(member -> links.probe(links.getLink(member)));
+    return !unreachedMembers.isEmpty();
+  }
+
+  /** Returns whether it has never answered, and its root is neither stalled nor unreadable. */
+  private boolean isUnreached(Member member) {
+    RootWatch watch = watches.get(member.logId());
+    boolean isDead =
+        watch != null
+            && (watch.isUnreadable()
+                || watch.hasReadTimedOut()
+                || watch.getStalledTicks() >= challenge.getAnswerTicks());
+    return !isDead && links.getLink(member).lastAckTick == NEVER;
   }
 
   void onTick() {

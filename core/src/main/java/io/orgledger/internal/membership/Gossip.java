@@ -71,7 +71,7 @@ final class Gossip {
     hasStatesOfFleet = false;
   }
 
-  /** Returns whether a peer past its standby has shown its table since {@link #announceSelf}. */
+  /** Returns whether a joining or joined peer has shown its table since {@link #announceSelf}. */
   boolean hasStatesOfFleet() {
     return hasStatesOfFleet;
   }
@@ -106,7 +106,7 @@ final class Gossip {
     }
     if (digest == table.getDigest()) {
       lastMatchTick = clock.getTick();
-      hasStatesOfFleet |= peer.state() != Member.State.STANDBY;
+      hasStatesOfFleet |= provesKnownStates(peer);
     } else if (clock.getTicksSince(lastSyncTick) >= MIN_SYNC_INTERVAL_TICKS
         && (clock.getTicksSince(lastChangeTick) >= QUIET_TICKS
             || clock.getTicksSince(lastMatchTick) >= MAX_MISMATCH_TICKS)) {
@@ -130,11 +130,16 @@ final class Gossip {
       }
     }
     if (updates.getKind() != MemberUpdates.Kind.GOSSIP) {
-      hasStatesOfFleet |= sender.state() != Member.State.STANDBY;
+      hasStatesOfFleet |= provesKnownStates(sender);
     }
     if (updates.getKind() == MemberUpdates.Kind.SYNC_REQUEST) {
       answerSyncRequest(sender, facts);
     }
+  }
+
+  /** A log also reaches the later states if it drains or is sealed while it starts. */
+  private static boolean provesKnownStates(Member peer) {
+    return peer.state() == Member.State.JOINING || peer.state() == Member.State.JOINED;
   }
 
   private void answerSyncRequest(Member sender, List<Member> facts) {

@@ -88,6 +88,7 @@ public final class GossipMembership implements Membership {
   private final ViewPublisher publisher;
   private final PeerLinks links;
   private final Gossip gossip;
+  private final FormerMembers formerMembers;
   private final LogSealer sealer;
   private final MemberDirectory directory;
   private final Overlay overlay;
@@ -130,6 +131,7 @@ public final class GossipMembership implements Membership {
         new PeerLinks(
             clock, localMember, table, metrics, network, this::notifyMessageLoss, this::onRefused);
     gossip = new Gossip(scheduler, clock, localMember, table, metrics, overlay, links);
+    formerMembers = new FormerMembers(clock, localMember, table, links);
     sealer = new LogSealer(storeClient, table, settings, metrics, this::getHost, this::onLogSealed);
     directory = new MemberDirectory(scheduler, storeClient, table, settings, sealer, this::fail);
     challenge =
@@ -485,6 +487,11 @@ public final class GossipMembership implements Membership {
         links.monitor(links.getLink(peer), TickClock.PING_INTERVAL_TICKS, /* isNeighbor= */ false);
       }
     }
+    if (hasOpenedLog
+        && (phase instanceof Fenced || phase instanceof Joining || phase instanceof SelfSealing)
+        && (overlay.getPeers().isEmpty() || areMostPeersSilent())) {
+      formerMembers.pingIfDue();
+    }
     links.onTick();
     updateCutOff();
   }
@@ -501,7 +508,7 @@ public final class GossipMembership implements Membership {
     serving.heartbeat().beginTick(symptoms.isCommitStalled());
     challenge.pollIfDue(serving.heartbeat());
     serving.detector().onTick();
-    Link winner = serving.partitionRule().findWinner();
+    Link winner = serving.partitionRule().findWinner(/* isStarting= */ !viewLoaded);
     if (winner != null) {
       sealOwnLog(LogSealer.Reason.PARTITION, describeCutOff(), winner.logId);
       return;

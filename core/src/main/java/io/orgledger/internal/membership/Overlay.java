@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,17 @@ final class Overlay {
       entry = ascending ? ring.firstEntry() : ring.lastEntry();
     }
     return entry == null ? null : entry.getValue();
+  }
+
+  /** Returns up to {@code limit} other live members, in ring order after this replica. */
+  List<Member> listSuccessors(int limit) {
+    long selfLogId = localMember.getMember().logId();
+    NavigableMap<Long, Member> ring = table.getRing();
+    return Stream.concat(
+            ring.tailMap(selfLogId, false).values().stream(),
+            ring.headMap(selfLogId).values().stream())
+        .limit(limit)
+        .toList();
   }
 
   private Peers getCurrentPeers() {

@@ -60,7 +60,8 @@ final class Standby {
   boolean knowsStates() {
     return gossip.hasStatesOfFleet()
         || table.getRing().size() == 1
-        || (clock.getTicksSince(startTick) >= MAX_ANSWER_TICKS && !detector.hasUnreachedPeer());
+        || (clock.getTicksSince(startTick) >= MAX_ANSWER_TICKS
+            && !detector.probeUnreachedMembers());
   }
 
   /** Returns the state that this log should advance to now, or null if it stays. */

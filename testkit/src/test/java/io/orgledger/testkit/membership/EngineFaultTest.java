@@ -14,6 +14,7 @@ import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
 import io.orgledger.testkit.simulation.cluster.ViewFilter;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Fault cases 13 to 15 as clients of the production engine see them. */
@@ -146,7 +147,6 @@ class EngineFaultTest {
   }
 
   @Test
-  @ExpectedFailure(message = "seals by the serving replica")
   void keepsServingReplicaThatUnreachableJoinersOutnumber() {
     LoadedCluster loaded = new LoadedCluster(0, 1);
     loaded
@@ -162,6 +162,29 @@ class EngineFaultTest {
     assertThat(loaded.replicas.get(0).getMetric("seals_total"))
         .as("seals by the serving replica")
         .isZero();
+  }
+
+  @SeededTest
+  void keepsJoinersUnreadyWhoseOnlyPeersAreOtherJoiners(long seed) {
+    LoadedCluster loaded = new LoadedCluster(seed, 1 + (int) (seed % 2));
+    List<String> addresses =
+        IntStream.range(0, 16).mapToObj(index -> "joiner-" + index + ":7000").toList();
+    loaded.world.getNetwork().partition(addresses, loaded.getAddresses());
+    List<SimulatedReplica> joiners =
+        addresses.stream()
+            .map(address -> loaded.cluster.startReplica(address.replace(":7000", ""), address))
+            .toList();
+
+    for (int step = 0; step < 150; step++) {
+      loaded.world.runFor(Duration.ofMillis(200));
+      assertThat(joiners).noneMatch(SimulatedReplica::isReady);
+    }
+
+    assertThat(loaded.replicas).allMatch(replica -> replica.getMetric("fences_total") == 0);
+    loaded.assertEveryWriteSucceeds(loaded.replicas);
+    loaded.replicas.forEach(replica -> replica.getProcess().powerOff());
+    loaded.world.runFor(Fleet.RECOVERY_TIMEOUT.multipliedBy(2));
+    loaded.assertEveryWriteSucceeds(joiners);
   }
 
   @SeededTest
@@ -209,6 +232,21 @@ class EngineFaultTest {
     assertThat(loaded.replicas.subList(0, 3))
         .as("replicas without the store")
         .noneMatch(SimulatedReplica::isReady);
+  }
+
+  /**
+   * The three replicas observe the same as in {@link #isNotReadyWhileCutOffTogetherWithMostPeers}.
+   */
+  @Test
+  void staysReadyThroughStoreOutageWithTwoFailedMachines() {
+    LoadedCluster loaded = new LoadedCluster(0, 5);
+    PartitionKind.STORE_ONLY.injectFault(loaded.world, loaded.getAddresses(), 5);
+    loaded.replicas.subList(3, 5).forEach(replica -> replica.getProcess().powerOff());
+    List<SimulatedReplica> survivors = loaded.replicas.subList(0, 3);
+
+    loaded.runLoad(survivors, Fleet.RECOVERY_TIMEOUT);
+
+    assertThat(survivors).allMatch(SimulatedReplica::isReady);
   }
 
   @SeededTest

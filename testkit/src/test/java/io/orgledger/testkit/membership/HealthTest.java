@@ -122,7 +122,6 @@ class HealthTest {
   }
 
   @Test
-  @ExpectedFailure(message = "write through the withdrawn replica")
   void forwardsToItsOnlyPeerAfterThatPeerChangesItsLog() {
     startCluster(0, 2, 2);
     int lostShard = store.getShardIndex(ObjectNames.getRootName(faulty.getLogId()));
