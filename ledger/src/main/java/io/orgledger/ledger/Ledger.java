@@ -27,6 +27,8 @@ public final class Ledger {
         .addCommand(Invoices.PAY)
         .addCommand(Invoices.VOID)
         .addCommand(Invoices.WRITE_OFF)
+.addCommand(Invoices.VOID_CONFIRMED)
+.addCommand(Invoices.WRITE_OFF_CONFIRMED)
         .addCommand(Invoices.COLLECT)
         .addCommand(Invoices.COLLECT_CONFIRMED)
         .addCommand(Invoices.SETTLE)

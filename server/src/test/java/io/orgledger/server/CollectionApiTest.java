@@ -83,7 +83,8 @@ class CollectionApiTest {
     FLEET.getCluster().advanceClock(Duration.ofSeconds(31));
     declineInvoice(org).expectStatus(200);
     if (!nextAction.equals("none")) {
-      sendPost(org, "/invoices/a/" + nextAction).expectStatus(200);
+      String query = nextAction.equals("void") ? "?confirm_not_charged=true" : "";
+sendPost(org, "/invoices/a/" + nextAction + query).expectStatus(200);
     }
 
     reply.complete(lateReply);

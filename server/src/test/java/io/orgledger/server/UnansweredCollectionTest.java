@@ -91,7 +91,7 @@ class UnansweredCollectionTest {
   @Test
   void keepsTheUnansweredIdOnAVoidInvoiceAndDoesNotSendIt() {
     settleAsDeclined();
-    JsonNode collection = sendPost("/invoices/a/void", "").expectStatus(200).get("collection");
+    JsonNode collection = sendPost("/invoices/a/void?confirm_not_charged=true", "").expectStatus(200).get("collection");
     assertThat(collection.path("unanswered").asBoolean()).isTrue();
     assertThat(collection.get("webhook_id").asText()).isEqualTo(firstCall.webhookId());
     sendPost("/invoices/a/collect?confirm_not_charged=true", "")
@@ -100,10 +100,31 @@ class UnansweredCollectionTest {
   }
 
   @Test
-  @ExpectedFailure(message = "ids that the provider may charge")
-  void chargesOnceWhenUnansweredInvoiceIsVoidedAndReissued() {
+  void refusesToVoidUnansweredInvoice() {
     settleAsDeclined();
+    for (String body : List.of("", "{'write_off':true}")) {
+      assertThat(sendPost("/invoices/a/void", body).expectProblem(409, "confirmation_required"))
+          .contains(firstCall.webhookId());
+    }
+    sendPost("/invoices/a/collect", "").expectStatus(200);
+    resumeAndExpectOneCharge();
+  }
+
+  @Test
+  void voidsInvoiceOnceTheProviderHasDeclined() {
+    settleAsDeclined();
+    provider.setBehavior(org, call -> Reply.DECLINED);
+    sendPost("/resume", "").expectStatus(200);
+    sendPost("/invoices/a/collect", "").expectStatus(200);
+    waitUntil(() -> getInvoice().get("status").asText().equals("open"));
     sendPost("/invoices/a/void", "").expectStatus(200);
+  }
+
+  @Test
+  @ExpectedFailure(message = "ids that the provider may charge")
+  void chargesOnceWhenUnansweredInvoiceIsVoidedWithConfirmationAndReissued() {
+    settleAsDeclined();
+    sendPost("/invoices/a/void?confirm_not_charged=true", "").expectStatus(200);
     provider.setBehavior(org, call -> Reply.PAID);
     sendPost("/resume", "").expectStatus(200);
 

@@ -24,6 +24,7 @@ import io.orgledger.ledger.storage.Codecs;
 import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.ledger.webhook.DeduplicationWindow;
 import io.orgledger.ledger.webhook.Deliveries;
+import io.orgledger.ledger.value.Rejections;
 import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,20 @@ final class InvoiceCollection {
     return invoice.getCollectionResult() == CollectionResult.COLLECTION_RESULT_DECLINED
         && !getRecord(invoice).getIsDeclined()
         && !hasPayment(invoice, invoice.getCollectionId());
+  }
+
+  /** Returns {@code invoice}, unless the provider may charge or have charged its last webhook id. */
+  static Invoice.Builder requireAnswer(Invoice.Builder invoice) {
+    if (isCollectable(invoice) && hasUnansweredCollection(invoice.build())) {
+      throw new RejectedException(
+          Rejections.CONFIRMATION_REQUIRED,
+          "collection "
+              + invoice.getCollectionId()
+              + " has no recorded answer, so a replacement invoice could charge twice; collect the"
+              + " invoice to get the answer, or look the id up at the provider, and if it has no"
+              + " charge, send a new request with confirm_not_charged=true");
+    }
+    return invoice;
   }
 
   /** Without a stored record, the outcome is unknown, and no attempt precedes the invoice. */

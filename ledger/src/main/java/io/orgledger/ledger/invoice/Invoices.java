@@ -57,18 +57,30 @@ public final class Invoices {
           "invoice.pay",
           (transaction, invoice) -> putInvoice(transaction, invoice.setStatus(Status.STATUS_PAID)));
 
-  /** Voids the invoice, and makes the usage on its lines unbilled again. */
+  /**
+   * Voids the invoice, and makes the usage on its lines unbilled again. Refused if the provider has
+   * not answered the last webhook id. A holder that knows only the alias lacks that check.
+   */
   public static final Command<String, Invoice> VOID =
       newOpenInvoiceCommand(
-          "invoice.void",
-          (transaction, invoice) -> {
-            InvoiceUsage.returnLines(transaction, invoice);
-            return voidInvoice(transaction, invoice);
-          });
+              "invoice.void_if_answered",
+              (transaction, invoice) -> voidInvoice(transaction, InvoiceCollection.requireAnswer(invoice)))
+          .withAlias("invoice.void");
 
-  /** Voids the invoice, and leaves its usage billed, so that no later invoice has it. */
+  /** Like {@link #VOID}, but leaves the usage billed, so that no later invoice has it. */
   public static final Command<String, Invoice> WRITE_OFF =
-      newOpenInvoiceCommand("invoice.write_off", Invoices::voidInvoice);
+      newOpenInvoiceCommand(
+              "invoice.write_off_if_answered",
+              (transaction, invoice) -> writeOffInvoice(transaction, InvoiceCollection.requireAnswer(invoice)))
+          .withAlias("invoice.write_off");
+
+  /** Like {@link #VOID}, without an answer: an operator has looked up the last webhook id. */
+  public static final Command<String, Invoice> VOID_CONFIRMED =
+      newOpenInvoiceCommand("invoice.void_confirmed", Invoices::voidInvoice);
+
+  /** Like {@link #WRITE_OFF}, without an answer: an operator has looked up the last webhook id. */
+  public static final Command<String, Invoice> WRITE_OFF_CONFIRMED =
+      newOpenInvoiceCommand("invoice.write_off_confirmed", Invoices::writeOffInvoice);
 
   /**
    * Starts a collection. The total must be positive. If the provider has not answered the last
@@ -189,6 +201,11 @@ public final class Invoices {
   }
 
   private static Invoice voidInvoice(Transaction transaction, Invoice.Builder invoice) {
+    InvoiceUsage.returnLines(transaction, invoice);
+    return writeOffInvoice(transaction, invoice);
+  }
+
+  private static Invoice writeOffInvoice(Transaction transaction, Invoice.Builder invoice) {
     return putInvoice(transaction, invoice.setStatus(Status.STATUS_VOID));
   }
 

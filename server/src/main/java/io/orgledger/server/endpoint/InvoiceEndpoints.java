@@ -30,14 +30,14 @@ record InvoiceEndpoints(OwnerCalls owner) {
         "POST",
         INVOICE + "/pay",
         exchange -> owner.writeById(exchange, Invoices.PAY, InvoiceJson::putInvoice));
-    router.addRoute("POST", INVOICE + "/void", this::voidInvoice).allowBody();
+    router.addRoute("POST", INVOICE + "/void", this::voidInvoice).allowBody().allowParameters(CONFIRMATION_PARAMETER);
     router
         .addRoute("POST", INVOICE + "/collect", this::collectInvoice)
         .allowParameters(CONFIRMATION_PARAMETER);
     router.addRoute("POST", INVOICE + "/settle", this::settleInvoice).allowBody();
   }
 
-  /** Returns whether the caller allows the resend of a collection that is over 20 hours old. */
+  /** Returns whether the caller states that an unanswered collection has no charge. */
   static boolean isConfirmed(Exchange exchange) {
     String value = exchange.getQueryParameter(CONFIRMATION_PARAMETER);
     if (value != null && !value.equals("true") && !value.equals("false")) {
@@ -71,7 +71,7 @@ record InvoiceEndpoints(OwnerCalls owner) {
       writesOff = body.has("write_off") && body.getBoolean("write_off");
     }
     owner.writeById(
-        exchange, writesOff ? Invoices.WRITE_OFF : Invoices.VOID, InvoiceJson::putInvoice);
+        exchange, isConfirmed(exchange) ? (writesOff ? Invoices.WRITE_OFF_CONFIRMED : Invoices.VOID_CONFIRMED) : (writesOff ? Invoices.WRITE_OFF : Invoices.VOID), InvoiceJson::putInvoice);
   }
 
   private void collectInvoice(Exchange exchange) {

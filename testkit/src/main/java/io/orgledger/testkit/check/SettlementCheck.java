@@ -44,10 +44,8 @@ final class SettlementCheck {
       String id = delivery.getWebhookId();
       if (delivery.getSubjectId().equals(invoice.getId()) && delivery.getIsCharged()) {
         chargedIds.add(id);
-        // A void invoice is never sent again, so it can only show the id whose answer was lost.
-        boolean isShownAsUnanswered = invoice.getIsVoid() && invoice.getUnansweredId().equals(id);
         if (!paymentIds.contains(id)
-            && (delivery.getIsAnsweredWithoutFaults() || !isShownAsUnanswered)) {
+) {
           missingIds.add(id);
         }
       }

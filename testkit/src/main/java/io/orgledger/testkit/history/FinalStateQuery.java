@@ -103,7 +103,6 @@ public final class FinalStateQuery {
         .setBilledQuantity(sumQuantities(invoice, names.meter()))
         .setJobMeterQuantity(sumQuantities(invoice, names.getJobMeter()))
         .addAllPaymentIds(invoice.getPaymentsList().stream().map(Payment::getWebhookId).toList())
-        .setUnansweredId(Invoices.hasUnansweredCollection(invoice) ? invoice.getCollectionId() : "")
         .setIsVoid(invoice.getStatus() == Invoice.Status.STATUS_VOID)
         .setIsCollected(invoice.getCollectionCount() > 0)
         .setIsPaid(invoice.getStatus() == Invoice.Status.STATUS_PAID);

@@ -34,7 +34,7 @@ class GoldenInvoiceTest {
             .setInvoiceId("collected")
             .setResult(CollectionResult.COLLECTION_RESULT_DECLINED)
             .build());
-    Invoice voided = runCommand(Invoices.VOID, "collected");
+    Invoice voided = runCommand(Invoices.VOID_CONFIRMED, "collected");
 
     Invoice reissued = createInvoice("again", Instant.ofEpochMilli(voided.getUsageBeforeMillis()));
 

@@ -132,7 +132,6 @@ final class SimulatedReceiver implements WebhookHandler {
     // The runner would take a violation that is thrown here for a failed delivery.
     world.schedule(0, () -> checkSaved(delivery));
     boolean isHeld = record.getSubjectId().equals(heldInvoiceId);
-    record.setIsAnsweredWithoutFaults(isHeld);
     boolean fails = sampler.sampleBoolean(failureProbability);
     if (!fails || sampler.sampleBoolean(0.5)) {
       int keyIndex = Integer.parseInt(delivery.key().substring(KeySpace.KEY_PREFIX.length()));
