@@ -10,6 +10,7 @@ Found by the clock tester, a model.
 
 A dropped event with a later timestamp still looks like a new one, which is a known issue. A first attempt set the floor 61 minutes ahead.
 That applies nothing twice, but rejects an hour of current events for good. A retryable refusal would not help, since no later attempt can tell the two apart.
+No exact fix exists: the earlier release deleted the ids, so the bucket is the same whichever event it had saved, and that event's retry and another event's first submission need opposite answers.
 
 **Cost.** An event that was in flight for over 3 s at that takeover is rejected.
 

@@ -45,3 +45,12 @@ old holder. A request through an old replica to an old holder still gets a new i
 `UnansweredCollectionTest`, `CollectionUpgradeTest`, `RestoredCollectionTest`, and the simulator's `SettlementCheck` with the mutant
 `settled-collection-gets-new-id`. The acceptance test's settlement scenario checks it from the provider's side: 33 violations in 30 s at
 0ae465f, and none in 150 s with the fix, over 81 settlements.
+
+## What remains for invoices of earlier releases
+
+In both cases, two histories leave the same bytes.
+
+| Stored | Histories | Why no choice serves both |
+| --- | --- | --- |
+| A declined invoice | Its collection began at any time after its creation | Only the deleted outbox entry had that time. A new id would avoid the refused body, but charges twice if the old id's `paid` was lost |
+| A restored `collecting` invoice, settled in the pause | The earlier release went on to id 2, which was paid; or an attempt of id 1 is still delayed | Sending id 1 charges twice in the first, and id 2 in the second. Id 2 is sent, since the second needs a request that outlasts the restore and the operator's lookup |

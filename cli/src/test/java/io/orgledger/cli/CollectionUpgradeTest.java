@@ -51,6 +51,8 @@ class CollectionUpgradeTest {
         URI url = upgraded.getUrl();
 
         for (String org : ORGS) {
+          Exchange refusal = sendPost(url, org + INVOICE + "/void?timeout_ms=300", "");
+          assertThat(refusal.status()).as("%s", refusal.answer()).isIn(409, 503, 504);
           Exchange collect = sendPost(url, org + INVOICE + "/collect?timeout_ms=300", "");
           assertThat(collect.status()).as("%s", collect.answer()).isIn(200, 503, 504);
         }

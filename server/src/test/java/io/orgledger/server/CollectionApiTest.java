@@ -84,7 +84,7 @@ class CollectionApiTest {
     declineInvoice(org).expectStatus(200);
     if (!nextAction.equals("none")) {
       String query = nextAction.equals("void") ? "?confirm_not_charged=true" : "";
-sendPost(org, "/invoices/a/" + nextAction + query).expectStatus(200);
+      sendPost(org, "/invoices/a/" + nextAction + query).expectStatus(200);
     }
 
     reply.complete(lateReply);

@@ -91,7 +91,10 @@ class UnansweredCollectionTest {
   @Test
   void keepsTheUnansweredIdOnAVoidInvoiceAndDoesNotSendIt() {
     settleAsDeclined();
-    JsonNode collection = sendPost("/invoices/a/void?confirm_not_charged=true", "").expectStatus(200).get("collection");
+    JsonNode collection =
+        sendPost("/invoices/a/void?confirm_not_charged=true", "")
+            .expectStatus(200)
+            .get("collection");
     assertThat(collection.path("unanswered").asBoolean()).isTrue();
     assertThat(collection.get("webhook_id").asText()).isEqualTo(firstCall.webhookId());
     sendPost("/invoices/a/collect?confirm_not_charged=true", "")

@@ -151,6 +151,14 @@ final class RequestRunner {
     ByteString result;
     boolean rejected = false;
     try {
+      if (usesDisputedTimer(command, transaction, state, request, pins)) {
+        return Outcomes.createError(
+            Status.STATUS_UNAVAILABLE,
+            round,
+            state,
+            ErrorCodes.UNAVAILABLE,
+            "the clocks of the holder and the store disagree on whether a timer of this write is due");
+      }
       result = Writes.applyCommand(command, transaction, request.getInput(), request, pins);
     } catch (WriteRefusedException e) {
       return Outcomes.createError(
@@ -181,6 +189,32 @@ final class RequestRunner {
     submissions.add(request.getSubmissionId(), round, state.getVersion());
     return Outcomes.createWriteAnswer(
         Outcomes.newResponse(Status.STATUS_SAVED, round, state.getVersion()), result, rejected);
+  }
+
+  /**
+   * While either of two clocks may be right, runs the command at the earlier time without applying
+   * it. Returns whether it uses a timer that is due at the later time, that of {@code transaction}.
+   */
+  private boolean usesDisputedTimer(
+      MonitoredOperation<StateTransaction> command,
+      StateTransaction transaction,
+      KeyState state,
+      Request request,
+      PagePins pins) {
+    long earlierMillis = clock.getTimerLimitMillis();
+    if (earlierMillis >= transaction.nowMillis || command.isReserved()) {
+      return false;
+    }
+    var trial = new StateTransaction(transaction.getKey(), state, pins, earlierMillis, isRestored);
+    try {
+      // After a page miss, the run that follows is not applied either.
+      return command.run(trial, request.getInput(), pins) != null
+          && trial.hasUsedTimerDueBy(transaction.nowMillis);
+    } catch (RejectedException e) {
+      return trial.hasUsedTimerDueBy(transaction.nowMillis);
+    } finally {
+      trial.close();
+    }
   }
 
   /** Runs a command for its page misses only, so that a cold key loads in one round of reads. */

@@ -22,9 +22,9 @@ import io.orgledger.ledger.proto.Settlement;
 import io.orgledger.ledger.proto.Webhook;
 import io.orgledger.ledger.storage.Codecs;
 import io.orgledger.ledger.value.InvalidInputException;
+import io.orgledger.ledger.value.Rejections;
 import io.orgledger.ledger.webhook.DeduplicationWindow;
 import io.orgledger.ledger.webhook.Deliveries;
-import io.orgledger.ledger.value.Rejections;
 import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +75,9 @@ final class InvoiceCollection {
         && !hasPayment(invoice, invoice.getCollectionId());
   }
 
-  /** Returns {@code invoice}, unless the provider may charge or have charged its last webhook id. */
+  /**
+   * Returns {@code invoice}, unless the provider may charge or have charged its last webhook id.
+   */
   static Invoice.Builder requireAnswer(Invoice.Builder invoice) {
     if (isCollectable(invoice) && hasUnansweredCollection(invoice.build())) {
       throw new RejectedException(

@@ -64,14 +64,16 @@ public final class Invoices {
   public static final Command<String, Invoice> VOID =
       newOpenInvoiceCommand(
               "invoice.void_if_answered",
-              (transaction, invoice) -> voidInvoice(transaction, InvoiceCollection.requireAnswer(invoice)))
+              (transaction, invoice) ->
+                  voidInvoice(transaction, InvoiceCollection.requireAnswer(invoice)))
           .withAlias("invoice.void");
 
   /** Like {@link #VOID}, but leaves the usage billed, so that no later invoice has it. */
   public static final Command<String, Invoice> WRITE_OFF =
       newOpenInvoiceCommand(
               "invoice.write_off_if_answered",
-              (transaction, invoice) -> writeOffInvoice(transaction, InvoiceCollection.requireAnswer(invoice)))
+              (transaction, invoice) ->
+                  writeOffInvoice(transaction, InvoiceCollection.requireAnswer(invoice)))
           .withAlias("invoice.write_off");
 
   /** Like {@link #VOID}, without an answer: an operator has looked up the last webhook id. */

@@ -30,7 +30,10 @@ record InvoiceEndpoints(OwnerCalls owner) {
         "POST",
         INVOICE + "/pay",
         exchange -> owner.writeById(exchange, Invoices.PAY, InvoiceJson::putInvoice));
-    router.addRoute("POST", INVOICE + "/void", this::voidInvoice).allowBody().allowParameters(CONFIRMATION_PARAMETER);
+    router
+        .addRoute("POST", INVOICE + "/void", this::voidInvoice)
+        .allowBody()
+        .allowParameters(CONFIRMATION_PARAMETER);
     router
         .addRoute("POST", INVOICE + "/collect", this::collectInvoice)
         .allowParameters(CONFIRMATION_PARAMETER);
@@ -71,7 +74,11 @@ record InvoiceEndpoints(OwnerCalls owner) {
       writesOff = body.has("write_off") && body.getBoolean("write_off");
     }
     owner.writeById(
-        exchange, isConfirmed(exchange) ? (writesOff ? Invoices.WRITE_OFF_CONFIRMED : Invoices.VOID_CONFIRMED) : (writesOff ? Invoices.WRITE_OFF : Invoices.VOID), InvoiceJson::putInvoice);
+        exchange,
+        isConfirmed(exchange)
+            ? (writesOff ? Invoices.WRITE_OFF_CONFIRMED : Invoices.VOID_CONFIRMED)
+            : (writesOff ? Invoices.WRITE_OFF : Invoices.VOID),
+        InvoiceJson::putInvoice);
   }
 
   private void collectInvoice(Exchange exchange) {

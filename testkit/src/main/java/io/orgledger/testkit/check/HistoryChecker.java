@@ -166,7 +166,10 @@ public final class HistoryChecker {
       case INVOICE, PERIOD_INVOICE -> code.equals(Rejections.ALREADY_EXISTS);
       case TRANSACTION -> code.equals(Rejections.CONDITION_FAILED);
       case VOID, WRITE_OFF, COLLECT, DECLINE ->
-          code.equals(Rejections.INVALID_STATUS) || code.equals(Rejections.NOT_FOUND) || (code.equals(Rejections.CONFIRMATION_REQUIRED) && (attempt.getKind() == Kind.VOID || attempt.getKind() == Kind.WRITE_OFF));
+          code.equals(Rejections.INVALID_STATUS)
+              || code.equals(Rejections.NOT_FOUND)
+              || (code.equals(Rejections.CONFIRMATION_REQUIRED)
+                  && (attempt.getKind() == Kind.VOID || attempt.getKind() == Kind.WRITE_OFF));
       default -> false;
     };
   }

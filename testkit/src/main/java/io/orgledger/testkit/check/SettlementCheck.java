@@ -44,8 +44,7 @@ final class SettlementCheck {
       String id = delivery.getWebhookId();
       if (delivery.getSubjectId().equals(invoice.getId()) && delivery.getIsCharged()) {
         chargedIds.add(id);
-        if (!paymentIds.contains(id)
-) {
+        if (!paymentIds.contains(id)) {
           missingIds.add(id);
         }
       }
