@@ -54,3 +54,5 @@ In both cases, two histories leave the same bytes.
 | --- | --- | --- |
 | A declined invoice | Its collection began at any time after its creation | Only the deleted outbox entry had that time. A new id would avoid the refused body, but charges twice if the old id's `paid` was lost |
 | A restored `collecting` invoice, settled in the pause | The earlier release went on to id 2, which was paid; or an attempt of id 1 is still delayed | Sending id 1 charges twice in the first, and id 2 in the second. Id 2 is sent, since the second needs a request that outlasts the restore and the operator's lookup |
+
+`LedgerValuesTest` and `RestoredCollectionTest` each have one of them as an expected failure.

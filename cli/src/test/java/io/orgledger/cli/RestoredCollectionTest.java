@@ -8,9 +8,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.api.Empty;
 import io.orgledger.api.Outbox.Delivery;
+import io.orgledger.api.StoreWriter;
+import io.orgledger.harness.ExpectedFailure;
+import io.orgledger.ledger.Organizations;
+import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.proto.CollectionAnswer;
 import io.orgledger.ledger.proto.CollectionResult;
+import io.orgledger.ledger.proto.Invoice;
+import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.Webhook;
+import io.orgledger.ledger.storage.Codecs;
+import io.orgledger.ledger.storage.EntryNames;
+import io.orgledger.ledger.storage.LedgerOperations;
 import io.orgledger.ledger.webhook.WebhookHandler;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -165,6 +174,41 @@ class RestoredCollectionTest {
 
     waitUntilPaid(target, "x");
     assertThat(provider.chargesById.values()).containsExactly(5L);
+  }
+
+  @Test
+  @ExpectedFailure(message = "number of webhook ids")
+  void resendsUnansweredIdOfEarlierReleaseThatIsSettledInThePause() throws Exception {
+    restoreTarget();
+    var request = InvoiceRequest.newBuilder().setId("x").setCurrency("USD").setCollect(true);
+    request.addLinesBuilder().setAmount(5);
+    try (StoreWriter writer = StoreWriter.open(target.getLocation())) {
+      writer
+          .importKey(
+              "acme",
+              content -> {
+                Organizations.PAUSE.execute(content, Empty.INSTANCE);
+                // Earlier releases stored no collection record.
+                Invoice invoice =
+                    Invoices.CREATE.execute(content, request.build()).toBuilder()
+                        .clearCollectionRecord()
+                        .build();
+                content.runInNamespace(
+                    LedgerOperations.NAMESPACE,
+                    () -> content.put(EntryNames.ofInvoice(1), Codecs.INVOICE, invoice));
+              })
+          .join();
+    }
+    target.requestJson("POST", ORG + "/invoices/x/settle", "{'status':'declined'}");
+
+    assertThat(
+            target
+                .requestJson("POST", ORG + "/invoices/x/collect?confirm_not_charged=true", "")
+                .get("collection")
+                .get("count")
+                .asInt())
+        .as("number of webhook ids")
+        .isEqualTo(1);
   }
 
   @Test
