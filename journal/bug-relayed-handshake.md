@@ -1,12 +1,19 @@
-# Without TLS, a relayed handshake is not detected (open)
+# Without TLS, a relayed handshake was not detected
 
 A lead from an earlier list, reproduced in a unit test by a developer, a model.
 
-**Symptom.** A proxy passes the handshake of two replicas on, and replaces a later frame. The receiver delivers it.
+**Symptom.** A proxy passed the handshake of two replicas on, and replaced a later frame. The receiver delivered it.
 
-**Cause.** Frames have a checksum but no MAC. docs/operations.md says that only TLS protects them.
+**Cause.** Frames had a checksum but no MAC.
 
-**Not fixed.** A MAC for each frame needs a new peer protocol, and so a stop of the fleet: a negotiated one could be turned off by
-the same proxy. Refusing plaintext off loopback would stop deployments that follow the manual.
+**Fix.** After the handshake, 16 bytes of an HMAC-SHA256 of the frame and its sequence number replace the checksum, for Java clients too. Each direction has
+its own key, derived from the handshake's secret and both nonces.
 
-**Test.** `TcpNetworkTest.rejectsFrameThatProxyReplacesAfterRelayingHandshake`, an expected failure
+The first guess was that a proxy could turn a negotiated MAC off, so that the fix needed a stop of the fleet. That is true of a new field. But release 0ae465f
+accepts a nonce of any length, and its proofs cover both nonces, so each side puts its offer there. The proofs cover only the concatenation, whose boundary a
+proxy can move, so the offers are at its two ends.
+
+**Cost.** 12 bytes and two HMAC computations for each frame; the effect on throughput was not measured. Connections to 0ae465f keep the checksum. Bare
+acknowledgements have no MAC; a forged one only keeps a connection open.
+
+**Test.** `TcpNetworkTest.rejectsFrameThatProxyReplacesAfterRelayingHandshake`, `rejectsFrameThatProxyReplays` and `refusesHandshakeWhoseMacOfferProxyRemoves`

@@ -8,7 +8,7 @@ it was not attempted.
 
 **Cut off together.** Three of five replicas lose the store and the other two, which take all keys. The three stay ready. All that
 they observe is also true in a store outage with two dead replicas, where they must stay ready, so no local rule is right in both
-cases.
+cases. `EngineFaultTest.staysReadyThroughStoreOutageWithTwoFailedMachines` is that second run.
 
 **Test.** `HealthTest.servesEveryKeyWhenEachReplicaLosesAnotherShard` and
 `EngineFaultTest.isNotReadyWhileCutOffTogetherWithMostPeers`, expected failures

@@ -17,15 +17,15 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Frames on a socket, each a big-endian 32-bit length, that many bytes, and their CRC-32C. The
- * checksum of TCP misses some damage, which a handoff would then store. Network thread only.
+ * Frames on a socket, each a big-endian 32-bit length, that many bytes, and a {@link FrameTrailer}.
+ * The checksum of TCP misses some damage, which a handoff would then store. Network thread only.
  *
  * <p>TCP retransmits with exponential backoff, so a connection stays dead long after a partition
  * heals. Each side therefore answers received bytes within three ticks, by a bare length of -1 if
@@ -56,8 +56,10 @@ final class FrameSocket {
   private final InetAddress remoteIpAddress;
   private final Promise<String> closeReason = Promise.promise();
   private final ByteBuffer header = ByteBuffer.allocate(Integer.BYTES);
-  private final ByteBuffer trailer = ByteBuffer.allocate(Integer.BYTES);
   private final AtomicLong receivedBytes = new AtomicLong();
+  private FrameTrailer inputTrailer = new FrameTrailer.Checksum();
+  private FrameTrailer outputTrailer = new FrameTrailer.Checksum();
+  private ByteBuffer trailer = ByteBuffer.allocate(inputTrailer.getByteCount());
   private @Nullable ByteBuffer frame;
   private MemoryBudget.@Nullable Account frameAccount;
   private MemoryBudget.@Nullable Reservation frameReservation;
@@ -112,6 +114,13 @@ final class FrameSocket {
     this.frameHandler = frameHandler;
   }
 
+  /** Applies to all later frames. Only a {@link FrameHandler} may call this. */
+  void setTrailers(FrameTrailer input, FrameTrailer output) {
+    inputTrailer = input;
+    outputTrailer = output;
+    trailer = ByteBuffer.allocate(input.getByteCount());
+  }
+
   void setAuthenticationListener(Runnable onAuthenticated) {
     this.onAuthenticated = onAuthenticated;
   }
@@ -160,7 +169,7 @@ final class FrameSocket {
   Future<Void> writeFrames(List<? extends MessageLite> messages) {
     int totalBytes = 0;
     for (MessageLite message : messages) {
-      totalBytes += 2 * Integer.BYTES + message.getSerializedSize();
+      totalBytes += Integer.BYTES + message.getSerializedSize() + outputTrailer.getByteCount();
     }
     byte[] bytes = new byte[totalBytes];
     CodedOutputStream output = CodedOutputStream.newInstance(bytes);
@@ -169,8 +178,8 @@ final class FrameSocket {
         output.writeFixed32NoTag(Integer.reverseBytes(message.getSerializedSize()));
         int offset = output.getTotalBytesWritten();
         message.writeTo(output);
-        output.writeFixed32NoTag(
-            Integer.reverseBytes(computeChecksum(bytes, offset, message.getSerializedSize())));
+        output.writeRawBytes(
+            outputTrailer.computeTrailer(bytes, offset, message.getSerializedSize()));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -244,9 +253,11 @@ final class FrameSocket {
           if (fillBuffer(frame, bytes) && fillBuffer(trailer, bytes)) {
             byte[] completeFrame = frame.array();
             frame = null;
-            if (trailer.getInt(0) != computeChecksum(completeFrame, 0, completeFrame.length)) {
+            if (!MessageDigest.isEqual(
+                trailer.array(),
+                inputTrailer.computeTrailer(completeFrame, 0, completeFrame.length))) {
               throw new IOException(
-                  "checksum mismatch in a frame of " + completeFrame.length + " bytes");
+                  "MAC or checksum mismatch in a frame of " + completeFrame.length + " bytes");
             }
             trailer.clear();
             frameHandler.handleFrame(completeFrame);
@@ -330,12 +341,6 @@ final class FrameSocket {
     return Math.max(
         2 * MemoryBudget.getArrayBytes(length),
         (long) DECODED_BATCH_FACTOR * Math.min(length, ClientProtocol.MAX_BATCH_BYTES));
-  }
-
-  private static int computeChecksum(byte[] bytes, int offset, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, offset, length);
-    return (int) checksum.getValue();
   }
 
   /** Copies as many bytes as fit, and returns whether {@code target} is full. */

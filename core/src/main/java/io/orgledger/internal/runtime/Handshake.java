@@ -24,9 +24,18 @@ import org.jspecify.annotations.Nullable;
  * secret is its token. Two replicas derive theirs from their key pairs, and each checks that the
  * other's public key is {@linkplain PeerKeys published}. The side that connects proves first, so an
  * unauthenticated caller gets no MAC for an offline search of the token.
+ *
+ * <p>Later frames have a MAC, with a key for each connection and direction, so a host that relays
+ * the handshake cannot change them.
  */
 final class Handshake {
   static final int PROTOCOL_VERSION = 2;
+
+  /**
+   * Offers frame MACs, at the start of the acceptor's nonce and at the end of the initiator's. The
+   * proofs of every release cover the concatenated nonces, so no interceptor can remove or move it.
+   */
+  static final ByteString FRAME_MAC_MARKER = ByteString.copyFromUtf8("framemac");
 
   private static final int NONCE_BYTES = 16;
   private static final String MAC_ALGORITHM = "HmacSHA256";
@@ -98,7 +107,7 @@ final class Handshake {
       Consumer<FrameSocket> onPeer,
       Supplier<@Nullable Policy> getClientPolicy,
       Runnable onClientRefused) {
-    ByteString nonce = createNonce();
+    ByteString nonce = FRAME_MAC_MARKER.concat(createNonce());
     socket.setFrameHandler(
         proofFrame -> {
           rejectFrames(socket);
@@ -163,7 +172,7 @@ final class Handshake {
       HandshakeProof.Builder proof,
       ByteString secret) {
     Promise<Long> clusterId = Promise.promise();
-    ByteString nonce = createNonce();
+    ByteString nonce = createNonce().concat(FRAME_MAC_MARKER);
     ByteString nonces = challenge.getNonce().concat(nonce);
     socket.setFrameHandler(
         resultFrame -> {
@@ -172,6 +181,7 @@ final class Handshake {
           if (!result.getError().isEmpty()) {
             clusterId.fail(result.getError());
           } else if (isEqualMac(result.getMac(), computeMac(secret, "acceptor", nonces))) {
+            enableFrameMacs(socket, secret, nonces, "acceptor frames", "initiator frames");
             clusterId.complete(result.getClusterId());
           } else {
             clusterId.fail("the other side did not prove that it has the secret");
@@ -199,6 +209,7 @@ final class Handshake {
           proof.getMac(), computeMac(grant.secret(), getLabel(proof.getIsClient()), nonces))) {
         result.setMac(computeMac(grant.secret(), "acceptor", nonces)).setClusterId(clusterId);
         socket.writeFrames(List.of(result.build()));
+        enableFrameMacs(socket, grant.secret(), nonces, "initiator frames", "acceptor frames");
         grant.onAuthenticated().accept(socket);
         return;
       }
@@ -209,6 +220,20 @@ final class Handshake {
     socket
         .writeFrames(List.of(result.setError(policy.error()).build()))
         .onComplete(written -> socket.close(policy.error()));
+  }
+
+  /** Has no effect unless both sides have offered MACs in {@code nonces}. */
+  private static void enableFrameMacs(
+      FrameSocket socket,
+      ByteString secret,
+      ByteString nonces,
+      String inputLabel,
+      String outputLabel) {
+    if (nonces.startsWith(FRAME_MAC_MARKER) && nonces.endsWith(FRAME_MAC_MARKER)) {
+      socket.setTrailers(
+          new FrameTrailer.SequencedMac(createMac(computeMac(secret, inputLabel, nonces))),
+          new FrameTrailer.SequencedMac(createMac(computeMac(secret, outputLabel, nonces))));
+    }
   }
 
   private static void rejectFrames(FrameSocket socket) {
@@ -231,12 +256,15 @@ final class Handshake {
 
   /** The label separates the uses of one secret, and makes the key of an empty token non-empty. */
   private static ByteString computeMac(ByteString secret, String label, ByteString nonces) {
-    byte[] key =
-        ByteString.copyFrom("orgledger " + label + ":", UTF_8).concat(secret).toByteArray();
+    ByteString key = ByteString.copyFrom("orgledger " + label + ":", UTF_8).concat(secret);
+    return ByteString.copyFrom(createMac(key).doFinal(nonces.toByteArray()));
+  }
+
+  private static Mac createMac(ByteString key) {
     try {
       Mac mac = Mac.getInstance(MAC_ALGORITHM);
-      mac.init(new SecretKeySpec(key, MAC_ALGORITHM));
-      return ByteString.copyFrom(mac.doFinal(nonces.toByteArray()));
+      mac.init(new SecretKeySpec(key.toByteArray(), MAC_ALGORITHM));
+      return mac;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("every JVM must provide " + MAC_ALGORITHM, e);
     }

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import io.orgledger.api.TlsSettings;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.network.Network;
@@ -354,7 +353,6 @@ class TcpNetworkTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the event after a replaced frame")
   void rejectsFrameThatProxyReplacesAfterRelayingHandshake() throws Exception {
     Peer sender = new Peer(bucket, null, false);
     Peer receiver = new Peer(bucket, null, false);
@@ -370,6 +368,41 @@ class TcpNetworkTest {
     assertThat(receiver.events.poll(10_000, MILLISECONDS))
         .as("the event after a replaced frame")
         .isNull();
+  }
+
+  @Test
+  void rejectsFrameThatProxyReplays() throws Exception {
+    Peer sender = new Peer(bucket, null, false);
+    Peer receiver = new Peer(bucket, null, false);
+    String proxyAddress =
+        startProxy(
+            receiver,
+            new CopyOnWriteArrayList<>(),
+            bytes -> bytes.length() > 300 ? bytes.copy().appendBuffer(bytes) : bytes);
+
+    sender.sendMessages(proxyAddress, List.of(createMessage(400)));
+
+    assertThat(receiver.events.take()).isEqualTo(createMessage(400));
+    assertThat(receiver.events.poll(500, MILLISECONDS)).isNull();
+  }
+
+  @Test
+  void refusesHandshakeWhoseMacOfferProxyRemoves() throws Exception {
+    Peer sender = new Peer(bucket, null, false);
+    Peer receiver = new Peer(bucket, null, false);
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    try (ServerSocket proxy = new ServerSocket(0, 1, loopback)) {
+      sender.sendMessages("127.0.0.1:" + proxy.getLocalPort(), List.of(createMessage(1)));
+      try (Socket inbound = proxy.accept();
+          Socket outbound = new Socket(loopback, receiver.network.getPort())) {
+        var challenge = HandshakeChallenge.parseFrom(readFrame(outbound)).toBuilder();
+        challenge.setNonce(challenge.getNonce().substring(Handshake.FRAME_MAC_MARKER.size()));
+        writeFrame(inbound, challenge.build().toByteArray());
+        writeFrame(outbound, readFrame(inbound));
+
+        assertThat(HandshakeResult.parseFrom(readFrame(outbound)).getError()).isNotEmpty();
+      }
+    }
   }
 
   @Test
@@ -537,9 +570,11 @@ class TcpNetworkTest {
     output.writeInt((int) checksum.getValue());
   }
 
-  private static void readFrame(Socket socket) throws Exception {
+  private static byte[] readFrame(Socket socket) throws Exception {
     DataInputStream input = new DataInputStream(socket.getInputStream());
-    input.skipNBytes(input.readInt() + (long) Integer.BYTES);
+    byte[] frame = input.readNBytes(input.readInt());
+    input.skipNBytes(Integer.BYTES);
+    return frame;
   }
 
   private final class Peer implements Network.Listener {
