@@ -526,9 +526,16 @@ public final class GossipMembership implements Membership {
         : symptoms.hasSilentShard(clock.sealWaitTicks);
   }
 
+  /** Links may stall for as long as a process, so a shorter silence does not count. */
   private boolean areMostPeersSilent() {
+    long toleratedTicks = clock.suspicionTicks + clock.sealWaitTicks;
     List<Member> peers = overlay.getPeers();
-    return 2 * peers.stream().filter(peer -> links.getLink(peer).isSilent(clock)).count()
+    return 2
+            * peers.stream()
+                .map(links::getLink)
+                .filter(
+                    link -> link.refused || link.getSilentTicks(clock.getTick()) >= toleratedTicks)
+                .count()
         > peers.size();
   }
 

@@ -154,6 +154,19 @@ class HealthTest {
   }
 
   @SeededTest
+  void forwardsWithoutStoreThroughShortPauseOfItsOnlyPeer(long seed) {
+    startCluster(seed, 2, 1);
+    store.addRule(selectShard(faulty, 0), getFailure(seed), Duration.ZERO);
+    loaded.runLoad(peers, Fleet.RECOVERY_TIMEOUT);
+
+    peers.get(0).getProcess().pause();
+    List<Call> calls = loaded.runLoad(List.of(faulty), Duration.ofMillis(900));
+    peers.get(0).getProcess().resume();
+
+    loaded.assertAcknowledged(calls);
+  }
+
+  @SeededTest
   void withdrawsReplicaWhoseStoreRequestsAreSlow(long seed) {
     startCluster(seed, 2 + (int) (seed % 4), 1);
     store.addRule(selectShard(faulty, 0), StoreFault.NONE, STORE_DELAY);
