@@ -6,3 +6,5 @@
 - **Fix.** `reserveAsync` returns a cancellation, which `BodyWorkers` runs at its timeout. It has at most one waiter for each thread.
 - **Cost.** None.
 - **Test.** `BodyWorkersTest.parsesSmallerBodyAfterWaitForMemoryHasTimedOut`.
+
+The case that first showed it, 30 clients that each retry a 10 MB transaction, now ends with no `StackOverflowError` and no reserved bytes.

@@ -9,6 +9,7 @@
 **Failed attempt.** Refusing a heavy key at the first delayed answer gave 507 ms, and saved 17% fewer of the flood's writes. It still missed the bound, and one garbage collection
 would get a busy organization refused, so it was not kept.
 
-**Not tried.** A window for each key at the sender, with the excess waiting there.
+**Second failed attempt.** From the first delayed answer, a heavy key's calls waited at the sender for a window. That gave 506 ms, and the flood's own p99 was 3.8 s.
+The two results suggest that the rest is what is sent before the first delayed answer. A window from the first call would slow every batch to one key, and was not tried.
 
 **Test.** `AdmissionScenarioTest.servesOtherKeysFromTheStartOfAFlood`, an expected failure.

@@ -10,4 +10,7 @@ those behind it. Granting each key one slot beyond the limit would isolate any n
 Cost: one key has at most 128 attempts in flight. Nine keys that each take their share in turn can still fill the slots, and the first slot that
 is then freed goes to a key without one.
 
+No order of grants can pass `deliversAnotherKeyWhileManyKeysGetNoAnswers`. It has 256 attempts in flight before the other key's entry exists, and none ends.
+A further attempt must exceed the bound, or end one before its timeout, which does not stop its handler.
+
 Test: `OutboxIsolationTest.deliversAnotherKeyWhileOneKeyGetsNoAnswers`.

@@ -74,6 +74,9 @@ final class TimerQueue {
    */
   private static final long STALL_MILLIS = 1000;
 
+  private record RetainedPages(PagePins pins, Reservation memory) {}
+
+  private final Map<HeldKey, RetainedPages> retainedPagesByKey = new HashMap<>();
   private final Scheduler scheduler;
   private final Lifetime lifetime;
   private final OperationRunner runner;
@@ -319,6 +322,11 @@ final class TimerQueue {
             (writeBytes, overheadBytes) ->
                 checkpointer.admitsFiring(held, writeBytes, overheadBytes));
     pins.abandonLoadsWhen(isFailing);
+    RetainedPages retained = retainedPagesByKey.remove(held);
+    if (retained != null) {
+      pins.takePages(retained.pins);
+      retained.memory.release();
+    }
     fireTimer(held, pins, firingMemory);
   }
 
@@ -374,7 +382,7 @@ final class TimerQueue {
     }
   }
 
-  /** Releases {@code memory}, unless the firing continues after a load. */
+  /** Releases {@code memory}, unless the firing continues after a load or retains its pages. */
   private void fireTimer(HeldKey held, PagePins pins, Reservation memory) {
     KeyState state = held.getListing().getState();
     long dueMillis = getDueMillis(held);
@@ -393,6 +401,9 @@ final class TimerQueue {
         suspendKey(held, RETRY_MILLIS);
       } else if (outcome instanceof Completed completed) {
         completeFiring(held, completed);
+        if (tryRetainPages(held, pins, memory)) {
+          return;
+        }
       } else if (outcome instanceof OperationRunner.AwaitsRelease awaitsRelease) {
         latestOverdueMillis = Math.max(latestOverdueMillis, getWallMillis());
         moveKey(held, awaitsRelease.retryMillis());
@@ -408,6 +419,31 @@ final class TimerQueue {
       }
     }
     memory.release();
+  }
+
+  /**
+   * The next firing of a key reads mostly the same pages, which the cache may be unable to hold.
+   */
+  private boolean tryRetainPages(HeldKey held, PagePins pins, Reservation memory) {
+    long pageBytes = pins.getRequiredBytes();
+    long dueMillis = getDueMillis(held);
+    if (pageBytes == 0
+        || pageBytes > LOAD_RESERVATION_BYTES
+        || dueMillis == 0
+        || dueMillis > getWallMillis()
+        || !memory.tryResize(pageBytes)) {
+      return false;
+    }
+    var retained = new RetainedPages(pins, memory);
+    retainedPagesByKey.put(held, retained);
+    scheduleTask(
+        SHORT_RETRY_MILLIS,
+        () -> {
+          if (retainedPagesByKey.remove(held, retained)) {
+            memory.release();
+          }
+        });
+    return true;
   }
 
   /** Returns null if the write is too large for the log's backlog now. */

@@ -207,6 +207,12 @@ public final class PagePins {
     return copy;
   }
 
+  /** Moves the pages of {@code source} to these pins, which have none. */
+  public void takePages(PagePins source) {
+    pages = source.pages;
+    source.pages = null;
+  }
+
   void retainPages(Set<PageAddress> addresses) {
     if (pages != null) {
       pages.keySet().retainAll(addresses);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.emulator.admin.LatencyModel.Lognormal;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.state.StateSettings;
 import io.orgledger.testkit.simulation.model.Action;
@@ -23,7 +22,6 @@ class OutboxBacklogScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = "delivery time of the backlog")
   void deliversBacklogInTimeIfThePagesOfOneWriteExceedTheCache() {
     checkDeliveryTime(/* cacheBytes= */ 1024);
   }
