@@ -11,6 +11,8 @@ applying to all other processes, also those of 0ae465f, until that one has run f
 **Cost.** An operation that really fills the heap stops one more replica for each trial: three in the first day. If its bad input comes less often than every
 20 minutes, each costs what the first did. The entry has one more field.
 
+**Open.** A kill during a trial looks like a failed trial, so the operation then waits 20 minutes.
+
 **Failed attempt.** A confirmed entry expired after 30 s, then 20 minutes, then 12 hours. That was reverted, since a tester of the fix, a model, showed
 that it removed the bound on lost holders:
 

@@ -12,4 +12,6 @@ was rejected: timers would then depend on one more object.
 
 **Cost.** Timers fire a second later after a stall. A resumed holder that reaches neither its peers nor the store in that second still runs the timer, and saves nothing.
 
+**Open.** A request that waited in a socket during the pause still runs, as a tester of the fix, a model, showed.
+
 **Test.** `QuarantineScenarioTest.sealedHolderFiresNoQuarantinedTimerAfterPause`.

@@ -10,6 +10,7 @@ import static io.orgledger.api.Counters.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.Invariants;
 import io.orgledger.internal.direct.DirectQuarantine;
 import io.orgledger.internal.proto.QuarantineEntry;
@@ -276,6 +277,20 @@ class QuarantineTest {
             .setProvisionalProcessId(processId)
             .build();
     ((DirectQuarantine) cluster.getQuarantine()).addEntry(entry).join();
+  }
+
+  @Test
+  @ExpectedFailure(message = "quarantined")
+  void correctCommandRunsWithinAMinuteOfAThirdKill() {
+    fault = () -> {};
+    addProvisionalEntry(/* processId= */ 2, Duration.ofMinutes(2));
+    addProvisionalEntry(/* processId= */ 4, Duration.ofMinutes(1));
+    Replica first = addReplica();
+    waitForTrial(first);
+    cluster.kill(first);
+    cluster.advanceClock(Duration.ofMinutes(1));
+
+    assertThat(submitFaulty(addReplica()).errorCode()).isNotEqualTo(ErrorCodes.QUARANTINED);
   }
 
   private void waitForTrial(Replica replica) {
