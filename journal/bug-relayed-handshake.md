@@ -13,7 +13,10 @@ The first guess was that a proxy could turn a negotiated MAC off, so that the fi
 accepts a nonce of any length, and its proofs cover both nonces, so each side puts its offer there. The proofs cover only the concatenation, whose boundary a
 proxy can move, so the offers are at its two ends.
 
+The first version broke `bench` and `chaos` with partitions: their proxy splits frames, and assumed 4-byte trailers. It now reads both offers.
+
 **Cost.** 12 bytes and two HMAC computations for each frame; the effect on throughput was not measured. Connections to 0ae465f keep the checksum. Bare
 acknowledgements have no MAC; a forged one only keeps a connection open.
 
-**Test.** `TcpNetworkTest.rejectsFrameThatProxyReplacesAfterRelayingHandshake`, `rejectsFrameThatProxyReplays` and `refusesHandshakeWhoseMacOfferProxyRemoves`
+**Test.** `TcpNetworkTest.rejectsFrameThatProxyReplacesAfterRelayingHandshake`, `rejectsFrameThatProxyReplays` and `refusesHandshakeWhoseMacOfferProxyRemoves`.
+`ErasureUpgradeTest` connects processes of both releases, and `TcpProxyTest.holdsWholeFramesWithMacsIfBothSidesOfferThem` covers the proxy.

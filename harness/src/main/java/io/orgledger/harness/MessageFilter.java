@@ -18,13 +18,18 @@ final class MessageFilter extends ChannelInboundHandlerAdapter {
   private final ByteBuf receivedBytes = Unpooled.buffer();
   private ByteBuf heldBytes = Unpooled.buffer();
   private final Channel destination;
+  private final FrameFormat format;
+  private final int handshakeFrameCount;
   private final int exemptFrameCount;
   private long frameCount;
   private boolean isHolding;
   private boolean isCloseHeld;
 
   /** Never holds the first {@code exemptFrameCount} messages. */
-  MessageFilter(Channel destination, int exemptFrameCount) {
+  MessageFilter(
+      Channel destination, FrameFormat format, int handshakeFrameCount, int exemptFrameCount) {
+    this.format = format;
+    this.handshakeFrameCount = handshakeFrameCount;
     this.exemptFrameCount = exemptFrameCount;
     this.destination = destination;
   }
@@ -56,10 +61,15 @@ final class MessageFilter extends ChannelInboundHandlerAdapter {
     ByteBuf passedBytes = Unpooled.buffer();
     while (receivedBytes.isReadable(Integer.BYTES)) {
       int length = receivedBytes.getInt(receivedBytes.readerIndex());
-      // A frame is its length, its message and a checksum.
-      int byteCount = length == ACKNOWLEDGEMENT ? Integer.BYTES : length + 2 * Integer.BYTES;
+      int trailerBytes =
+          frameCount < handshakeFrameCount ? FrameFormat.CHECKSUM_BYTES : format.getTrailerBytes();
+      // A frame is its length, its message and a trailer.
+      int byteCount = Integer.BYTES + (length == ACKNOWLEDGEMENT ? 0 : length + trailerBytes);
       if (!receivedBytes.isReadable(byteCount)) {
         break;
+      }
+      if (length != ACKNOWLEDGEMENT && frameCount == 0) {
+        format.recordFirstFrame(receivedBytes.slice(receivedBytes.readerIndex(), byteCount));
       }
       if (length != ACKNOWLEDGEMENT && ++frameCount > exemptFrameCount && isHolding) {
         heldBytes.writeBytes(receivedBytes, byteCount);

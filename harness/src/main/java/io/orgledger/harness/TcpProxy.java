@@ -34,6 +34,8 @@ public final class TcpProxy implements AutoCloseable {
   /** The challenge and the result, without which the source could not open a connection. */
   private static final int HANDSHAKE_REPLY_COUNT = 2;
 
+  private static final int HANDSHAKE_REQUEST_COUNT = 1;
+
   private final InetSocketAddress target;
   private final boolean isToPeer;
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
@@ -94,13 +96,15 @@ public final class TcpProxy implements AutoCloseable {
     private boolean isDialed;
     private @Nullable Channel outbound;
     private boolean isBlocked = true;
+    private final FrameFormat format = new FrameFormat();
     private final MessageFilter replyFilter;
     private @Nullable MessageFilter requestFilter;
     private boolean areRequestsHeld;
 
     private Connection(Channel inbound) {
       this.inbound = inbound;
-      replyFilter = new MessageFilter(inbound, HANDSHAKE_REPLY_COUNT);
+      replyFilter =
+          new MessageFilter(inbound, format, HANDSHAKE_REPLY_COUNT, HANDSHAKE_REPLY_COUNT);
       sourcePort = ((InetSocketAddress) inbound.remoteAddress()).getPort();
       proxyPort = ((InetSocketAddress) inbound.localAddress()).getPort();
     }
@@ -152,7 +156,9 @@ public final class TcpProxy implements AutoCloseable {
               outbound = attempt.channel();
               if (isToPeer) {
                 outbound.pipeline().addFirst(replyFilter);
-                requestFilter = new MessageFilter(outbound, /* exemptFrameCount= */ 0);
+                requestFilter =
+                    new MessageFilter(
+                        outbound, format, HANDSHAKE_REQUEST_COUNT, /* exemptFrameCount= */ 0);
                 requestFilter.setHolding(areRequestsHeld);
                 inbound.pipeline().addFirst(requestFilter);
               }

@@ -1,5 +1,6 @@
 package io.orgledger.harness;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +12,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -85,6 +87,43 @@ class TcpProxyTest {
         assertThat(received.readLong()).isEqualTo(3);
       }
     }
+  }
+
+  @Test
+  void holdsWholeFramesWithMacsIfBothSidesOfferThem() throws Exception {
+    try (var server = new ServerSocket(0, 1, LOOPBACK);
+        var unused = startProxy(server, /* isToPeer= */ true);
+        var source = new Socket(LOOPBACK, port)) {
+      accepted.get().setReplyBlocked(true).get();
+      accepted.get().setBlocked(false).get();
+      try (Socket target = server.accept()) {
+        byte[] offer = createFrame("framemac", 4);
+        byte[] result = createFrame("result", 4);
+        byte[] message = createFrame("message", 16);
+        transferFrame(offer, target, source);
+        transferFrame(offer, source, target);
+        transferFrame(result, target, source);
+        transferFrame(message, source, target);
+
+        target.getOutputStream().write(message);
+        target.shutdownOutput();
+        assertThat(new DataInputStream(source.getInputStream()).readInt()).isEqualTo(-1);
+        accepted.get().setReplyBlocked(false).get();
+        assertThat(source.getInputStream().readAllBytes()).isEqualTo(message);
+      }
+    }
+  }
+
+  private static byte[] createFrame(String text, int trailerBytes) {
+    return ByteBuffer.allocate(Integer.BYTES + text.length() + trailerBytes)
+        .putInt(text.length())
+        .put(text.getBytes(UTF_8))
+        .array();
+  }
+
+  private static void transferFrame(byte[] frame, Socket sender, Socket receiver) throws Exception {
+    sender.getOutputStream().write(frame);
+    assertThat(receiver.getInputStream().readNBytes(frame.length)).isEqualTo(frame);
   }
 
   private TcpProxy startProxy(ServerSocket server, boolean isToPeer) throws Exception {
