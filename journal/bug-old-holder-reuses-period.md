@@ -9,9 +9,9 @@ Or it collects a second invoice with 06:00 in its id, and the provider repeats t
 
 **Fix.** That release cannot run such a job correctly, so `JobGuard` stores the schedule in a form that it refuses, with the reason in its error.
 A timer with a new command name would be cleaner, but an edit on the old holder replaces the timer. Both releases refuse a caller's invoice
-for a period that has one. An invoice can still have another period's id when runs move onto one another. Its stored collection count
-has an offset, so the old holder derives unused ids. A status that it cannot collect would not survive its own "declined".
+for a period that has one. An invoice can still have another period's id when runs move onto one another. An offset on its stored
+collection count gave the old holder unused ids, which [caused a second charge](bug-old-holder-collects-moved-invoice.md); it now refuses such an invoice.
 
-**Cost.** A job with moved runs waits on an old holder, and after a rollback needs another id. That holder shows the altered `cron` and count.
+**Cost.** A job with moved runs waits on an old holder, and after a rollback needs another id. That holder shows the altered `cron`.
 
 **Test.** `JobRollbackTest`, with processes of both releases

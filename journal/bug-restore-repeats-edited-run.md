@@ -28,5 +28,7 @@ had issued it. An edit to other dates has no corresponding run; the restore proc
 **What remains.** 0ae465f derives the id from the edited time. Take one export and two histories on that release: edit and then run, or run and
 then edit. They send different ids, but the restored cluster gets the same export and the same `PUT`. No derivation repeats both, so only
 the operator's invoice can tell them apart. The same holds for the number of runs when an edit adds or removes some.
+It also holds for a caller's invoice with a moved run's id that a holder of 0ae465f creates and collects: the repeated `POST` does not say which
+release had answered it. That holder refuses only ids that are in its index, and with `already_exists`, which a caller takes for success.
 
 **Test.** `JobRestoreTest`, `JobPeriodPropertyTest` and `RestoreBillingTest`

@@ -31,8 +31,14 @@ import org.junit.jupiter.api.io.TempDir;
 class JobRollbackTest {
   private static final String BILLED = "/v1/orgs/billed";
   private static final String PAUSED = "/v1/orgs/paused";
+  private static final String REVERTED = "/v1/orgs/reverted";
   private static final String JOB = "/jobs/fee";
   private static final String FEE = "'currency':'USD','lines':[{'amount':5}]";
+  private static final String NEW_FEE = "'currency':'USD','lines':[{'amount':7}]";
+
+  /** That release removes the first seven letters of UNRECOGNIZED. */
+  private static final String UNKNOWN_STATUS = "but is nized";
+
   private static final String REFUSAL = "upgrade the holder";
 
   private final OffsetDateTime startHour =
@@ -56,7 +62,8 @@ class JobRollbackTest {
 
       assertThat(receiver.answeredWebhooks.values())
           .extracting(body -> body.at("/data/invoice/id").asText())
-          .containsExactlyInAnyOrder(formatInvoiceId(0), formatInvoiceId(0), formatInvoiceId(2));
+          .containsExactlyInAnyOrder(
+              formatInvoiceId(0), formatInvoiceId(0), formatInvoiceId(2), formatInvoiceId(2));
     }
   }
 
@@ -84,23 +91,44 @@ class JobRollbackTest {
     waitUntilPaid(url, BILLED, 0);
     assertThat(createInvoice(url, 2).status()).isEqualTo(201);
     assertThat(createInvoice(url, 4).status()).isEqualTo(409);
+
+    putJob(url, PAUSED, "Etc/GMT-2", NEW_FEE);
+    sendRequest(
+        url,
+        "POST",
+        PAUSED + "/invoices",
+        "{'id':'%s','collect':true,%s}".formatted(formatInvoiceId(2), FEE));
+
+    for (String timezone : List.of("UTC", "Etc/GMT+2", "UTC")) {
+      putJob(url, REVERTED, timezone);
+    }
   }
 
   private void checkOldHolder(URI url) throws Exception {
     assertThat(createInvoice(url, 4).status()).isEqualTo(409);
-    sendRequest(url, "POST", BILLED + "/invoices/" + formatInvoiceId(2) + "/collect", "");
-    waitUntilPaid(url, BILLED, 2);
+    assertThat(collectInvoice(url).answer().toString()).contains(UNKNOWN_STATUS);
+    assertThat(putJob(url, REVERTED, "UTC").answer().toString()).contains(REFUSAL);
     assertThat(putJob(url, BILLED, "UTC").answer().toString()).contains(REFUSAL);
     assertThat(sendRequest(url, "DELETE", BILLED + JOB, "").status()).isEqualTo(200);
     assertThat(putJob(url, BILLED, "UTC").status()).isEqualTo(400);
 
     sendRequest(url, "POST", PAUSED + "/resume", "");
     waitUntil(() -> getJson(url, PAUSED + JOB).path("last_error").asText().contains(REFUSAL));
+    waitUntil(() -> getJson(url, PAUSED + "/deliveries").toString().contains(UNKNOWN_STATUS));
+    sendRequest(url, "POST", PAUSED + "/pause", "");
   }
 
   private void retryRefusedRun(URI url) throws Exception {
+    assertThat(putJob(url, PAUSED, "Etc/GMT-2", NEW_FEE).status()).isEqualTo(200);
+    sendRequest(url, "POST", PAUSED + "/resume", "");
     sendRequest(url, "POST", PAUSED + JOB + "/retry", "");
     waitUntilPaid(url, PAUSED, 0);
+    assertThat(getJson(url, PAUSED + "/invoices/" + formatInvoiceId(0)).path("total").asInt())
+        .isEqualTo(5);
+    waitUntilPaid(url, PAUSED, 2);
+
+    collectInvoice(url);
+    waitUntilPaid(url, BILLED, 2);
     assertThat(putJob(url, BILLED, "UTC").status()).isEqualTo(200);
     assertThat(
             getJson(url, BILLED + "/invoices/" + formatInvoiceId(2))
@@ -110,18 +138,26 @@ class JobRollbackTest {
   }
 
   private Exchange putJob(URI url, String org, String timezone) throws Exception {
+    return putJob(url, org, timezone, FEE);
+  }
+
+  private Exchange putJob(URI url, String org, String timezone, String fee) throws Exception {
     return sendRequest(
         url,
         "PUT",
         org + JOB,
         "{'cron':'0 %d,%d * * *','timezone':'%s','action':{'type':'invoice','collect':true,%s}}"
             .formatted(
-                startHour.plusHours(2).getHour(), startHour.plusHours(4).getHour(), timezone, FEE));
+                startHour.plusHours(2).getHour(), startHour.plusHours(4).getHour(), timezone, fee));
   }
 
   private Exchange createInvoice(URI url, int hour) throws Exception {
     return sendRequest(
         url, "POST", BILLED + "/invoices", "{'id':'%s',%s}".formatted(formatInvoiceId(hour), FEE));
+  }
+
+  private Exchange collectInvoice(URI url) throws Exception {
+    return sendRequest(url, "POST", BILLED + "/invoices/" + formatInvoiceId(2) + "/collect", "");
   }
 
   private void waitUntilPaid(URI url, String org, int hour) throws Exception {

@@ -91,7 +91,7 @@ public final class InvoiceJson {
 
   public static void putInvoice(JsonWriter json, Invoice invoice) {
     putSummary(json, invoice)
-        .putText("status", Invoices.formatStatus(invoice.getStatus()))
+        .putText("status", Invoices.formatStatus(Invoices.decodeStatus(invoice).getStatus()))
         .putTime("created_at", invoice.getCreatedAtMillis());
     putLines(json, invoice.getLinesList());
     if (invoice.hasUsageBeforeMillis()) {

@@ -2,6 +2,7 @@ package io.orgledger.ledger;
 
 import io.orgledger.api.Entry;
 import io.orgledger.api.KeyVisitor;
+import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.storage.Codecs;
 import io.orgledger.ledger.storage.EntryNames;
@@ -37,7 +38,7 @@ public abstract class LedgerVisitor {
       if (name.startsWith(EntryNames.METER_PREFIX)) {
         onMeter(name.substring(EntryNames.METER_PREFIX.length()), Usage.decodeMeter(value));
       } else if (name.startsWith(EntryNames.INVOICE_PREFIX)) {
-        onInvoice(Codecs.INVOICE.decode(value));
+        onInvoice(Invoices.decodeStatus(Codecs.INVOICE.decode(value)));
       } else if (name.startsWith(EntryNames.JOB_PREFIX)) {
         onJob(name.substring(EntryNames.JOB_PREFIX.length()));
       } else if (name.startsWith(EntryNames.APPLICATION_PREFIX)) {

@@ -178,7 +178,26 @@ class LedgerTest {
     return request.build();
   }
 
-  /** Runs many commands in one transaction, which is faster than submitting each. */
+  @Test
+  void createsRunInvoiceFromTheApplicationsNamespace() {
+    var request =
+        InvoiceRequest.newBuilder()
+            .setId("i")
+            .setCurrency("USD")
+            .addLines(InvoiceLine.newBuilder().setDescription("fee").setAmount(1))
+            .build();
+    cluster
+        .getStoreWriter()
+        .importKey(
+            ORG,
+            transaction -> {
+              Invoices.createRunInvoice(transaction, request, "i", /* isPostponed= */ false);
+              assertThat(transaction.scan(NameRange.ALL, 10)).isEmpty();
+              assertThat(Invoices.hasInvoice(transaction, "i")).isTrue();
+            })
+        .join();
+  }
+
   @Test
   void findsAnInvoiceFromTheApplicationsNamespace() {
     var request =
@@ -199,6 +218,7 @@ class LedgerTest {
         .join();
   }
 
+  /** Runs many commands in one transaction, which is faster than submitting each. */
   private void importState(Consumer<Transaction> content) {
     cluster
         .getStoreWriter()

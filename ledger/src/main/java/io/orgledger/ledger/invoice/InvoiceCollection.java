@@ -106,13 +106,13 @@ final class InvoiceCollection {
         .setFirstAttemptMillis(timeMillis);
   }
 
-  static String deriveWebhookId(StateView view, String periodId, int collectionCount) {
+  private static String deriveWebhookId(StateView view, String periodId, int collectionCount) {
     return Deliveries.deriveId(view, "collect " + collectionCount + " " + periodId);
   }
 
   private static Invoice collectUnderNewId(Transaction transaction, Invoice.Builder invoice) {
     int count = invoice.getCollectionCount() + 1;
-    String periodId = invoice.getPeriodId().isEmpty() ? invoice.getId() : invoice.getPeriodId();
+    String periodId = InvoicePeriods.getPeriodId(invoice);
     String webhookId = deriveWebhookId(transaction, periodId, count);
     return enqueueCollection(
         transaction,

@@ -4,8 +4,9 @@ import io.orgledger.api.Codec;
 import io.orgledger.api.RejectedException;
 import io.orgledger.api.StateView;
 import io.orgledger.api.Transaction;
-import io.orgledger.ledger.job.JobPeriods;
+import io.orgledger.ledger.job.JobInvoiceIds;
 import io.orgledger.ledger.proto.Invoice;
+import io.orgledger.ledger.proto.InvoiceOrBuilder;
 import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.ledger.value.Rejections;
@@ -18,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class InvoicePeriods {
   private InvoicePeriods() {}
 
+  static String getPeriodId(InvoiceOrBuilder invoice) {
+    return invoice.getPeriodId().isEmpty() ? invoice.getId() : invoice.getPeriodId();
+  }
+
   /** Returns the invoice whose webhook ids derive from {@code periodId}. */
   static @Nullable Invoice findInvoice(StateView view, String periodId) {
     long number = view.getLong(EntryNames.ofPeriodId(periodId));
@@ -25,23 +30,17 @@ final class InvoicePeriods {
       return InvoiceStore.findInvoice(view, number);
     }
     Invoice invoice = InvoiceStore.findInvoice(view, periodId);
-    if (invoice == null || invoice.getPeriodId().isEmpty()) {
-      return invoice;
-    }
-    // An earlier release collects an invoice under its own id.
-    String webhookId =
-        InvoiceCollection.deriveWebhookId(view, periodId, invoice.getCollectionCount());
-    return webhookId.equals(invoice.getCollectionId()) ? invoice : null;
+    return invoice != null && invoice.getPeriodId().isEmpty() ? invoice : null;
   }
 
   /** Returns the period id for a caller's invoice {@code id}, unless that period is invoiced. */
-  static String selectPeriodId(StateView view, String id) {
+  static String selectPeriodId(Transaction transaction, String id) {
     String periodId =
-        JobPeriods.listPeriodIds(view, id).stream()
-            .filter(candidate -> findInvoice(view, candidate) == null)
+        JobInvoiceIds.listPeriodIds(transaction, id).stream()
+            .filter(candidate -> findInvoice(transaction, candidate) == null)
             .findFirst()
             .orElse(id);
-    Invoice other = findInvoice(view, periodId);
+    Invoice other = findInvoice(transaction, periodId);
     if (other != null) {
       throw new RejectedException(
           Rejections.ALREADY_EXISTS,
@@ -56,19 +55,29 @@ final class InvoicePeriods {
   /** Gives the unused {@code periodId} to the invoice {@code number}, which has another id. */
   static void reservePeriodId(Transaction transaction, String periodId, long number) {
     transaction.put(EntryNames.ofPeriodId(periodId), Codec.LONG, number);
-    Invoice sameId = InvoiceStore.findInvoice(transaction, periodId);
-    if (sameId == null) {
+    if (InvoiceStore.findInvoice(transaction, periodId) == null) {
       // An earlier release then refuses an invoice with that id too.
       transaction.put(EntryNames.ofInvoiceId(periodId), Codec.LONG, number);
-    } else {
-      // Its stored collection count depends on the reservation.
-      InvoiceStore.putInvoice(transaction, sameId.toBuilder());
     }
   }
 
-  /** Lets {@code invoice} replace a run. Returns false if it is null, or has replaced another. */
-  static boolean replaceRun(Transaction transaction, @Nullable Invoice invoice) {
-    return invoice != null
-        && transaction.add(EntryNames.ofMatchedRunCount(invoice.getNumber()), 1) == 1;
+  /**
+   * Lets a caller's invoice replace a run: that of the run's period, or else the one with the run's
+   * {@code id}, unless a later run has its period. Returns false if there is none.
+   */
+  static boolean replaceRun(Transaction transaction, String id, String periodId) {
+    Invoice samePeriod = findInvoice(transaction, periodId);
+    if (samePeriod != null && recordMatch(transaction, samePeriod)) {
+      return true;
+    }
+    Invoice sameId = InvoiceStore.findInvoice(transaction, id);
+    return sameId != null
+        && !JobInvoiceIds.isPendingPeriod(transaction, getPeriodId(sameId))
+        && recordMatch(transaction, sameId);
+  }
+
+  /** Returns false if {@code invoice} has replaced another run. */
+  private static boolean recordMatch(Transaction transaction, Invoice invoice) {
+    return transaction.add(EntryNames.ofMatchedRunCount(invoice.getNumber()), 1) == 1;
   }
 }

@@ -15,20 +15,22 @@ import org.jspecify.annotations.Nullable;
 /** Reads and writes the entry of one invoice. */
 final class InvoiceStore {
   /**
-   * Added to the stored collection count of an invoice whose id is another invoice's period id. An
-   * earlier release derives webhook ids from the id and that count, and so gets unused ones.
+   * Added to the stored status of an invoice with a period id, until it is paid or void. An earlier
+   * release would collect it under another webhook id, and refuses every change of an unknown
+   * status. That includes the provider's "declined", which would store it as open.
    */
-  private static final int COLLECTION_COUNT_OFFSET = 1_000_000;
+  private static final int STATUS_OFFSET = 100;
 
   private InvoiceStore() {}
 
   static Invoice decodeInvoice(byte[] value) {
-    Invoice stored = Codecs.INVOICE.decode(value);
-    return stored.getPeriodId().isEmpty()
+    return decodeStatus(Codecs.INVOICE.decode(value));
+  }
+
+  static Invoice decodeStatus(Invoice stored) {
+    return stored.getStatusValue() < STATUS_OFFSET
         ? stored
-        : stored.toBuilder()
-            .setCollectionCount(stored.getCollectionCount() % COLLECTION_COUNT_OFFSET)
-            .build();
+        : stored.toBuilder().setStatusValue(stored.getStatusValue() - STATUS_OFFSET).build();
   }
 
   static @Nullable Invoice findInvoice(StateView view, long number) {
@@ -66,13 +68,12 @@ final class InvoiceStore {
 
   static Invoice putInvoice(Transaction transaction, Invoice.Builder builder) {
     Invoice invoice = builder.build();
+    boolean isFinal =
+        invoice.getStatus() == Status.STATUS_PAID || invoice.getStatus() == Status.STATUS_VOID;
     Invoice stored =
-        invoice.getPeriodId().isEmpty()
-                || transaction.getLong(EntryNames.ofPeriodId(invoice.getId())) == 0
+        invoice.getPeriodId().isEmpty() || isFinal
             ? invoice
-            : invoice.toBuilder()
-                .setCollectionCount(invoice.getCollectionCount() + COLLECTION_COUNT_OFFSET)
-                .build();
+            : invoice.toBuilder().setStatusValue(invoice.getStatusValue() + STATUS_OFFSET).build();
     transaction.put(EntryNames.ofInvoice(invoice.getNumber()), Codecs.INVOICE, stored);
     return invoice;
   }

@@ -2,6 +2,7 @@ package io.orgledger.ledger.invoice;
 
 import static io.orgledger.ledger.invoice.InvoiceStore.editInvoice;
 import static io.orgledger.ledger.invoice.InvoiceStore.putInvoice;
+import static io.orgledger.ledger.job.JobInvoiceIds.PERIOD_SUFFIX;
 import static io.orgledger.ledger.storage.LedgerOperations.NAMESPACE;
 import static io.orgledger.ledger.storage.LedgerOperations.newCommand;
 import static io.orgledger.ledger.storage.LedgerOperations.newQuery;
@@ -186,6 +187,11 @@ public final class Invoices {
     return InvoiceCollection.hasUnansweredCollection(invoice);
   }
 
+  /** Corrects the status of an invoice as it is stored, or as an earlier release returns it. */
+  public static Invoice decodeStatus(Invoice stored) {
+    return InvoiceStore.decodeStatus(stored);
+  }
+
   /** Returns the name of {@code status} in the HTTP API and in messages. */
   public static String formatStatus(Status status) {
     return InvoiceStore.formatStatus(status);
@@ -212,26 +218,32 @@ public final class Invoices {
   }
 
   /**
-   * Creates the invoice of a job's run, unless a caller has created one with its id or for its
-   * period. Such an invoice replaces one run, even if an edit makes it match two.
+   * Creates the invoice of a job's run, unless a caller's invoice replaces that run. It is named
+   * after {@code periodId} if the run is postponed, or if the id of {@code request} is taken.
    */
   public static void createRunInvoice(
-      Transaction transaction, InvoiceRequest request, String periodId) {
-    if (InvoicePeriods.replaceRun(transaction, InvoicePeriods.findInvoice(transaction, periodId))
-        || InvoicePeriods.replaceRun(
-            transaction, InvoiceStore.findInvoice(transaction, request.getId()))) {
-      return;
-    }
-    InvoiceDraft.checkRequest(request);
-    String id = findUnusedId(request.getId(), name -> hasInvoice(transaction, name));
-    issueInvoice(
-        transaction,
-        request.toBuilder().setId(id).build(),
-        findUnusedId(periodId, name -> InvoicePeriods.findInvoice(transaction, name) != null));
+      Transaction transaction, InvoiceRequest request, String periodId, boolean isPostponed) {
+    transaction.runInNamespace(
+        NAMESPACE,
+        () -> {
+          if (InvoicePeriods.replaceRun(transaction, request.getId(), periodId)) {
+            return;
+          }
+          InvoiceDraft.checkRequest(request);
+          String id =
+              isPostponed || hasInvoice(transaction, request.getId())
+                  ? findUnusedId(periodId + PERIOD_SUFFIX, name -> hasInvoice(transaction, name))
+                  : request.getId();
+          issueInvoice(
+              transaction,
+              request.toBuilder().setId(id).build(),
+              findUnusedId(
+                  periodId, name -> InvoicePeriods.findInvoice(transaction, name) != null));
+        });
   }
 
   private static String findUnusedId(String id, Predicate<String> isUsed) {
-    return isUsed.test(id) ? findUnusedId(id + "_", isUsed) : id;
+    return isUsed.test(id) ? findUnusedId(id + PERIOD_SUFFIX, isUsed) : id;
   }
 
   private static Invoice createInvoice(Transaction transaction, InvoiceRequest request) {

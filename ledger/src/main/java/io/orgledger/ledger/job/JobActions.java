@@ -5,6 +5,7 @@ import io.orgledger.ledger.invoice.InvoiceDraft;
 import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.proto.EventAction;
 import io.orgledger.ledger.proto.InvoiceRequest;
+import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.proto.JobDefinition;
 import io.orgledger.ledger.proto.Webhook;
 import io.orgledger.ledger.usage.Usage;
@@ -44,13 +45,18 @@ final class JobActions {
     }
   }
 
-  static void applyAction(
-      Transaction transaction, JobDefinition job, Instant scheduledTime, Instant periodTime) {
+  static void applyNextAction(Transaction transaction, Job state) {
+    JobDefinition job = JobActionStore.getNextAction(transaction, state);
+    Instant scheduledTime = Instant.ofEpochMilli(state.getNextRunAtMillis());
+    Instant periodTime = JobPeriods.getNextPeriodTime(state);
     if (job.hasEvent()) {
       Usage.RECORD.execute(transaction, toEvent(job.getEvent(), scheduledTime));
     } else if (job.hasInvoice()) {
       Invoices.createRunInvoice(
-          transaction, toInvoiceRequest(job, scheduledTime), formatInvoiceId(job, periodTime));
+          transaction,
+          toInvoiceRequest(job, scheduledTime),
+          JobInvoiceIds.formatId(job, periodTime),
+          JobRuns.isNextRunPostponed(state));
     } else {
       enqueueWebhook(transaction, job, scheduledTime, periodTime);
     }
@@ -80,14 +86,10 @@ final class JobActions {
 
   private static InvoiceRequest toInvoiceRequest(JobDefinition job, Instant scheduledTime) {
     InvoiceRequest.Builder request =
-        job.getInvoice().toBuilder().setId(formatInvoiceId(job, scheduledTime));
+        job.getInvoice().toBuilder().setId(JobInvoiceIds.formatId(job, scheduledTime));
     if (request.hasUsageBeforeMillis()) {
       request.setUsageBeforeMillis(scheduledTime.toEpochMilli());
     }
     return request.build();
-  }
-
-  static String formatInvoiceId(JobDefinition job, Instant time) {
-    return job.getId() + "-" + time;
   }
 }

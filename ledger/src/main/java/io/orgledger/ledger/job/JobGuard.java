@@ -1,5 +1,6 @@
 package io.orgledger.ledger.job;
 
+import io.orgledger.api.Timer;
 import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.proto.JobDefinition;
 
@@ -13,15 +14,17 @@ final class JobGuard {
 
   private JobGuard() {}
 
+  /** A reverted edit keeps the guard, since invoices may have ids of the moved runs. */
   static boolean isRequired(Job job) {
-    return job.hasPeriodMapping()
+    return JobPeriods.hasMovedRuns(job)
         || job.hasLastPeriodMillis()
         || job.getEarlierRunsList().stream()
-            .anyMatch(
-                runs ->
-                    runs.hasPeriodMapping()
-                        || runs.hasNominalRunMillis()
-                        || runs.hasActionNumber());
+            .anyMatch(runs -> runs.hasNominalRunMillis() || runs.hasActionNumber());
+  }
+
+  /** Returns whether the last attempt of {@code timer} ended at the guard, not in its action. */
+  static boolean isRefused(Timer timer) {
+    return timer.lastError().contains(", got \"" + PREFIX);
   }
 
   /** Returns {@code job} as it is stored. */

@@ -1,7 +1,7 @@
 package io.orgledger.ledger.job;
 
-import io.orgledger.api.StateView;
 import io.orgledger.ledger.proto.DueRuns;
+import io.orgledger.ledger.proto.FormerSchedule;
 import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.proto.JobDefinition;
 import io.orgledger.ledger.proto.JobOrBuilder;
@@ -10,24 +10,25 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
-import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * The period time of a run, which identifies it in webhook ids: the time that it would have without
  * the edits of the job's time zone and times of day. After a restore, such an edit may be repeated
  * when the run is already due, and the run then keeps its old scheduled time.
  */
-public final class JobPeriods {
-  private static final Pattern INVOICE_ID =
-      Pattern.compile("(.+)-([0-9]{4}-[0-9-]{5}T[0-9:.]+Z)", Pattern.DOTALL);
+final class JobPeriods {
+  /** Every run rewrites them. */
+  private static final int MAX_FORMER_SCHEDULE_COUNT = 20;
 
   private JobPeriods() {}
+
+  /** Returns whether an edit has ever moved the runs, also if a later one has reverted it. */
+  static boolean hasMovedRuns(JobOrBuilder job) {
+    return job.getFormerSchedulesCount() > 0;
+  }
 
   /** Returns the period time of the next run. It always increases, so no two runs share it. */
   static Instant getNextPeriodTime(JobOrBuilder job) {
@@ -47,8 +48,7 @@ public final class JobPeriods {
     return getPeriodTime(runs.getDefinition(), runs.getPeriodMapping(), run);
   }
 
-  private static Instant getPeriodTime(
-      JobDefinition definition, PeriodMapping mapping, Instant run) {
+  static Instant getPeriodTime(JobDefinition definition, PeriodMapping mapping, Instant run) {
     if (mapping.getTimezone().isEmpty()) {
       return run;
     }
@@ -74,6 +74,23 @@ public final class JobPeriods {
 
   /** Gives {@code job}, which still has its old definition, the mapping of {@code edited}. */
   static void updateMapping(Job.Builder job, JobDefinition edited) {
+    FormerSchedule former =
+        FormerSchedule.newBuilder()
+            .setDefinition(job.getDefinition().toBuilder().clearId().clearAction())
+            .setPeriodMapping(job.getPeriodMapping())
+            .build();
+    replaceMapping(job, edited);
+    if (hasMovedRuns(job) || job.hasPeriodMapping()) {
+      List<FormerSchedule> schedules =
+          Stream.concat(Stream.of(former), job.getFormerSchedulesList().stream())
+              .distinct()
+              .limit(MAX_FORMER_SCHEDULE_COUNT)
+              .toList();
+      job.clearFormerSchedules().addAllFormerSchedules(schedules);
+    }
+  }
+
+  private static void replaceMapping(Job.Builder job, JobDefinition edited) {
     PeriodMapping oldMapping = job.getPeriodMapping();
     String timezone =
         job.hasPeriodMapping() ? oldMapping.getTimezone() : job.getDefinition().getTimezone();
@@ -98,51 +115,6 @@ public final class JobPeriods {
       job.getPeriodMappingBuilder().setTimezone(timezone).addAllOffsetMinutes(offsets);
     } else if (!newCron.hasRulesOf(timezone)) {
       job.getPeriodMappingBuilder().setTimezone(timezone);
-    }
-  }
-
-  /**
-   * Returns the period ids of the runs whose invoice has the id {@code invoiceId}: the pending ones
-   * in order, and then the past ones. An edit can give two periods one scheduled time.
-   */
-  public static List<String> listPeriodIds(StateView view, String invoiceId) {
-    Matcher matcher = INVOICE_ID.matcher(invoiceId);
-    Job job = matcher.matches() ? JobStore.findJob(view, matcher.group(1)) : null;
-    Instant run = job == null ? null : parseCanonicalTime(matcher.group(2));
-    if (job == null || run == null) {
-      return List.of();
-    }
-    Instant nextPeriodTime = job.hasNextRunAtMillis() ? getNextPeriodTime(job) : Instant.MIN;
-    List<Instant> times = new ArrayList<>();
-    if (job.hasNextRunAtMillis() && run.equals(Instant.ofEpochMilli(job.getNextRunAtMillis()))) {
-      times.add(nextPeriodTime);
-    }
-    for (DueRuns runs : job.getEarlierRunsList()) {
-      if (run.toEpochMilli() <= runs.getLastRunMillis() && isRun(runs.getDefinition(), run)) {
-        times.add(getPeriodTime(runs, run));
-      }
-    }
-    if (isRun(job.getDefinition(), run)) {
-      times.add(getPeriodTime(job.getDefinition(), job.getPeriodMapping(), run));
-    }
-    return times.stream()
-        .sorted(
-            Comparator.comparing(nextPeriodTime::isAfter).thenComparing(Comparator.naturalOrder()))
-        .map(time -> JobActions.formatInvoiceId(job.getDefinition(), time))
-        .toList();
-  }
-
-  private static boolean isRun(JobDefinition definition, Instant time) {
-    CronSchedule cron = new JobSchedule(definition).getCron();
-    return cron != null && cron.isRun(time);
-  }
-
-  private static @Nullable Instant parseCanonicalTime(String text) {
-    try {
-      Instant time = Instant.parse(text);
-      return time.toString().equals(text) ? time : null;
-    } catch (DateTimeParseException e) {
-      return null;
     }
   }
 }

@@ -21,6 +21,11 @@ final class JobRuns {
         : job.getDefinition();
   }
 
+  /** Returns whether a change of time zone has postponed the next run. */
+  static boolean isNextRunPostponed(Job job) {
+    return job.getEarlierRunsCount() > 0 && job.getEarlierRuns(0).hasNominalRunMillis();
+  }
+
   /** Returns the next run of the current definition, which a cancellation does not remove. */
   static Optional<Instant> findDefinitionRun(JobOrBuilder job) {
     if (job.hasDefinitionRunMillis()) {
@@ -121,6 +126,7 @@ final class JobRuns {
             .clearDefinitionRunMillis()
             .clearLastRunEpochDay()
             .clearPeriodMapping()
+            .clearFormerSchedules()
             .clearLastPeriodMillis();
     int count = job.getEarlierRunsCount();
     if (count > 0 && job.hasNextRunAtMillis()) {

@@ -128,7 +128,7 @@ public final class Jobs {
       return storeJob(transaction, createJob(definition, firstRun, now));
     }
     Timer timer = transaction.findTimer(definition.getId());
-    boolean failed = timer != null && timer.failureCount() > 0;
+    boolean failed = timer != null && hasFailed(timer);
     if (previous.getDefinition().equals(definition)
         && previous.getStatus() != WorkStatus.WORK_STATUS_CANCELLED
         && !(failed && previous.getEarlierRunsCount() > 0)) {
@@ -138,6 +138,11 @@ public final class Jobs {
       alignTimers(transaction, timer, previous);
     }
     return storeJob(transaction, new JobEdit(previous, definition, now).apply(failed));
+  }
+
+  /** A run that is quarantined, or that an old holder refused, has an error but has not failed. */
+  private static boolean hasFailed(Timer timer) {
+    return timer.failureCount() > 0 && !JobGuard.isRefused(timer);
   }
 
   private static Job.Builder createJob(JobDefinition definition, Instant firstRun, Instant now) {
@@ -162,12 +167,7 @@ public final class Jobs {
       setTimer(transaction, job);
       return Empty.INSTANCE;
     }
-    Instant scheduledTime = Instant.ofEpochMilli(job.getNextRunAtMillis());
-    JobActions.applyAction(
-        transaction,
-        JobActionStore.getNextAction(transaction, job),
-        scheduledTime,
-        JobPeriods.getNextPeriodTime(job));
+    JobActions.applyNextAction(transaction, job);
     Job advanced = JobRuns.completeRun(job.toBuilder()).build();
     JobStore.putProgress(transaction, job, advanced);
     updateTimer(transaction, advanced);
@@ -282,8 +282,7 @@ public final class Jobs {
     Timer timer = job.hasNextRunAtMillis() ? view.findTimer(job.getDefinition().getId()) : null;
     if (timer != null) {
       long dueMillis = Math.max(job.getNextRunAtMillis(), job.getUpdatedAtMillis());
-      // A quarantined run has an error, but has not failed.
-      String failure = timer.failureCount() > 0 ? timer.lastError() : "";
+      String failure = hasFailed(timer) ? timer.lastError() : "";
       answer
           .setStatus(WorkStatuses.getPendingStatus(view, dueMillis, failure))
           .setFailureCount(timer.failureCount())

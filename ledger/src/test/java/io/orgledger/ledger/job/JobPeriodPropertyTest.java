@@ -2,13 +2,18 @@ package io.orgledger.ledger.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.api.RejectedException;
+import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.proto.JobDefinition;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -57,9 +62,7 @@ class JobPeriodPropertyTest {
             .setTimezone(selectItem(ZONES, random))
             .build();
     CronSchedule cron = new JobSchedule(first).getCron();
-    String date =
-        selectItem(List.of("03-11", "03-25", "04-01", "09-02", "09-30", "10-28", "11-04"), random);
-    Instant now = Instant.parse("2027-" + date + "T00:00:00Z");
+    Instant now = selectStartTime(random);
     Job.Builder job =
         JobRuns.setDefinitionRun(Job.newBuilder().setDefinition(first), cron.findNextRun(now));
     LocalDateTime expectedTime = cron.getMatchedTime(cron.findNextRun(now).orElseThrow());
@@ -92,6 +95,101 @@ class JobPeriodPropertyTest {
                 .getMatchedTime(Instant.ofEpochMilli(job.getNextRunAtMillis())))
         .as("local time of the next run with seed %d", seed)
         .isEqualTo(expectedTime);
+  }
+
+  @Test
+  void givesEachPeriodOneInvoiceAndItsWebhookIdAcrossRollbacksAndRestore() {
+    for (int seed = 0; seed < 1_000; seed++) {
+      checkInvoices(seed);
+    }
+  }
+
+  /** The job without edits gives the expected webhook ids. */
+  private static void checkInvoices(int seed) {
+    var random = new SplittableRandom(seed);
+    String cron = selectItem(EXPRESSIONS, random);
+    // With few zones, edits are often reverted.
+    List<String> zones = Stream.generate(() -> selectItem(ZONES, random)).limit(3).toList();
+    var state = new JobState(selectStartTime(random));
+    state.putJob(cron, zones.get(0), 1);
+    JobState unedited = state.exportState();
+    JobState restored = state.exportState();
+    List<String> editsSinceExport = new ArrayList<>();
+    for (int step = 0; step < 20; step++) {
+      state.time = state.time.plus(Duration.ofMinutes(random.nextInt(300)));
+      switch (random.nextInt(12)) {
+        case 0, 1, 2 -> state.fireDueRuns();
+        case 3, 4 -> state.fireDueRunsOnOldHolder();
+        case 5 ->
+            state.listInvoices().forEach(invoice -> state.collectOnOldHolder(invoice.getNumber()));
+        case 6, 7 -> createInvoiceOfNextRun(state);
+        case 8 -> {
+          restored = state.exportState();
+          editsSinceExport.clear();
+        }
+        default -> {
+          String zone = selectItem(zones, random);
+          state.putJob(cron, zone, 1);
+          editsSinceExport.add(zone);
+        }
+      }
+    }
+    restored.time = state.time.plus(Duration.ofMinutes(random.nextInt(600)));
+    for (String edit : editsSinceExport) {
+      restored.putJob(cron, edit, 1);
+    }
+    restored.recreateInvoices(state);
+
+    long runCount = state.getJob().getRunCount() + 20;
+    List.of(unedited, state, restored).forEach(history -> history.fireUntil(runCount));
+    List<String> expectedIds = unedited.collectInvoices();
+    assertThat(state.collectInvoices()).as("webhook ids with seed %d", seed).isEqualTo(expectedIds);
+    assertThat(restored.collectInvoices())
+        .as("restored webhook ids with seed %d", seed)
+        .isEqualTo(expectedIds);
+  }
+
+  private static void createInvoiceOfNextRun(JobState state) {
+    Job job = state.getJob();
+    if (state.listInvoices().size() == job.getRunCount()) {
+      try {
+        state.createInvoice("j-" + Instant.ofEpochMilli(job.getNextRunAtMillis()), 1);
+      } catch (RejectedException e) {
+        // The time is postponed, or in the id of an earlier period's invoice.
+        assertThat(e.getCode()).isIn("invalid", "already_exists");
+      }
+    }
+  }
+
+  @Test
+  void keepsActionsOfDueRunsAcrossRollbacks() {
+    for (int seed = 0; seed < 200; seed++) {
+      assertThat(listTotals(seed, JobState::fireDueRunsOnOldHolder))
+          .as("totals with seed %d", seed)
+          .isEqualTo(listTotals(seed, state -> {}));
+    }
+  }
+
+  /** Puts a moved job with random amounts, of which many repeat the current definition. */
+  private static List<Long> listTotals(int seed, Consumer<JobState> beforeEdit) {
+    var random = new SplittableRandom(seed);
+    String cron = selectItem(EXPRESSIONS, random);
+    var state = new JobState(selectStartTime(random));
+    state.putJob(cron, "Asia/Tokyo", 1);
+    String zone = selectItem(ZONES, random);
+    for (int step = 0; step < 10; step++) {
+      beforeEdit.accept(state);
+      state.putJob(cron, zone, random.nextInt(1, 3));
+      state.time = state.time.plus(Duration.ofMinutes(random.nextInt(600)));
+    }
+    state.fireDueRuns();
+    return state.listInvoices().stream().map(Invoice::getTotal).toList();
+  }
+
+  private static Instant selectStartTime(SplittableRandom random) {
+    String date =
+        selectItem(List.of("03-11", "03-25", "04-01", "09-02", "09-30", "10-28", "11-04"), random);
+    return Instant.parse("2027-" + date + "T00:00:00Z");
   }
 
   private static String selectItem(List<String> items, SplittableRandom random) {

@@ -1,0 +1,158 @@
+package io.orgledger.ledger.job;
+
+import static io.orgledger.ledger.job.JobFixture.parseTime;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.orgledger.harness.ExpectedFailure;
+import io.orgledger.ledger.proto.Invoice;
+import io.orgledger.ledger.proto.WorkStatus;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The invoices of a job with moved runs, across restores and holders of commit 0ae465f. */
+class JobInvoiceTest {
+  private static final String CRON = "0 9-11 * * *";
+  private static final String EASTERN_ZONE = "Europe/Berlin";
+  private static final String WESTERN_ZONE = "Atlantic/Azores";
+
+  private final JobState state = new JobState(parseTime("02-01T00:00"));
+  private JobState restored;
+
+  @BeforeEach
+  void createJob() {
+    state.putJob(CRON, "UTC", 1);
+    restored = state.exportState();
+  }
+
+  @Test
+  void coversPeriodWithRecreatedInvoiceOfPostponedRun() {
+    state.fireUntil(1);
+    state.putJob(CRON, EASTERN_ZONE, 1);
+    state.fireUntil(3);
+
+    restoreState("12:00", EASTERN_ZONE);
+    restored.fireUntil(3);
+
+    assertThat(restored.collectInvoices()).isEqualTo(state.collectInvoices());
+  }
+
+  @Test
+  void coversPeriodWithRecreatedInvoiceWhoseScheduledTimeWasTaken() {
+    state.createInvoice(formatId("10:00"), 1);
+    state.putJob(CRON, WESTERN_ZONE, 1);
+    state.fireUntil(3);
+    assertThat(state.listInvoices())
+        .extracting(Invoice::getId)
+        .containsExactly(formatId("10:00"), formatId("09:00") + "_", formatId("12:00"));
+    restored.createInvoice(formatId("10:00"), 1);
+
+    restoreState("13:00", WESTERN_ZONE);
+    restored.fireUntil(3);
+
+    assertThat(restored.collectInvoices()).isEqualTo(state.collectInvoices());
+  }
+
+  @Test
+  void coversPeriodWithRecreatedInvoiceOfIntermediateSchedule() {
+    state.putJob(CRON, WESTERN_ZONE, 1);
+    state.fireUntil(3);
+    state.putJob(CRON, "UTC", 1);
+
+    restoreState("13:00", WESTERN_ZONE, "UTC");
+    restored.fireUntil(3);
+
+    assertThat(restored.collectInvoices()).isEqualTo(state.collectInvoices());
+  }
+
+  @Test
+  void refusesPostponedTimeAsInvoiceId() {
+    state.fireUntil(1);
+    state.putJob(CRON, EASTERN_ZONE, 1);
+
+    assertThatThrownBy(() -> state.createInvoice("j-2099-02-01T09:00:00.001Z", 2))
+        .hasMessageContaining(formatId("10:00") + "_");
+    state.createInvoice(formatId("10:00") + "_", 2);
+    state.fireUntil(3);
+
+    assertThat(state.listInvoices()).extracting(Invoice::getTotal).containsExactly(1L, 2L, 1L);
+  }
+
+  @Test
+  void billsEachPeriodAfterRevertedEditAndRollback() {
+    state.putJob(CRON, EASTERN_ZONE, 1);
+    state.createInvoice(formatId("09:00"), 1);
+    state.putJob(CRON, "UTC", 1);
+    state.time = parseTime("02-01T12:00");
+
+    state.fireDueRunsOnOldHolder();
+    state.fireDueRuns();
+
+    assertThat(state.listInvoices()).hasSize(3);
+  }
+
+  @Test
+  void repeatsWebhookIdOfCollectionThatOldHolderWasAskedFor() {
+    state.putJob(CRON, EASTERN_ZONE, 1);
+    state.fireUntil(1);
+    restored = state.exportState();
+
+    state.collectOnOldHolder(1);
+
+    assertThat(restored.collectInvoices()).isEqualTo(state.collectInvoices());
+  }
+
+  @Test
+  void keepsActionOfDueRunThatOldHolderRefused() {
+    state.putJob(CRON, EASTERN_ZONE, 1);
+    state.time = parseTime("02-01T08:30");
+    state.putJob(CRON, EASTERN_ZONE, 2);
+    state.fireDueRunsOnOldHolder();
+    WorkStatus status = state.getJob().getStatus();
+
+    state.putJob(CRON, EASTERN_ZONE, 2);
+    state.fireUntil(2);
+
+    assertThat(state.listInvoices()).extracting(Invoice::getTotal).containsExactly(1L, 2L);
+    assertThat(status).isEqualTo(WorkStatus.WORK_STATUS_SCHEDULED);
+  }
+
+  @Test
+  @ExpectedFailure(message = "the id that an earlier release sent")
+  void repeatsWebhookIdOfInvoiceThatOldHolderCreatedForMovedRun() {
+    state.putJob(CRON, EASTERN_ZONE, 1);
+    state.createInvoiceOnOldHolder(formatId("08:00"), 1);
+    state.collectOnOldHolder(1);
+
+    restoreState("07:00", EASTERN_ZONE);
+
+    assertThat(restored.collectInvoices())
+        .as("the id that an earlier release sent")
+        .isEqualTo(state.collectInvoices());
+  }
+
+  @Test
+  @ExpectedFailure(message = "the invoices of three periods")
+  void coversPeriodWithRecreatedInvoiceThatPrecededEarlierRun() {
+    state.putJob(CRON, EASTERN_ZONE, 1);
+    state.createInvoice(formatId("09:00"), 1);
+    state.fireUntil(3);
+
+    restoreState("12:00", EASTERN_ZONE);
+    restored.fireUntil(3);
+
+    assertThat(restored.listInvoices()).as("the invoices of three periods").hasSize(3);
+  }
+
+  /** Repeats the edits to {@code zones}, and then the invoices that the export lacks. */
+  private void restoreState(String timeOfDay, String... zones) {
+    restored.time = parseTime("02-01T" + timeOfDay);
+    List.of(zones).forEach(zone -> restored.putJob(CRON, zone, 1));
+    restored.recreateInvoices(state);
+  }
+
+  private static String formatId(String timeOfDay) {
+    return "j-" + parseTime("02-01T" + timeOfDay);
+  }
+}

@@ -1,0 +1,219 @@
+package io.orgledger.ledger.job;
+
+import io.orgledger.api.Command;
+import io.orgledger.api.Empty;
+import io.orgledger.api.RejectedException;
+import io.orgledger.api.Timer;
+import io.orgledger.api.Transaction;
+import io.orgledger.ledger.invoice.Invoices;
+import io.orgledger.ledger.proto.Invoice;
+import io.orgledger.ledger.proto.InvoiceLine;
+import io.orgledger.ledger.proto.InvoiceRequest;
+import io.orgledger.ledger.proto.Job;
+import io.orgledger.ledger.proto.JobDefinition;
+import io.orgledger.ledger.storage.Codecs;
+import io.orgledger.ledger.storage.EntryNames;
+import io.orgledger.ledger.value.InvalidInputException;
+import io.orgledger.ledger.webhook.Deliveries;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+
+/**
+ * The entries and the timer of an organization with the invoice job {@code j}, in a map. The real
+ * commands run on it, and so does a model of a holder of commit 0ae465f.
+ */
+final class JobState {
+  Instant time;
+  boolean paused;
+
+  private final Map<String, byte[]> entries = new HashMap<>();
+  private final Transaction transaction =
+      (Transaction)
+          Proxy.newProxyInstance(
+              getClass().getClassLoader(), new Class<?>[] {Transaction.class}, this::invokeMethod);
+  private Timer timer;
+  private boolean firing;
+  private boolean restored;
+
+  JobState(Instant time) {
+    this.time = time;
+  }
+
+  /** Returns the paused state that the import of an export of this one has. */
+  JobState exportState() {
+    var copy = new JobState(time);
+    copy.entries.putAll(entries);
+    copy.timer = timer;
+    copy.restored = true;
+    copy.paused = true;
+    return copy;
+  }
+
+  void putJob(String cron, String timezone, long amount) {
+    runCommand(
+        Jobs.PUT,
+        JobDefinition.newBuilder()
+            .setId("j")
+            .setCron(cron)
+            .setTimezone(timezone)
+            .setInvoice(newRequest(amount))
+            .build());
+  }
+
+  Job getJob() {
+    return Jobs.GET.execute(transaction, "j");
+  }
+
+  Invoice createInvoice(String id, long amount) {
+    return runCommand(Invoices.CREATE, newRequest(amount).setId(id).build());
+  }
+
+  /** Creates the invoices that {@code original} has issued since the export, in their order. */
+  void recreateInvoices(JobState original) {
+    original.listInvoices().stream()
+        .skip(listInvoices().size())
+        .forEach(invoice -> createInvoice(invoice.getId(), invoice.getTotal()));
+  }
+
+  /** Returns the invoices, oldest first. */
+  List<Invoice> listInvoices() {
+    return LongStream.rangeClosed(1, transaction.getLong(EntryNames.LAST_INVOICE_NUMBER))
+        .mapToObj(number -> Invoices.GET.execute(transaction, readStoredInvoice(number).getId()))
+        .toList();
+  }
+
+  /** Collects each open invoice, and returns the webhook ids of all invoices. */
+  List<String> collectInvoices() {
+    return listInvoices().stream()
+        .map(
+            invoice ->
+                invoice.getStatus() == Invoice.Status.STATUS_OPEN
+                    ? runCommand(Invoices.COLLECT, invoice.getId())
+                    : invoice)
+        .map(Invoice::getCollectionId)
+        .toList();
+  }
+
+  void fireDueRuns() {
+    while (isDue()) {
+      fireTimer();
+    }
+  }
+
+  /** Resumes the job, and advances the time until it has {@code runCount} runs. */
+  void fireUntil(long runCount) {
+    paused = false;
+    while (getJob().getRunCount() < runCount) {
+      time = time.isAfter(timer.dueTime()) ? time : timer.dueTime();
+      fireTimer();
+    }
+  }
+
+  /** Commit 0ae465f parses the stored schedule, and skips a run whose id is in the index. */
+  void fireDueRunsOnOldHolder() {
+    while (isDue()) {
+      Job job = transaction.get(EntryNames.ofJob("j"), Codecs.JOB);
+      JobDefinition definition = JobRuns.getNextDefinition(job);
+      try {
+        CronSchedule.parse(definition.getCron(), definition.getTimezone());
+      } catch (InvalidInputException e) {
+        setTimer(timer.dueTime(), timer.input(), e.getCode() + ": " + e.getMessage());
+        return;
+      }
+      String id = "j-" + Instant.ofEpochMilli(job.getNextRunAtMillis());
+      if (transaction.getLong(EntryNames.ofInvoiceId(id)) == 0) {
+        createInvoiceOnOldHolder(id, definition.getInvoice().getLines(0).getAmount());
+      }
+      Job advanced = JobRuns.completeRun(job.toBuilder()).build();
+      transaction.put(EntryNames.ofJob("j"), Codecs.JOB, advanced);
+      setTimer(Instant.ofEpochMilli(advanced.getNextRunAtMillis()), new byte[0], "");
+    }
+  }
+
+  void createInvoiceOnOldHolder(String id, long amount) {
+    long number = transaction.add(EntryNames.LAST_INVOICE_NUMBER, 1);
+    transaction.add(EntryNames.ofInvoiceId(id), number);
+    storeInvoice(Invoice.newBuilder().setId(id).setNumber(number).setTotal(amount));
+  }
+
+  /** Commit 0ae465f collects an invoice that is stored as open, under the invoice's own id. */
+  void collectOnOldHolder(long number) {
+    Invoice stored = readStoredInvoice(number);
+    if (stored.getStatus() == Invoice.Status.STATUS_OPEN) {
+      int count = stored.getCollectionCount() + 1;
+      storeInvoice(
+          stored.toBuilder()
+              .setStatus(Invoice.Status.STATUS_COLLECTING)
+              .setCollectionCount(count)
+              .setCollectionId(
+                  Deliveries.deriveId(transaction, "collect " + count + " " + stored.getId())));
+    }
+  }
+
+  private Invoice readStoredInvoice(long number) {
+    return transaction.get(EntryNames.ofInvoice(number), Codecs.INVOICE);
+  }
+
+  private void storeInvoice(Invoice.Builder invoice) {
+    transaction.put(EntryNames.ofInvoice(invoice.getNumber()), Codecs.INVOICE, invoice.build());
+  }
+
+  private boolean isDue() {
+    return !timer.dueTime().isAfter(time);
+  }
+
+  private void fireTimer() {
+    firing = true;
+    runCommand(Jobs.FIRE, Empty.INSTANCE);
+    firing = false;
+  }
+
+  private <I, R> R runCommand(Command<I, R> command, I input) {
+    Map<String, byte[]> previousEntries = new HashMap<>(entries);
+    try {
+      return command.execute(transaction, input);
+    } catch (RejectedException e) {
+      entries.clear();
+      entries.putAll(previousEntries);
+      throw e;
+    }
+  }
+
+  private Timer setTimer(Instant dueTime, byte[] input, String error) {
+    timer = new Timer("j", dueTime, "job.fire", 1, input, error.isEmpty() ? 0 : 1, error, dueTime);
+    return timer;
+  }
+
+  private static InvoiceRequest.Builder newRequest(long amount) {
+    return InvoiceRequest.newBuilder()
+        .setCurrency("USD")
+        .addLines(InvoiceLine.newBuilder().setDescription("fee").setAmount(amount));
+  }
+
+  private Object invokeMethod(Object proxy, Method method, Object[] arguments) throws Throwable {
+    if (method.isDefault()) {
+      return InvocationHandler.invokeDefault(proxy, method, arguments);
+    }
+    return switch (method.getName()) {
+      case "getKey" -> JobFixture.ORG;
+      case "getTime" -> time;
+      case "isPaused" -> paused;
+      case "isRestored" -> restored;
+      case "get" -> entries.get((String) arguments[0]);
+      case "put" -> entries.put((String) arguments[0], (byte[]) arguments[1]);
+      case "delete" -> entries.remove((String) arguments[0]);
+      case "findTimer" -> timer;
+      case "getFiredTimer" -> firing ? timer : null;
+      case "listTimers" -> List.of();
+      case "setTimer" -> setTimer((Instant) arguments[1], (byte[]) arguments[3], "");
+      case "enqueue" -> true;
+      default -> throw new UnsupportedOperationException(method.getName());
+    };
+  }
+}
