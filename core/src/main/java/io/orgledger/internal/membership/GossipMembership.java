@@ -508,7 +508,7 @@ public final class GossipMembership implements Membership {
     serving.heartbeat().beginTick(symptoms.isCommitStalled());
     challenge.pollIfDue(serving.heartbeat());
     serving.detector().onTick();
-    Link winner = serving.partitionRule().findWinner(/* isStarting= */ !viewLoaded);
+    Link winner = serving.partitionRule().findWinner();
     if (winner != null) {
       sealOwnLog(LogSealer.Reason.PARTITION, describeCutOff(), winner.logId);
       return;

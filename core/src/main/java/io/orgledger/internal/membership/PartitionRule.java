@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves a peer partition, in which a suspect is silent and its root advances. Each side counts
- * the members it reaches and publishes that in its roots, and the smaller side seals itself. A side
- * that is still starting loses to any side that serves.
+ * the members it reaches and publishes that in its roots, and the smaller side seals itself.
  *
  * <p>A count is published while it still grows, since an undercount makes nobody yield. A replica
  * yields only once its own count has stopped growing. Until then it names the winner to its peers,
@@ -38,7 +37,6 @@ final class PartitionRule {
   /** A total order in which the best replica never yields, so one side always stays. */
   private static final Comparator<Side> SIDE_ORDER =
       Comparator.<Side>comparingInt(side -> side.reachability().getMemberCount())
-          .thenComparingInt(side -> side.reachability().getStartingMemberCount())
           .thenComparingLong(side -> ~side.reachability().getLowestLogId())
           .thenComparingLong(side -> ~side.logId());
 
@@ -76,12 +74,8 @@ final class PartitionRule {
     this.stalls = stalls;
   }
 
-  /**
-   * Runs once per tick. Returns the link to a member that this replica must yield to, or null.
-   *
-   * @param isStarting whether this log still lacks the members' states
-   */
-  @Nullable Link findWinner(boolean isStarting) {
+  /** Runs once per tick. Returns the link to a member that this replica must yield to, or null. */
+  @Nullable Link findWinner() {
     List<RootWatch> rivals = new ArrayList<>();
     boolean needsCensus = false;
     for (RootWatch watch : detector.getWatches()) {
@@ -109,21 +103,13 @@ final class PartitionRule {
       census = new Census(clock, localMember, table, overlay, links);
     }
     census.updateCount(lostWarmLink);
-    Reachability reachability = census.getReachability();
-    if (isStarting) {
-      reachability =
-          reachability.toBuilder()
-              .clearMemberCount()
-              .setStartingMemberCount(reachability.getMemberCount())
-              .build();
-    }
-    host.setReachability(reachability);
-    Side ownSide = new Side(reachability, localMember.getMember().logId());
-    return census.hasAnswers() ? compareSides(census, ownSide, rivals) : null;
+    host.setReachability(census.getReachability());
+    return census.hasAnswers() ? compareSides(census, rivals) : null;
   }
 
-  private @Nullable Link compareSides(Census ownCensus, Side ownSide, List<RootWatch> rivals) {
-    int ownCount = ownCensus.getReachability().getMemberCount();
+  private @Nullable Link compareSides(Census ownCensus, List<RootWatch> rivals) {
+    Side ownSide = new Side(ownCensus.getReachability(), localMember.getMember().logId());
+    int ownCount = ownSide.reachability().getMemberCount();
     Link expectedWinner = null;
     Link winner = null;
     for (RootWatch rival : rivals) {

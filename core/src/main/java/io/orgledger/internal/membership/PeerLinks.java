@@ -170,6 +170,10 @@ final class PeerLinks {
   void answerPing(PeerMessage message, Member sender, Ack.Builder ack) {
     Link link = getLink(sender);
     String pingRelay = message.getPing().getRelayAddress();
+    if (!sender.isLive()) {
+      // It still forwards requests, but only the routes to live members are probed.
+      link.relayAddress = pingRelay;
+    }
     ack.setLogId(message.getTargetLogId()).setRelayAddress(pingRelay);
     send(link, PeerMessage.newBuilder().setAck(ack));
     if (!pingRelay.equals(link.relayAddress)) {

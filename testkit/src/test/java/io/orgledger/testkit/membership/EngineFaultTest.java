@@ -13,6 +13,7 @@ import io.orgledger.testkit.simulation.cluster.ClusterSettings;
 import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
 import io.orgledger.testkit.simulation.cluster.ViewFilter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -146,26 +147,23 @@ class EngineFaultTest {
     loaded.assertEveryWriteSucceeds(joiners);
   }
 
-  @Test
-  void keepsServingReplicaThatUnreachableJoinersOutnumber() {
-    LoadedCluster loaded = new LoadedCluster(0, 1);
-    loaded
-        .world
-        .getNetwork()
-        .partition(List.of("first:7000", "second:7000"), loaded.getAddresses());
-    loaded.cluster.startReplica("first", "first:7000");
-    loaded.world.runFor(Duration.ofMillis(500));
-    loaded.cluster.startReplica("second", "second:7000");
+  @SeededTest
+  void yieldsToMajorityThatRestartsBeyondPartition(long seed) {
+    LoadedCluster loaded = new LoadedCluster(seed, 4);
+    List<String> addresses = loaded.getAddresses();
+    loaded.world.getNetwork().partition(addresses.subList(0, 1), addresses.subList(1, 4));
+    List<SimulatedReplica> majority = new ArrayList<>();
+    for (SimulatedReplica replica : loaded.replicas.subList(1, 4)) {
+      replica.getProcess().crash();
+      String name = seed % 2 == 0 ? replica.getName() : replica.getName() + "-new";
+      majority.add(loaded.cluster.startReplica(name, replica.getAddress()));
+    }
 
-    loaded.world.runFor(Duration.ofSeconds(40));
-
-    assertThat(loaded.replicas.get(0).getMetric("seals_total"))
-        .as("seals by the serving replica")
-        .isZero();
+    assertOnlyLargerSideServes(loaded, loaded.replicas.subList(0, 1), majority);
   }
 
   @SeededTest
-  void keepsJoinersUnreadyWhoseOnlyPeersAreOtherJoiners(long seed) {
+  void keepsJoinersUnreadyWhileReplicasServeBeyondPartition(long seed) {
     LoadedCluster loaded = new LoadedCluster(seed, 1 + (int) (seed % 2));
     List<String> addresses =
         IntStream.range(0, 16).mapToObj(index -> "joiner-" + index + ":7000").toList();
@@ -175,16 +173,23 @@ class EngineFaultTest {
             .map(address -> loaded.cluster.startReplica(address.replace(":7000", ""), address))
             .toList();
 
+    assertOnlyLargerSideServes(loaded, loaded.replicas, joiners);
+  }
+
+  private static void assertOnlyLargerSideServes(
+      LoadedCluster loaded, List<SimulatedReplica> smallerSide, List<SimulatedReplica> largerSide) {
     for (int step = 0; step < 150; step++) {
       loaded.world.runFor(Duration.ofMillis(200));
-      assertThat(joiners).noneMatch(SimulatedReplica::isReady);
+      if (smallerSide.stream().anyMatch(SimulatedReplica::isReady)) {
+        assertThat(largerSide).noneMatch(SimulatedReplica::isReady);
+      }
     }
+    assertThat(smallerSide).noneMatch(SimulatedReplica::isReady);
+    loaded.assertEveryWriteSucceeds(largerSide);
 
-    assertThat(loaded.replicas).allMatch(replica -> replica.getMetric("fences_total") == 0);
-    loaded.assertEveryWriteSucceeds(loaded.replicas);
-    loaded.replicas.forEach(replica -> replica.getProcess().powerOff());
-    loaded.world.runFor(Fleet.RECOVERY_TIMEOUT.multipliedBy(2));
-    loaded.assertEveryWriteSucceeds(joiners);
+    loaded.world.getNetwork().heal();
+    loaded.world.runFor(Fleet.RECOVERY_TIMEOUT);
+    loaded.assertEveryWriteSucceeds(smallerSide);
   }
 
   @SeededTest

@@ -139,6 +139,26 @@ class HealthTest {
     assertThat(call.isAcknowledged()).as("write through the withdrawn replica").isTrue();
   }
 
+  @SeededTest
+  void forwardsThroughRelayAfterItHasGivenUpItsKeys(long seed) {
+    startCluster(seed, 4, 2);
+    store.addRule(selectShard(faulty, 0), getFailure(seed), Duration.ZERO);
+    loaded.runLoad(peers, Fleet.RECOVERY_TIMEOUT);
+    loaded
+        .world
+        .getNetwork()
+        .partition(List.of(faulty.getAddress()), List.of(peers.get(0).getAddress()));
+    loaded.runLoad(loaded.replicas, Fleet.RECOVERY_TIMEOUT);
+
+    assertThat(faulty.isReady()).isFalse();
+    loaded.assertAcknowledged(submitWritesToNewKeys(faulty));
+
+    loaded.world.getNetwork().heal();
+    peers.get(1).getProcess().powerOff();
+    loaded.runLoad(List.of(faulty), Fleet.RECOVERY_TIMEOUT);
+    loaded.assertAcknowledged(submitWritesToNewKeys(faulty));
+  }
+
   @Test
   @ExpectedFailure(message = "writes after 10 s")
   void servesKeysOfRootThatNobodyCanPut() {
