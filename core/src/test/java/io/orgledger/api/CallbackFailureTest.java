@@ -9,20 +9,21 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.orgledger.harness.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.RejectedExecutionHandler;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
@@ -191,8 +192,37 @@ class CallbackFailureTest {
         new ThreadPoolExecutor.CallerRunsPolicy(), Executors::unconfigurableExecutorService);
   }
 
+  /** Tomcat's pool has such a policy, and does not extend the JDK's pool. */
+  @Test
+  void rejectionPolicyOfOtherPoolKeepsListenerOffProtocolThread() throws Exception {
+    var policy = new ThreadPoolExecutor.CallerRunsPolicy();
+    checkListenerThread(policy, pool -> task -> policy.rejectedExecution(task, pool));
+  }
+
+  @Test
+  @ExpectedFailure(message = "thread of the listener")
+  void wrapperThatRunsRefusedTaskKeepsListenerOffProtocolThread() throws Exception {
+    checkListenerThread(
+        new ThreadPoolExecutor.AbortPolicy(),
+        pool ->
+            task -> {
+              try {
+                pool.execute(task);
+              } catch (RejectedExecutionException e) {
+                task.run();
+              }
+            });
+  }
+
+  @Test
+  @ExpectedFailure(message = "thread of the listener")
+  void discardedListenerRuns() throws Exception {
+    checkListenerThread(new ThreadPoolExecutor.DiscardPolicy(), pool -> pool);
+  }
+
   private void checkListenerThread(
-      RejectedExecutionHandler handler, UnaryOperator<ExecutorService> wrapper) throws Exception {
+      RejectedExecutionHandler handler, Function<ThreadPoolExecutor, Executor> wrapper)
+      throws Exception {
     var executor = new ThreadPoolExecutor(1, 1, 0, SECONDS, new SynchronousQueue<>(), handler);
     CompletableFuture<String> threadName = new CompletableFuture<>();
     executor.execute(threadName::join);
@@ -205,7 +235,9 @@ class CallbackFailureTest {
               wrapper.apply(executor),
               (index, result) -> threadName.complete(Thread.currentThread().getName()));
 
-      assertThat(threadName.get()).startsWith("orgledger-callback");
+      assertThat(threadName.completeOnTimeout("none", 10, SECONDS).get())
+          .as("thread of the listener")
+          .startsWith("orgledger-callback");
     } finally {
       threadName.complete("");
       executor.shutdown();

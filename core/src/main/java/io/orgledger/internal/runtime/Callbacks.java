@@ -88,7 +88,7 @@ public final class Callbacks {
     return () -> {
       if (Thread.currentThread().equals(caller)
           && Context.isOnEventLoopThread()
-          && isInPoolCall()) {
+          && isInRejectionPolicy()) {
         executeOnOverflowPool(task);
       } else {
         task.run();
@@ -96,16 +96,15 @@ public final class Callbacks {
     };
   }
 
-  /** Only the stack distinguishes a wrapper of a full pool from a direct executor. */
-  private static boolean isInPoolCall() {
+  /** Only the stack distinguishes the policy of a full pool from a direct executor. */
+  private static boolean isInRejectionPolicy() {
     return StackWalker.getInstance()
         .walk(
             frames ->
                 frames
-                    .map(StackWalker.StackFrame::getClassName)
-                    .dropWhile(Callbacks.class.getName()::equals)
-                    .takeWhile(name -> !name.equals(Callbacks.class.getName()))
-                    .anyMatch(ThreadPoolExecutor.class.getName()::equals));
+                    .dropWhile(frame -> frame.getClassName().equals(Callbacks.class.getName()))
+                    .takeWhile(frame -> !frame.getClassName().equals(Callbacks.class.getName()))
+                    .anyMatch(frame -> frame.getMethodName().equals("rejectedExecution")));
   }
 
   private static void executeOnOverflowPool(Runnable task) {
