@@ -6,12 +6,14 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A five-field cron expression in a time zone.
@@ -137,6 +139,30 @@ public final class CronSchedule {
   /** Returns whether {@code time} is the run for {@code localTime}. */
   boolean hasRun(Instant time, LocalDateTime localTime) {
     return isRun(time) && getMatchedTime(time).equals(localTime);
+  }
+
+  /**
+   * Returns the run of {@code other} that has the index of {@code run} within their hour of UTC, or
+   * {@code run} if a transition has removed it. The period of an hourly job is an hour that passes,
+   * whatever its local name.
+   */
+  Instant mapHourlyRun(Instant run, CronSchedule other) {
+    Instant hour = run.truncatedTo(ChronoUnit.HOURS);
+    long index = streamRuns(hour).takeWhile(run::isAfter).count();
+    return other
+        .streamRuns(hour)
+        .skip(index)
+        .findFirst()
+        .filter(hour.plus(1, ChronoUnit.HOURS)::isAfter)
+        .orElse(run);
+  }
+
+  private Stream<Instant> streamRuns(Instant start) {
+    return Stream.iterate(
+            findNextRun(start.minusMillis(1)),
+            Optional::isPresent,
+            run -> run.flatMap(this::findNextRun))
+        .map(Optional::orElseThrow);
   }
 
   boolean isRun(Instant time) {

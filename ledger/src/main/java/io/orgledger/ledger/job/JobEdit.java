@@ -138,7 +138,7 @@ final class JobEdit {
     boolean missedWhileCancelled = oldNextRun != null && !oldNextRun.isAfter(now) && cancelled;
     if (missedWhileCancelled) {
       after = getLatest(after, now);
-    } else if (oldNextRun != null && !cron.getPattern().matchesEveryHour() && hasEquivalentCron()) {
+    } else if (oldNextRun != null && hasEquivalentCron()) {
       return postponeRuns(cron, after, lastRun);
     }
     return cron.findNextRun(getLatest(after, lastRun));
@@ -185,8 +185,10 @@ final class JobEdit {
     }
     LocalDateTime localTime = oldCron.getMatchedTime(oldNextRun);
     if (hasEquivalentCron()) {
-      // The period of an hourly job is an hour that passes, whatever its local name.
-      return cron.getPattern().matchesEveryHour() || cron.hasRun(oldNextRun, localTime)
+      if (cron.getPattern().matchesEveryHour()) {
+        return oldCron.mapHourlyRun(oldNextRun, cron).minusMillis(1);
+      }
+      return cron.hasRun(oldNextRun, localTime)
           ? oldNextRun.minusMillis(1)
           : getInstantBefore(cron, localTime);
     }

@@ -57,13 +57,9 @@ final class JobPeriods {
     LocalDateTime localTime = cron.getMatchedTime(run);
     Duration offset =
         getOffset(mapping, cron.getPattern().listTimesOfDay().indexOf(localTime.toLocalTime()));
-    if (!cron.getPattern().matchesEveryHour()) {
-      return original.toFirstInstant(localTime.plus(offset));
-    }
-    // The period of an hourly job is an hour that passes, whatever its local name.
-    return new JobSchedule(definition.toBuilder().setTimezone(mapping.getTimezone()).build())
-        .getLatestRun(run.minus(Duration.ofDays(1)), run)
-        .plus(offset);
+    return cron.getPattern().matchesEveryHour()
+        ? cron.mapHourlyRun(run, original).plus(offset)
+        : original.toFirstInstant(localTime.plus(offset));
   }
 
   private static Duration getOffset(PeriodMapping mapping, int index) {

@@ -67,6 +67,16 @@ class JobInvoiceTest {
   }
 
   @Test
+  void keepsHourlyRunAcrossRevertedMoveByHalfHour() {
+    for (String zone : List.of("UTC", "Asia/Kolkata", "UTC")) {
+      state.putJob("0 * * * *", zone, 1);
+    }
+
+    assertThat(state.getJob().getNextRunAtMillis())
+        .isEqualTo(parseTime("02-01T01:00").toEpochMilli());
+  }
+
+  @Test
   void refusesPostponedTimeAsInvoiceId() {
     state.fireUntil(1);
     state.putJob(CRON, EASTERN_ZONE, 1);

@@ -100,16 +100,26 @@ class JobPeriodPropertyTest {
   @Test
   void givesEachPeriodOneInvoiceAndItsWebhookIdAcrossRollbacksAndRestore() {
     for (int seed = 0; seed < 1_000; seed++) {
-      checkInvoices(seed);
+      checkInvoices(seed, EXPRESSIONS, ZONES);
+    }
+  }
+
+  @Test
+  void givesEachPeriodOfHourlyJobOneInvoice() {
+    for (int seed = 0; seed < 200; seed++) {
+      checkInvoices(
+          seed,
+          List.of("0 * * * *", "50 * * * *", "0,10 * * * *", "*/20 * * * *"),
+          List.of("UTC", "Europe/Berlin", "Asia/Kolkata", "Asia/Kathmandu", "America/St_Johns"));
     }
   }
 
   /** The job without edits gives the expected webhook ids. */
-  private static void checkInvoices(int seed) {
+  private static void checkInvoices(int seed, List<String> expressions, List<String> allZones) {
     var random = new SplittableRandom(seed);
-    String cron = selectItem(EXPRESSIONS, random);
+    String cron = selectItem(expressions, random);
     // With few zones, edits are often reverted.
-    List<String> zones = Stream.generate(() -> selectItem(ZONES, random)).limit(3).toList();
+    List<String> zones = Stream.generate(() -> selectItem(allZones, random)).limit(3).toList();
     var state = new JobState(selectStartTime(random));
     state.putJob(cron, zones.get(0), 1);
     JobState unedited = state.exportState();
