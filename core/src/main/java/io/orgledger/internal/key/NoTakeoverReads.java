@@ -61,8 +61,11 @@ final class NoTakeoverReads {
   private final StoreClient store;
   private final FairScheduler fairScheduler;
 
-  /** The calls that have a slot, each with the session of its store reads. */
+  /** The started calls, each with the session of its store reads. */
   private final Map<Call, Session> runningCalls = new LinkedHashMap<>();
+
+  /** The started calls that have given up their slots after a failure, with the time of that. */
+  private final Map<Call, Long> retryStartNanosByCall = new HashMap<>();
 
   private final MemoryBudget.Account account;
   private final Map<Call, ReadReservation> reservationsByCall = new HashMap<>();
@@ -140,18 +143,25 @@ final class NoTakeoverReads {
     limiter.submitTask(call);
   }
 
-  /** Ends the reads whose call has expired, or whose key has a failing object. */
+  /**
+   * Ends the reads whose call has expired. One timeout makes an object count as failing, so a read
+   * then only loses its slot, and ends at the next failure.
+   */
   void runTick() {
+    long nowNanos = scheduler.getNanos();
     for (Call call : List.copyOf(runningCalls.keySet())) {
-      if (call.isAnswered()
-          || store
-              .getFailingObjects()
-              .hasKeyFailedWithin(call.getKey(), scheduler.getNanos() - call.arrivalNanos)) {
+      Long retryNanos = retryStartNanosByCall.get(call);
+      long ageNanos = nowNanos - (retryNanos == null ? call.arrivalNanos : retryNanos + 1);
+      boolean hasFailed = store.getFailingObjects().hasKeyFailedWithin(call.getKey(), ageNanos);
+      if (call.isAnswered() || (hasFailed && retryNanos != null)) {
         if (runningCalls.get(call) == session) {
           session = new Session();
         }
         router.completeCall(call, Refusals.STORE_READ_FAILED);
         releaseSlot(call);
+      } else if (hasFailed && runningCalls.containsKey(call)) {
+        retryStartNanosByCall.put(call, nowNanos);
+        limiter.finishTask();
       }
     }
   }
@@ -161,7 +171,7 @@ final class NoTakeoverReads {
     if (reservation != null) {
       reservation.release();
     }
-    if (runningCalls.remove(call) != null) {
+    if (runningCalls.remove(call) != null && retryStartNanosByCall.remove(call) == null) {
       limiter.finishTask();
     }
   }

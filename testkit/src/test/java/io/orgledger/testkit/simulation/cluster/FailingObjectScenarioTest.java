@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.log.LogSettings;
@@ -15,6 +16,7 @@ import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.StoreRequest;
 import io.orgledger.testkit.simulation.model.Action;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -226,6 +228,44 @@ class FailingObjectScenarioTest {
     scenario.world.runFor(Duration.ofMinutes(2));
 
     assertThat(a.getMemoryBudget().getReservedBytes()).isZero();
+  }
+
+  /** 40 reads exceed the slots. */
+  @ParameterizedTest
+  @CsvSource({"heads/, 1", "pages/, 1", "heads/, 40", "pages/, 40"})
+  void scansKeysWhoseFirstRequestTimesOut(String prefix, int keyCount) {
+    SimulatedReplica a = startWithCheckpointedKeys(FREQUENT_CHECKPOINTS.withMaxMemoryBytes(1));
+    List<String> keys = FAILING_KEYS.subList(0, keyCount);
+    Set<String> unaffectedKeys = new HashSet<>(keys);
+    scenario.injectFault(
+        request ->
+            request.isGet(prefix)
+                && unaffectedKeys.removeIf(
+                    key ->
+                        request.isGet(ObjectNames.getHeadName(key))
+                            || request.isGet(ObjectNames.getPagePrefix(key))),
+        keyCount,
+        StoreFault.TIME_OUT);
+
+    List<Call> reads =
+        keys.stream()
+            .map(key -> scenario.cluster.submitNoTakeoverRead(a, key, Scenario.TIMEOUT))
+            .toList();
+
+    assertThat(reads)
+        .allMatch(call -> scenario.waitForResponse(call).getStatus() == Status.STATUS_READ);
+    assertThat(unaffectedKeys).isEmpty();
+  }
+
+  @Test
+  void endsScanOfKeyWhoseRequestsKeepTimingOut() {
+    SimulatedReplica a = startWithCheckpointedKeys(FREQUENT_CHECKPOINTS.withMaxMemoryBytes(1));
+    addFault(matchFailingKeys().and(request -> request.isGet("pages/")), StoreFault.TIME_OUT);
+
+    Call read = scenario.cluster.submitNoTakeoverRead(a, FAILING_KEYS.get(0), ofSeconds(30));
+
+    assertThat(scenario.waitForResponse(read).getResponse().getErrorCode())
+        .isEqualTo(ErrorCodes.STORE_READ_FAILED);
   }
 
   @Test
