@@ -1,8 +1,10 @@
 package io.orgledger.internal.engine;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.Backoff;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Problem;
 import io.orgledger.internal.base.Scheduler;
@@ -14,6 +16,7 @@ import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.ObjectStore.Failed;
 import io.orgledger.internal.store.ObjectStore.FailureKind;
 import io.orgledger.internal.store.ObjectStore.PutCondition;
+import io.orgledger.internal.store.ObjectStore.PutResult;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -33,6 +36,9 @@ final class WriteSizeLimit implements WriteSizeProbe {
   /** Afterwards a write finds out whether an operator has raised the store's limit. */
   private static final long DURATION_NANOS = MINUTES.toNanos(1);
 
+  private static final Backoff RETRY_NANOS =
+      new Backoff(MILLISECONDS.toNanos(20), MILLISECONDS.toNanos(1000));
+
   private final Scheduler scheduler;
   private final ObjectStore store;
   private final List<Runnable> probeCallbacks = new ArrayList<>();
@@ -41,6 +47,7 @@ final class WriteSizeLimit implements WriteSizeProbe {
   private long probeRefusalNanos;
   private long refusedBytes;
   private long refusalNanos;
+  private int failedProbeCount;
 
   WriteSizeLimit(Scheduler scheduler, ObjectStore store, Metrics metrics) {
     this.store = store;
@@ -65,12 +72,20 @@ final class WriteSizeLimit implements WriteSizeProbe {
     return writeBytes > probedBytes && writeBytes <= getMaxWriteBytes();
   }
 
+  /** After a failed probe the write runs again, so the probes end when its request expires. */
   private void probeSize(long writeBytes, Runnable onEnded) {
     if (!needsProbe(writeBytes)) {
       scheduler.execute(onEnded);
       return;
     }
-    probeCallbacks.add(() -> probeSize(writeBytes, onEnded));
+    probeCallbacks.add(
+        () -> {
+          if (failedProbeCount > 0) {
+            onEnded.run();
+          } else {
+            probeSize(writeBytes, onEnded);
+          }
+        });
     if (probeCallbacks.size() == 1) {
       // The surplus saves a probe for each slightly larger write.
       long paddedBytes = writeBytes + writeBytes / 8;
@@ -85,22 +100,31 @@ final class WriteSizeLimit implements WriteSizeProbe {
         ByteString.copyFrom(Collections.nCopies(blockCount, PROBE_BLOCK)).substring(0, bodyBytes);
     String name =
         ObjectNames.PROBE_PREFIX + HexFormat.of().toHexDigits(scheduler.getRandom().nextLong());
-    store.put(
-        name,
-        body,
-        PutCondition.IF_ABSENT,
-        result -> {
-          if (result instanceof Failed failure && failure.kind() == FailureKind.TOO_LARGE) {
-            refusedProbeBytes = writeBytes;
-            probeRefusalNanos = scheduler.getNanos();
-          } else {
-            // Any other failure says nothing about the size, and the commit retries it.
-            probedBytes = writeBytes;
-            store.delete(List.of(name), deleted -> {});
-          }
-          probeCallbacks.forEach(scheduler::execute);
-          probeCallbacks.clear();
-        });
+    store.put(name, body, PutCondition.IF_ABSENT, result -> finishProbe(name, writeBytes, result));
+  }
+
+  private void finishProbe(String name, long writeBytes, PutResult result) {
+    if (result instanceof Failed failure && failure.kind() == FailureKind.TOO_LARGE) {
+      refusedProbeBytes = writeBytes;
+      probeRefusalNanos = scheduler.getNanos();
+    } else {
+      store.delete(List.of(name), deleted -> {});
+      if (result instanceof Failed) {
+        // The size is still untested.
+        scheduler.schedule(
+            RETRY_NANOS.sampleDelay(failedProbeCount++, scheduler.getRandom()),
+            this::runProbeCallbacks);
+        return;
+      }
+      probedBytes = writeBytes;
+    }
+    failedProbeCount = 0;
+    runProbeCallbacks();
+  }
+
+  private void runProbeCallbacks() {
+    probeCallbacks.forEach(scheduler::execute);
+    probeCallbacks.clear();
   }
 
   void recordRefusal(long objectBytes) {

@@ -64,8 +64,17 @@ class SizeLimitTest {
   /** Whether the replica has probed the size of LARGE_VALUE before the proxy gets its limit. */
   private boolean hasStaleProbe;
 
+  private int transientFailureCount;
+
   @Test
   void rejectsLargeInputWithoutSeal() throws Exception {
+    checkRefusal(
+        Write.of("org", RequestId.of("large"), PUT, LARGE_VALUE), WriteResult.Status.REJECTED, 0);
+  }
+
+  @Test
+  void rejectsLargeInputWithoutSealAfterTransientProbeFailures() throws Exception {
+    transientFailureCount = 2;
     checkRefusal(
         Write.of("org", RequestId.of("large"), PUT, LARGE_VALUE), WriteResult.Status.REJECTED, 0);
   }
@@ -183,6 +192,7 @@ class SizeLimitTest {
         Thread.sleep(10);
       }
     }
+    proxy.failOversizedRequests(transientFailureCount);
     proxy.setMaxBodyBytes(maxBodyBytes);
   }
 

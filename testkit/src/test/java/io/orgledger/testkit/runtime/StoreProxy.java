@@ -10,6 +10,7 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.http.RequestOptions;
 import java.net.URI;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ final class StoreProxy implements AutoCloseable {
   private final URI target;
   private final UnaryOperator<String> etagMapper;
   private final int port;
+  private final AtomicInteger transientFailureCount = new AtomicInteger();
   private volatile long maxBodyBytes;
   private volatile @Nullable String versionId;
   private volatile boolean forbidsDeletes;
@@ -39,6 +41,11 @@ final class StoreProxy implements AutoCloseable {
 
   void setMaxBodyBytes(long maxBodyBytes) {
     this.maxBodyBytes = maxBodyBytes;
+  }
+
+  /** Answers the next {@code count} requests above the limit with 503 instead of 413. */
+  void failOversizedRequests(int count) {
+    transientFailureCount.set(count);
   }
 
   void setVersionId(String versionId) {
@@ -61,7 +68,10 @@ final class StoreProxy implements AutoCloseable {
   private void handleRequest(HttpServerRequest request) {
     String length = request.getHeader(HttpHeaders.CONTENT_LENGTH);
     if (length != null && Long.parseLong(length) > maxBodyBytes) {
-      request.response().setStatusCode(413).end();
+      request
+          .response()
+          .setStatusCode(transientFailureCount.getAndDecrement() > 0 ? 503 : 413)
+          .end();
       return;
     }
     if (forbidsDeletes && request.method().equals(HttpMethod.POST)) {

@@ -1,0 +1,13 @@
+# A failed size probe counted as passed
+
+**Found by** the lead developer, a model, in the code of the size probe.
+
+**Symptom.** A proxy with a limit of 1 MiB answered the probe of a write of 2.2 MB with 503. The write was applied, its commit got 413, and the log was sealed.
+
+**Cause.** Every result but 413 raised the probed size.
+
+**Fix.** Only an answer to the put's condition does. After any other failure the write runs again, with a backoff of up to 1 s, and requests a new probe. So the probes end when the request expires.
+
+**Cost.** While all probes fail, a write of a new size above 512 KiB times out, even if its commit would succeed.
+
+**Test.** `SizeLimitTest.rejectsLargeInputWithoutSealAfterTransientProbeFailures`.
