@@ -7,11 +7,13 @@ The first holder then resumed, fired the same timer and blocked too. Its log was
 
 **Cause.** `QuarantineTable` is a polled copy. After a pause, overdue timers run before the next poll returns, and before the replica learns of its seal.
 
-**Fix.** A turn of `TimerQueue` that is a second late is delayed by another second, in which the replica learns of its seal. Waiting for a poll
-was rejected: timers would then depend on one more object.
+**Fix.** After the protocol thread has stalled for a second, `StallGate` defers timers and the requests of held keys until a store request shows the log open. Then no other
+holder has had those keys. Waiting for a poll was rejected: runs would then depend on one more object.
 
-**Cost.** Timers fire a second later after a stall. A resumed holder that reaches neither its peers nor the store in that second still runs the timer, and saves nothing.
+**Failed attempt.** A late turn of `TimerQueue` was delayed by one second. A request that had waited in a socket still ran, as a tester of the fix, a model, showed.
+So did the timer, if the holder reached neither its peers nor the store in that second.
 
-**Open.** A request that waited in a socket during the pause still runs, as a tester of the fix, a model, showed.
+**Cost.** One store round trip before the first runs after such a stall.
 
-**Test.** `QuarantineScenarioTest.sealedHolderFiresNoQuarantinedTimerAfterPause`.
+**Test.** `QuarantineScenarioTest.sealedHolderFiresNoQuarantinedTimerAfterPause`, `sealedHolderRunsNoQuarantinedRequestAfterPause`
+and `sealedHolderWithoutStoreAndPeersFiresNoTimerAfterPause`.

@@ -51,6 +51,7 @@ final class FairScheduler {
   private final Scheduler scheduler;
   private final Lifetime lifetime;
   private final Router router;
+  private final StallGate stallGate;
   private final Queue<HeldKey> waitingKeys = new ArrayDeque<>();
 
   private @Nullable Call runningCall;
@@ -63,7 +64,8 @@ final class FairScheduler {
 
   private long lastDirectRunNanos;
 
-  FairScheduler(Scheduler scheduler, Lifetime lifetime, Router router) {
+  FairScheduler(Scheduler scheduler, Lifetime lifetime, Router router, StallGate stallGate) {
+    this.stallGate = stallGate;
     this.lifetime = lifetime;
     this.scheduler = scheduler;
     this.router = router;
@@ -72,6 +74,10 @@ final class FairScheduler {
 
   /** Returns whether {@code call} may run now. Otherwise it is routed again later, or refused. */
   boolean tryStartRun(HeldKey held, Call call, long nowNanos) {
+    if (stallGate.isClosed(nowNanos)) {
+      stallGate.deferTask(() -> router.route(call));
+      return false;
+    }
     Deque<Call> calls = held.waitingCalls;
     if (call == runningCall
         || (calls == null

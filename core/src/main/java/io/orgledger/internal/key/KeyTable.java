@@ -51,6 +51,7 @@ public final class KeyTable {
   private final LogBacklog backlog;
   private final StateEvictor evictor;
   private final Checkpointer checkpointer;
+  private final StallGate stallGate;
   private final TimerQueue timers;
   private final PausedKeys pausedKeys;
   private final FleetPurger purger;
@@ -146,10 +147,12 @@ public final class KeyTable {
               checkpointer.forceCheckpoint(held);
             });
     var committer = new OutcomeCommitter(scheduler, log, router, this::onWrite);
+    stallGate = new StallGate(log, scheduler.getNanos());
     timers =
         new TimerQueue(
             scheduler,
             lifetime,
+            stallGate,
             runner,
             committer,
             loader,
@@ -158,7 +161,7 @@ public final class KeyTable {
             factory.memory,
             metrics);
     pausedKeys = new PausedKeys(lifetime, backgroundStore, metrics);
-    var fairScheduler = new FairScheduler(scheduler, lifetime, router);
+    var fairScheduler = new FairScheduler(scheduler, lifetime, router, stallGate);
     executor =
         new RequestExecutor(
             scheduler,
@@ -285,6 +288,7 @@ public final class KeyTable {
 
   /** Starts the checkpoints, unloads and steps of erasures that are due. */
   public void runTick() {
+    stallGate.detectStall(scheduler.getNanos());
     checkpointer.runTick();
     eraser.runTick();
     noTakeoverReads.runTick();

@@ -68,17 +68,12 @@ final class TimerQueue {
   /** The longest sleep, which bounds the lateness that a jump of the wall clock causes. */
   private static final long MAX_SLEEP_MILLIS = 500;
 
-  /**
-   * Peers may have sealed the log during a stall of this length, and quarantined a timer that is
-   * due here. The next turn is therefore delayed by as much, in which the replica learns of a seal.
-   */
-  private static final long STALL_MILLIS = 1000;
-
   private record RetainedPages(PagePins pins, Reservation memory) {}
 
   private final Map<HeldKey, RetainedPages> retainedPagesByKey = new HashMap<>();
   private final Scheduler scheduler;
   private final Lifetime lifetime;
+  private final StallGate stallGate;
   private final OperationRunner runner;
   private final OutcomeCommitter committer;
   private final StateLoader loader;
@@ -125,6 +120,7 @@ final class TimerQueue {
   TimerQueue(
       Scheduler scheduler,
       Lifetime lifetime,
+      StallGate stallGate,
       OperationRunner runner,
       OutcomeCommitter committer,
       StateLoader loader,
@@ -134,6 +130,7 @@ final class TimerQueue {
       Metrics metrics) {
     this.scheduler = scheduler;
     this.lifetime = lifetime;
+    this.stallGate = stallGate;
     this.runner = runner;
     this.committer = committer;
     this.loader = loader;
@@ -240,22 +237,18 @@ final class TimerQueue {
     if (nowMillis + sleepMillis < wakeMillis) {
       wakeMillis = nowMillis + sleepMillis;
       long expectedWakeNumber = ++wakeNumber;
-      long wakeNanos = scheduler.getNanos() + MILLISECONDS.toNanos(sleepMillis);
-      Runnable turn =
-          () -> {
-            if (wakeNumber == expectedWakeNumber) {
-              runTurn();
-            }
-          };
-      scheduleTask(
-          sleepMillis,
-          () -> {
-            if (NANOSECONDS.toMillis(scheduler.getNanos() - wakeNanos) < STALL_MILLIS) {
-              turn.run();
-            } else {
-              scheduleTask(STALL_MILLIS, turn);
-            }
-          });
+      scheduleTask(sleepMillis, () -> handleWake(expectedWakeNumber));
+    }
+  }
+
+  private void handleWake(long expectedWakeNumber) {
+    if (wakeNumber != expectedWakeNumber) {
+      return;
+    }
+    if (stallGate.isClosed(scheduler.getNanos())) {
+      stallGate.deferTask(() -> handleWake(expectedWakeNumber));
+    } else {
+      runTurn();
     }
   }
 

@@ -57,6 +57,45 @@ class QuarantineScenarioTest {
   }
 
   @Test
+  void sealedHolderRunsNoQuarantinedRequestAfterPause() {
+    sendRequest(commands.encodeSetTimer(KEY, Duration.ZERO));
+    SimulatedProcess holder = replicas.get(4).getProcess();
+    holder.pause();
+    scenario.cluster.submitRequest(
+        replicas.get(4),
+        "waiting request",
+        commands.encodeBlock(KEY, Duration.ofSeconds(3)),
+        Duration.ofMinutes(1),
+        unused -> {});
+    sendBlockingCommand();
+    scenario.world.runFor(TIMEOUT);
+    int runCount = commands.getRunCount(KEY);
+    assertThat(runCount).as("blocked holders in the pause").isBetween(1, 2);
+
+    holder.resume();
+    scenario.world.runFor(TIMEOUT);
+
+    assertThat(commands.getRunCount(KEY))
+        .as("blocked holders after the resume")
+        .isEqualTo(runCount);
+  }
+
+  @Test
+  void sealedHolderWithoutStoreAndPeersFiresNoTimerAfterPause() {
+    SimulatedProcess holder = replicas.get(4).getProcess();
+    sendRequest(commands.encodeSetTimer(KEY, Duration.ofDays(1)));
+    holder.pause();
+    scenario.isolateReplica(replicas.get(4));
+    scenario.world.runFor(TIMEOUT);
+    int runCount = commands.getRunCount(KEY);
+
+    holder.resume();
+    scenario.world.runFor(TIMEOUT);
+
+    assertThat(commands.getRunCount(KEY)).isPositive().isEqualTo(runCount);
+  }
+
+  @Test
   void retriedCommandOfThreeSecondsBlocksAtMostTwoHolders() {
     for (int attempt = 0; attempt < 5; attempt++) {
       assertThat(sendBlockingCommand().isAcknowledged()).isFalse();
