@@ -8,10 +8,22 @@ until a release.
 **Fix.** A process that refuses the operation stores its own id in the entry after 30 s, then 20 minutes, 13 hours and so on (`Trials`). The entry keeps
 applying to all other processes, also those of 0ae465f, until that one has run for 20 minutes.
 
-**Cost.** An operation that really fills the heap stops one more replica for each trial: three in the first day. If its bad input comes less often than every
-20 minutes, each costs what the first did. The entry has one more field.
+That left two faults. A third kill, during the trial, refused all transactions for 20 minutes. And a passed trial deleted the entry with its count, so a rare
+heap-filling input cost two holders each time.
 
-**Open.** A kill during a trial looks like a failed trial, so the operation then waits 20 minutes.
+- The entry has the hash of the request's input. A surviving run removes the earlier exit, so two exits in turn are mostly one request and its retry. Then only that input is refused.
+  An exit with another input, or in a timer or completion, applies to all. Timers, completions and store readers obey an entry of any input, so jobs keep their order.
+- A passed trial stays in the object as an unconfirmed entry, and later entries inherit its count. At the limit of 1,000 entries, those go first.
+
+0ae465f ignores the new fields, and applies such an entry to all inputs.
+
+**Cost.** An operation that really fills the heap stops one more replica for each trial: three in the first day, four in two years. One that does so with several inputs costs
+three holders before all its inputs are refused, where it cost two; a successor that has not read the entry yet adds one, as before. A rare input costs
+those holders again after each passed trial, five times in two years. The entry has three more fields.
+
+**Open.** A kill during a trial looks like a failed trial, so the affected input then waits 20 minutes. During a run that allocates much, a kill and an exit at a full heap
+leave the same bucket. Any rule that reruns an input within a fixed time of each such kill therefore reruns a heap-filling one without bound. A kill between two runs could be told apart only
+by a put before each run of the trial, which was not built.
 
 **Failed attempt.** A confirmed entry expired after 30 s, then 20 minutes, then 12 hours. That was reverted, since a tester of the fix, a model, showed
 that it removed the bound on lost holders:
@@ -22,4 +34,5 @@ that it removed the bound on lost holders:
 Heap occupancy is no evidence: a full
 page cache has the same, and a run that really fills the heap leaves no time for a second put.
 
-**Test.** `QuarantineTest.correctCommandRunsAgainAfterTwoKills` and `exitDuringTrialQuarantinesForLongerWithoutAnotherPut`.
+**Test.** `QuarantineTest.correctCommandRunsAgainAfterTwoKills` and `exitDuringTrialQuarantinesForLongerWithoutAnotherPut`, `passedTrialLengthensTheNextQuarantine`,
+`exitsWithOneInputQuarantineOnlyThatInputUntilAnExitWithAnother` and `survivingRunKeepsTheItemOfAnotherInput`.

@@ -49,6 +49,9 @@ A run that ends the process at once is not contained. Its name would have to lea
 From outside, `Runtime.halt` is a kill. To stop at two holders, one traced exit must suffice, and then two ordinary crashes in a row make correct operations
 unavailable for longer than guarantee 5 allows. `HaltingCommandTest` shows the bug.
 
+[Trials](bug-kills-quarantine-correct-operation.md) do not change that. They shorten a false quarantine to 30 s, but need an entry to start from, and a halt leaves no time for one.
+A put before the first run of each operation, instead of each key, would miss a halt that follows another key's run, and would blame all keys.
+
 ## Results
 
 Five processes with one I/O and protocol thread each, 512 MB and `-XX:+ExitOnOutOfMemoryError`, on `s3-standard`. A Java client wrote 100 times a second

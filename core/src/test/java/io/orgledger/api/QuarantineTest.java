@@ -10,10 +10,12 @@ import static io.orgledger.api.Counters.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.Invariants;
 import io.orgledger.internal.direct.DirectQuarantine;
 import io.orgledger.internal.proto.QuarantineEntry;
+import io.orgledger.internal.quarantine.QuarantineObject;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -207,6 +209,67 @@ class QuarantineTest {
   }
 
   @Test
+  void passedTrialLengthensTheNextQuarantine() {
+    fault = () -> {};
+    addProvisionalEntry(/* processId= */ 2, Duration.ofMinutes(2));
+    addProvisionalEntry(/* processId= */ 4, Duration.ofMinutes(1));
+    Replica first = addReplica();
+    waitForTrial(first);
+    cluster.advanceClock(Duration.ofMinutes(20));
+    waitUntil("the trial has passed", () -> cluster.getQuarantine().listItems().isEmpty());
+    cluster.stop(first);
+
+    // The cluster's clock is 20 minutes ahead of the system's.
+    addProvisionalEntry(/* processId= */ 6, Duration.ofMinutes(-20));
+    assertThat(cluster.getQuarantine().listItems()).isEmpty();
+    addProvisionalEntry(/* processId= */ 8, Duration.ofMinutes(-20));
+    Quarantine.Item item = waitForItem("faulty");
+    cluster.advanceClock(Duration.ofMinutes(10));
+    Replica second = addReplica();
+    assertThat(submitFaulty(second).errorCode()).isEqualTo(ErrorCodes.QUARANTINED);
+    save(second, KEY, ADD, 1L);
+    assertThat(waitForItem("faulty")).isEqualTo(item);
+
+    cluster.advanceClock(Duration.ofMinutes(11));
+    waitForTrial(second);
+  }
+
+  @Test
+  void exitsWithOneInputQuarantineOnlyThatInputUntilAnExitWithAnother() {
+    addProvisionalEntry(/* processId= */ 2, /* amount= */ 7);
+    addProvisionalEntry(/* processId= */ 4, /* amount= */ 7);
+    Replica first = addReplica();
+    assertThat(submitAdd(first, 7).errorCode()).isEqualTo(ErrorCodes.QUARANTINED);
+    assertThat(submitAdd(first, 1).status()).isEqualTo(WriteResult.Status.SAVED);
+    cluster.stop(first);
+
+    addProvisionalEntry(/* processId= */ 6, /* amount= */ 8);
+    assertThat(submitAdd(addReplica(), 1).errorCode()).isEqualTo(ErrorCodes.QUARANTINED);
+  }
+
+  @Test
+  void exitsWithTwoInputsQuarantineAllInputs() {
+    addProvisionalEntry(/* processId= */ 2, /* amount= */ 7);
+    addProvisionalEntry(/* processId= */ 4, /* amount= */ 8);
+
+    assertThat(submitAdd(addReplica(), 1).errorCode()).isEqualTo(ErrorCodes.QUARANTINED);
+  }
+
+  @Test
+  void survivingRunKeepsTheItemOfAnotherInput() {
+    addProvisionalEntry(/* processId= */ 2, /* amount= */ 7);
+    addProvisionalEntry(/* processId= */ 4, /* amount= */ 7);
+    addProvisionalEntry(/* processId= */ 6, /* amount= */ 8);
+    ((DirectQuarantine) cluster.getQuarantine())
+        .removeEntries(entry -> entry.getProvisionalProcessId() == 6)
+        .join();
+
+    Replica replica = addReplica();
+    assertThat(submitAdd(replica, 7).errorCode()).isEqualTo(ErrorCodes.QUARANTINED);
+    assertThat(submitAdd(replica, 8).status()).isEqualTo(WriteResult.Status.SAVED);
+  }
+
+  @Test
   void blockingRequestHashOfAliasIsQuarantined() {
     Command<Long, Long> renamed =
         Command.of("renamed", 1, Codec.LONG, Codec.LONG, ADD::execute)
@@ -277,6 +340,26 @@ class QuarantineTest {
             .setProvisionalProcessId(processId)
             .build();
     ((DirectQuarantine) cluster.getQuarantine()).addEntry(entry).join();
+  }
+
+  /** Stores what a process leaves if it exits during a request to add {@code amount}. */
+  private void addProvisionalEntry(long processId, long amount) {
+    QuarantineEntry entry =
+        QuarantineEntry.newBuilder()
+            .setKey(KEY)
+            .setOperation(ADD.getName())
+            // No trial is due while the test runs.
+            .setEarlierTrialCount(1)
+            .setTimeMillis(System.currentTimeMillis())
+            .setProvisionalProcessId(processId)
+            .setInputHash(
+                QuarantineObject.hashInput(ByteString.copyFrom(Codec.LONG.encode(amount))))
+            .build();
+    ((DirectQuarantine) cluster.getQuarantine()).addEntry(entry).join();
+  }
+
+  private static WriteResult<Long> submitAdd(Replica replica, long amount) {
+    return replica.submit(KEY, RequestId.random(), ADD, amount).join();
   }
 
   @Test

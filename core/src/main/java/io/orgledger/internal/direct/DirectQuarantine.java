@@ -80,7 +80,7 @@ public final class DirectQuarantine implements Quarantine {
 
   /** Completes with the entries before the change. */
   public CompletableFuture<List<QuarantineEntry>> replaceEntry(
-      QuarantineEntry expected, @Nullable QuarantineEntry next) {
+      QuarantineEntry expected, QuarantineEntry next) {
     return submitAccess(
         "change", (object, callback) -> object.replaceEntry(expected, next, callback));
   }

@@ -2,6 +2,7 @@ package io.orgledger.internal.embedded;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.api.StoreAccessSettings;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.direct.DirectQuarantine;
@@ -20,6 +21,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -82,9 +84,16 @@ final class QuarantineRecorder {
   /**
    * Starts to store an entry that applies only to other processes, and only if another process has
    * left one too. Returns the action that removes both.
+   *
+   * @param input that of the request that caused {@code run}, if any
    */
-  Runnable addProvisionalEntry(Run run, String effect, Throwable stack) {
-    QuarantineEntry entry = newEntry(run, effect, stack).setProvisionalProcessId(processId).build();
+  Runnable addProvisionalEntry(
+      Run run, @Nullable ByteString input, String effect, Throwable stack) {
+    QuarantineEntry entry =
+        newEntry(run, effect, stack)
+            .setProvisionalProcessId(processId)
+            .setInputHash(QuarantineObject.hashInput(input))
+            .build();
 
     // Runs can be shorter than the store requests, so the entry of an ended run is not stored.
     AtomicBoolean isPending = new AtomicBoolean(true);

@@ -3,6 +3,7 @@ package io.orgledger.internal.embedded;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.proto.QuarantineEntry;
 import io.orgledger.internal.quarantine.Run;
@@ -74,9 +75,10 @@ final class RunSupervisor {
     if (accountant.getBlockedNanos() >= timeoutNanos) {
       abortRun(run);
     } else if (suspect == null && accountant.getAllocatedBytes() >= SUSPECT_ALLOCATION_BYTES) {
+      ByteString input = guard.getRequestInput();
+      Throwable stack = getProbe().captureStack();
       suspect =
-          new Suspect(
-              run, recorder.addProvisionalEntry(run, "filled the heap", getProbe().captureStack()));
+          new Suspect(run, recorder.addProvisionalEntry(run, input, "filled the heap", stack));
     }
   }
 

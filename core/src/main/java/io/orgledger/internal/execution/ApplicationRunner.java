@@ -118,6 +118,7 @@ public final class ApplicationRunner implements OperationRunner {
   @Override
   public Outcome runRequest(
       String key, long round, KeyState state, Request request, PagePins pins) {
+    containment.guard().setRequestInput(request.getInput());
     try {
       return request.getKind() == Request.Kind.KIND_WRITE
           ? requests.runWrite(key, round, state, request, pins)
@@ -130,6 +131,8 @@ public final class ApplicationRunner implements OperationRunner {
     } catch (RejectedException e) {
       return Outcomes.createError(
           Status.STATUS_REJECTED, round, state, e.getCode(), e.getMessage());
+    } finally {
+      containment.guard().setRequestInput(null);
     }
   }
 

@@ -57,7 +57,7 @@ public record Containment(QuarantineTable quarantine, RunGuard guard) {
   }
 
   void checkNotQuarantined(String key, String operation) {
-    QuarantineEntry entry = quarantine.checkRun(key, operation);
+    QuarantineEntry entry = quarantine.checkRun(key, operation, guard.getRequestInput());
     if (entry != null) {
       throw new QuarantinedException(entry);
     }

@@ -65,7 +65,7 @@ final class MonitoredOperation<V extends StateReader> {
   }
 
   boolean isQuarantined(String key) {
-    return containment.quarantine().checkRun(key, operation.getName()) != null;
+    return containment.quarantine().checkRun(key, operation.getName(), /* input= */ null) != null;
   }
 
   boolean isReserved() {

@@ -121,7 +121,10 @@ final class OutboxTransitions {
     QuarantineEntry quarantined =
         containment
             .quarantine()
-            .checkRun(transaction.getKey(), Containment.getOutboxOperation(stored.getOutbox()));
+            .checkRun(
+                transaction.getKey(),
+                Containment.getOutboxOperation(stored.getOutbox()),
+                /* input= */ null);
     if (binding == null) {
       unsupportedWork.recordWait(describeUnsupported(stored));
     }

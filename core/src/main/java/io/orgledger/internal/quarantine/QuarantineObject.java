@@ -2,6 +2,8 @@ package io.orgledger.internal.quarantine;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.proto.QuarantineEntry;
 import io.orgledger.internal.proto.QuarantineRecord;
@@ -56,37 +58,77 @@ public final class QuarantineObject {
     return entry.getProvisionalProcessId() == 0 || entry.getConfirmed();
   }
 
+  /** Returns 0 only for a null {@code input}. */
+  public static long hashInput(@Nullable ByteString input) {
+    return input == null ? 0 : Hashing.xxh3_64().hashBytesToLong(input.toByteArray()) | 1;
+  }
+
   public void readEntries(Callback callback) {
     updateEntries(entries -> {}, callback);
   }
 
-  /**
-   * Adds {@code entry}, unless its key and operation have one that is not provisional. A
-   * provisional one replaces no trial.
-   */
+  /** Adds {@code entry}, unless its key and operation have one that is not provisional. */
   public void addEntry(QuarantineEntry entry, Callback callback) {
-    long processId = entry.getProvisionalProcessId();
     Predicate<QuarantineEntry> isSame =
         other -> matches(other, entry.getKey(), entry.getOperation());
     updateEntries(
         entries -> {
-          if (processId != 0
-              && entries.stream().anyMatch(isSame.and(other -> other.getTrialCount() > 0))) {
+          long expiryMillis = entry.getTimeMillis() - UNCONFIRMED_EXPIRY_MILLIS;
+          entries.removeIf(
+              other ->
+                  !isEffective(other)
+                      && !Trials.isPassedTrial(other)
+                      && other.getTimeMillis() < expiryMillis);
+          List<QuarantineEntry> sameEntries = entries.stream().filter(isSame).toList();
+          if (sameEntries.stream().anyMatch(other -> other.getProvisionalProcessId() == 0)) {
             return;
           }
-          long expiryMillis = entry.getTimeMillis() - UNCONFIRMED_EXPIRY_MILLIS;
-          entries.removeIf(other -> !isEffective(other) && other.getTimeMillis() < expiryMillis);
-          boolean isConfirmed =
-              processId != 0
-                  && entries.stream()
-                      .anyMatch(isSame.and(other -> other.getProvisionalProcessId() != processId));
-
-          entries.removeIf(isSame.and(other -> other.getProvisionalProcessId() != 0));
-          if (entries.stream().noneMatch(isSame)) {
-            entries.add(entry.toBuilder().setConfirmed(isConfirmed).build());
+          if (entry.getProvisionalProcessId() == 0) {
+            entries.removeAll(sameEntries);
+            entries.add(entry);
+          } else {
+            addProvisionalEntry(entries, sameEntries, entry);
+          }
+          if (entries.size() > MAX_ENTRY_COUNT) {
+            entries.stream().filter(Trials::isPassedTrial).findFirst().ifPresent(entries::remove);
           }
         },
         callback);
+  }
+
+  /**
+   * An earlier exit confirms {@code entry}: for its input if that exit had the same, otherwise for
+   * all inputs. A run that survives removes its entry, which must therefore replace neither a trial
+   * nor the confirmed entry of another input.
+   *
+   * @param sameEntries those of {@code entries} with the key and operation of {@code entry}
+   */
+  private static void addProvisionalEntry(
+      List<QuarantineEntry> entries, List<QuarantineEntry> sameEntries, QuarantineEntry entry) {
+    QuarantineEntry.Builder added = entry.toBuilder();
+    List<QuarantineEntry> replacedEntries = new ArrayList<>();
+    for (QuarantineEntry other : sameEntries) {
+      added.setEarlierTrialCount(Math.max(added.getEarlierTrialCount(), Trials.countTrials(other)));
+      if (Trials.isPassedTrial(other)) {
+        continue;
+      }
+      boolean isSameInput = other.getInputHash() == entry.getInputHash();
+      if (!other.getConfirmed() || isSameInput || other.getInputHash() == 0) {
+        if (other.getTrialCount() > 0) {
+          return;
+        }
+        replacedEntries.add(other);
+      }
+      if (other.getConfirmed()
+          || other.getProvisionalProcessId() != entry.getProvisionalProcessId()) {
+        added.setConfirmed(true);
+        if (!isSameInput) {
+          added.clearInputHash();
+        }
+      }
+    }
+    entries.removeAll(replacedEntries);
+    entries.add(added.build());
   }
 
   public void removeEntries(Predicate<QuarantineEntry> filter, Callback callback) {
@@ -94,11 +136,10 @@ public final class QuarantineObject {
   }
 
   /** See {@link Trials.Recorder}. */
-  public void replaceEntry(
-      QuarantineEntry expected, @Nullable QuarantineEntry next, Callback callback) {
+  public void replaceEntry(QuarantineEntry expected, QuarantineEntry next, Callback callback) {
     updateEntries(
         entries -> {
-          if (entries.remove(expected) && next != null) {
+          if (entries.remove(expected)) {
             entries.add(next);
           }
         },

@@ -3,6 +3,7 @@ package io.orgledger.internal.quarantine;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.proto.QuarantineEntry;
@@ -21,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +49,7 @@ public final class QuarantineTable {
   /** This replica's own entries, each with the number of the first poll that can show it. */
   private final Map<QuarantineEntry, Long> localEntries = new LinkedHashMap<>();
 
-  private final Map<String, Map<String, QuarantineEntry>> entriesByOperation =
+  private final Map<String, Map<String, List<QuarantineEntry>>> entriesByOperation =
       new LinkedHashMap<>();
 
   /** The entries whose replacement has been requested since the last poll. */
@@ -100,40 +102,52 @@ public final class QuarantineTable {
     }
   }
 
-  /** Returns the entry that prevents a run, and requests its trial if one is due. */
-  public @Nullable QuarantineEntry checkRun(String key, String operation) {
-    QuarantineEntry entry = findEntry(key, operation);
-    if (entry != null && Trials.isDue(entry, scheduler.getWallMillis())) {
-      replaceEntry(entry, Trials.startTrial(entry, processId, scheduler.getWallMillis()));
+  /**
+   * Returns the entry that prevents a run, and requests the operation's trials that are due.
+   *
+   * @param input that of the request; if null, the entry of any input applies
+   */
+  public @Nullable QuarantineEntry checkRun(
+      String key, String operation, @Nullable ByteString input) {
+    QuarantineEntry preventingEntry = null;
+    for (QuarantineEntry entry : findEntries(key, operation)) {
+      if (Trials.isDue(entry, scheduler.getWallMillis())) {
+        replaceEntry(entry, Trials.startTrial(entry, processId, scheduler.getWallMillis()));
+      }
+      if (input == null
+          || entry.getInputHash() == 0
+          || entry.getInputHash() == QuarantineObject.hashInput(input)) {
+        preventingEntry = entry;
+      }
     }
-    return entry;
+    return preventingEntry;
   }
 
-  private void replaceEntry(QuarantineEntry expected, @Nullable QuarantineEntry next) {
+  private void replaceEntry(QuarantineEntry expected, QuarantineEntry next) {
     if (replacedEntries.add(expected)) {
       trialRecorder.replaceEntry(expected, next);
     }
   }
 
-  private @Nullable QuarantineEntry findEntry(String key, String operation) {
-    Map<String, QuarantineEntry> entriesByKey =
+  /** Returns the entries for all keys, and then the key's own. */
+  private List<QuarantineEntry> findEntries(String key, String operation) {
+    Map<String, List<QuarantineEntry>> entriesByKey =
         entriesByOperation.isEmpty() ? null : entriesByOperation.get(operation);
     if (entriesByKey == null) {
-      return null;
+      return List.of();
     }
-    QuarantineEntry entry = entriesByKey.get(key);
-    return entry != null ? entry : entriesByKey.get(ALL_KEYS);
+    return Stream.of(ALL_KEYS, key)
+        .flatMap(entryKey -> entriesByKey.getOrDefault(entryKey, List.of()).stream())
+        .toList();
   }
 
+  /** Returns one entry for each operation, the key's own if it has one. */
   public List<QuarantineEntry> listEntries(String key) {
-    List<QuarantineEntry> entries = new ArrayList<>();
-    for (String operation : entriesByOperation.keySet()) {
-      QuarantineEntry entry = findEntry(key, operation);
-      if (entry != null) {
-        entries.add(entry);
-      }
-    }
-    return entries;
+    return entriesByOperation.keySet().stream()
+        .map(operation -> findEntries(key, operation))
+        .filter(entries -> !entries.isEmpty())
+        .map(entries -> entries.get(entries.size() - 1))
+        .toList();
   }
 
   /** Applies {@code entry} on this replica at once, and until {@link #markStored}. */
@@ -179,7 +193,7 @@ public final class QuarantineTable {
     replacedEntries.clear();
     for (QuarantineEntry entry : storedEntries) {
       if (Trials.hasPassed(entry, processId, scheduler.getWallMillis())) {
-        replaceEntry(entry, null);
+        replaceEntry(entry, Trials.passTrial(entry));
       }
     }
     Runnable callback = loadCallback;
@@ -200,7 +214,8 @@ public final class QuarantineTable {
         && (!entry.getConfirmed() || entry.getProvisionalProcessId() != processId)) {
       entriesByOperation
           .computeIfAbsent(entry.getOperation(), unused -> new HashMap<>())
-          .put(entry.getKey(), entry);
+          .computeIfAbsent(entry.getKey(), unused -> new ArrayList<>())
+          .add(entry);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.orgledger.internal.quarantine;
 
+import com.google.protobuf.ByteString;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -15,12 +16,23 @@ public final class RunGuard {
 
   private String key = "";
   private String operation = "";
+  private @Nullable ByteString requestInput;
   private volatile @Nullable Runnable abortCallback;
   private BiConsumer<Run, Throwable> failureListener = (run, error) -> {};
 
   /** Sets the receiver of {@link #reportFailure}, before the first run. */
   public void setFailureListener(BiConsumer<Run, Throwable> listener) {
     failureListener = listener;
+  }
+
+  /** Sets the input of the request that causes the next runs, or null if no request does. */
+  public void setRequestInput(@Nullable ByteString input) {
+    requestInput = input;
+  }
+
+  /** On another thread, the result is valid only if the run that it found has not ended. */
+  public @Nullable ByteString getRequestInput() {
+    return requestInput;
   }
 
   public void startRun(String key, String operation) {
@@ -30,8 +42,10 @@ public final class RunGuard {
     sequence.setRelease(sequence.getPlain() + 1);
   }
 
-  /** Attributes the rest of the current run to {@code operation}. */
+  /** Attributes the rest of the current run to {@code operation}, which no request names. */
   public void setOperation(String operation) {
+    requestInput = null;
+    VarHandle.storeStoreFence();
     this.operation = operation;
     VarHandle.releaseFence();
   }
