@@ -31,8 +31,10 @@ class OwnerReadScenarioTest {
   void servesNoStaleReadWhenFencedHolderLoadsPages() {
     scenario.saveWrites(a, CHECKPOINTED_WRITE_COUNT);
     scenario.waitForCheckpoint();
+    // The seal keeps the pause short. After a second, the holder would load no page unconfirmed.
     a.getProcess().pause();
     scenario.isolateReplica(a);
+    scenario.cluster.sendSeal(a.getLogId());
     scenario.saveWrites(b, 1);
     // The holder reaches its pages, but neither a peer nor a root, which would reveal the seal.
     scenario.store.heal();
