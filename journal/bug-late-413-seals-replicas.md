@@ -12,7 +12,8 @@ If that gets 413, the write is rejected and its id stays unused. Uploading the r
 **Failed attempt.** Probing by the size of the input missed timers, small inputs that write much, and the names of deleted entries.
 
 **Still open.** Concurrent writes share a run, and those of one key share a record, which cannot be split since the states between them no longer exist. A limit that is
-lowered after a probe also ends one log.
+lowered after a probe also ends one log. Not built: probing by the sum of all unspilled writes, and delaying a write while that sum exceeds the limit. On a store without
+a limit, every new peak of that sum would then stall all writes, small ones too, for an upload of its size. Merges of runs would still be refused.
 
 **Cost.** One more upload and one more run of the command for the first write of each size in a process. [A second probe](bug-size-probe-rejects-fitting-write.md)
 follows a refusal.
