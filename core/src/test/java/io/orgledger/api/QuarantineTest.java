@@ -209,12 +209,37 @@ class QuarantineTest {
   }
 
   @Test
-  void passedTrialLengthensTheNextQuarantine() {
+  void drainDuringTrialEndsTheQuarantine() {
+    Replica first = startTrial();
+
+    cluster.stop(first);
+
+    assertThat(submitFaulty(addReplica()).status()).isEqualTo(WriteResult.Status.SAVED);
+  }
+
+  @Test
+  void handoffDuringTrialEndsTheQuarantine() {
+    Replica first = startTrial();
+    Replica second = addReplica();
+
+    first.handOffKeys(TIMEOUT);
+
+    waitUntil("the item has ended", () -> cluster.getQuarantine().listItems().isEmpty());
+    waitForTrial(second);
+  }
+
+  private Replica startTrial() {
     fault = () -> {};
     addProvisionalEntry(/* processId= */ 2, Duration.ofMinutes(2));
     addProvisionalEntry(/* processId= */ 4, Duration.ofMinutes(1));
-    Replica first = addReplica();
-    waitForTrial(first);
+    Replica replica = addReplica();
+    waitForTrial(replica);
+    return replica;
+  }
+
+  @Test
+  void passedTrialLengthensTheNextQuarantine() {
+    Replica first = startTrial();
     cluster.advanceClock(Duration.ofMinutes(20));
     waitUntil("the trial has passed", () -> cluster.getQuarantine().listItems().isEmpty());
     cluster.stop(first);

@@ -85,6 +85,12 @@ public final class DirectQuarantine implements Quarantine {
         "change", (object, callback) -> object.replaceEntry(expected, next, callback));
   }
 
+  /** Completes with the entries before the change. */
+  public CompletableFuture<List<QuarantineEntry>> passTrials(long processId, String key) {
+    return submitAccess(
+        "change", (object, callback) -> object.passTrials(processId, key, callback));
+  }
+
   @Override
   public void close() {
     workers.close();

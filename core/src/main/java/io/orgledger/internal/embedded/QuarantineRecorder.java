@@ -16,7 +16,9 @@ import io.orgledger.internal.runtime.EventLoop;
 import io.orgledger.internal.store.ObjectStore;
 import java.security.SecureRandom;
 import java.util.Arrays;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -40,6 +42,10 @@ final class QuarantineRecorder {
   private final Function<EventLoop, ObjectStore> storeOpener;
   private final Executor executor = Callbacks.createPool();
   private final long processId = new SecureRandom().nextLong() | 1;
+
+  /** The keys on which this process may have a trial. */
+  private final Set<String> trialKeys = ConcurrentHashMap.newKeySet();
+
   private volatile CompletableFuture<Void> lastChange = CompletableFuture.completedFuture(null);
 
   QuarantineRecorder(
@@ -60,10 +66,24 @@ final class QuarantineRecorder {
           // The table repeats its request after each poll, so a store outage must not queue them
           // all.
           if (lastChange.isDone()) {
+            trialKeys.add(next.getKey());
             submitTask(() -> applyChange(quarantine -> quarantine.replaceEntry(expected, next)));
           }
         });
     table.start(processId, onLoaded);
+  }
+
+  /** Ends the trials on a key that has left this process, whose next holder they would block. */
+  void passTrials(String key) {
+    if (trialKeys.remove(key)) {
+      submitTask(() -> applyChange(quarantine -> quarantine.passTrials(processId, key)));
+    }
+  }
+
+  /** Blocks for a limited time, so that an exit after a drain is not taken for a failed trial. */
+  void passAllTrials() {
+    trialKeys.forEach(this::passTrials);
+    waitUntilStored();
   }
 
   /** Starts to store an entry whose reason is that {@code run} had {@code effect}. */

@@ -211,6 +211,7 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
     if (!waitForDrainStep(drained, timeout)) {
       LOG.warn("replica {} did not drain within {}", settings.name(), timeout);
     }
+    quarantine.passAllTrials();
   }
 
   /** Stops without a drain, which the other replicas see as a crash. */
@@ -282,6 +283,7 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
 
   @Override
   public void onKeyLost(String key, long round) {
+    quarantine.passTrials(key);
     notifyListeners(listener -> listener.onKeyLost(key, round));
   }
 

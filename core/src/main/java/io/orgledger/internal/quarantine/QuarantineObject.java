@@ -135,6 +135,18 @@ public final class QuarantineObject {
     updateEntries(entries -> entries.removeIf(filter), callback);
   }
 
+  /** Records that the process {@code processId} has survived its trials on {@code key}. */
+  public void passTrials(long processId, String key, Callback callback) {
+    updateEntries(
+        entries ->
+            entries.replaceAll(
+                entry ->
+                    entry.getKey().equals(key) && Trials.isRunningTrial(entry, processId)
+                        ? Trials.passTrial(entry)
+                        : entry),
+        callback);
+  }
+
   /** See {@link Trials.Recorder}. */
   public void replaceEntry(QuarantineEntry expected, QuarantineEntry next, Callback callback) {
     updateEntries(

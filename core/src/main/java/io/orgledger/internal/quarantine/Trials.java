@@ -52,9 +52,12 @@ public final class Trials {
   }
 
   static boolean hasPassed(QuarantineEntry entry, long processId, long nowMillis) {
+    return isRunningTrial(entry, processId) && nowMillis - entry.getTimeMillis() >= DURATION_MILLIS;
+  }
+
+  static boolean isRunningTrial(QuarantineEntry entry, long processId) {
     return entry.getConfirmed()
         && entry.getTrialCount() > 0
-        && entry.getProvisionalProcessId() == processId
-        && nowMillis - entry.getTimeMillis() >= DURATION_MILLIS;
+        && entry.getProvisionalProcessId() == processId;
   }
 }
