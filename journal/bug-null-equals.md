@@ -9,6 +9,9 @@ Found by the billing tester, a model.
 **Fix.** It counts as absent where the entry must not exist, since no comparison can be meant there. Elsewhere it is still
 compared: ignoring it could apply a write whose condition fails.
 
+**Failed attempt.** The HTTP server first dropped the member. That changed the request's hash, so a retry through a replica of 0ae465f got `id_conflict` although
+it was saved, as the tools tester, a model, showed. The command now ignores it.
+
 **Cost.** None.
 
-**Test.** `EntriesApiTest.treatsNullEqualsAsAbsentOnlyWhereEntryMustNotExist`
+**Test.** `EntriesApiTest.treatsNullEqualsAsAbsentOnlyWhereEntryMustNotExist` and `recognizesRetryWithNullEqualsThatEarlierReleaseEncoded`

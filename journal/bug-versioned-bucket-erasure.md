@@ -7,3 +7,5 @@
   deleting versions would mean 1.7 million of them for each replica and day.
 - **Cost.** Such a bucket needs its versioning suspended before the upgrade. Versioning that is enabled later is noticed only at the next start.
 - **Test.** `BucketTest.refusesAVersionedBucketUntilVersioningIsSuspended`.
+- **Upgrade step.** It first said to delete the noncurrent versions once. The tools tester, a model, showed on MinIO that objects from before the suspension
+  become noncurrent later, so the step and the error now name a lifecycle rule.

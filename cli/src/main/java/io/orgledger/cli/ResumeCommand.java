@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -165,10 +166,16 @@ final class ResumeCommand implements Callable<Integer> {
     try {
       return api.getJson(ReplicaApi.formatOrgPath(org)).path("version").asLong() == 0;
     } catch (ReplicaApi.ProblemException e) {
-      if (e.code.equals(ErrorCodes.CORRUPT_STATE)) {
-        return false;
+      if (!e.code.equals(ErrorCodes.UNAVAILABLE)) {
+        throw e;
       }
-      throw e;
+      // Overload has the same code as damage, but only a name with a head is listed.
+      AtomicBoolean isListed = new AtomicBoolean();
+      api.readPages(
+          "/v1/orgs",
+          "",
+          page -> isListed.compareAndSet(false, page.findValuesAsText("org").contains(org)));
+      return !isListed.get();
     }
   }
 

@@ -76,6 +76,18 @@ class ResumeCommandTest extends RestoreFixture {
     }
   }
 
+  @Test
+  void resumesTheOthersThroughHttpIfAnExcludedOrganizationIsDamaged() throws Exception {
+    GoldenFleetTest.putObjects(
+        target, Map.of(ObjectNames.getHeadName("damaged"), ByteString.copyFromUtf8("not a head")));
+    target.startReplica();
+
+    expectJson(
+        0, target.runCommand("resume", "--json", "--all", "--except=damaged", "--except=acme"));
+
+    assertThat(listPausedOrgs()).containsExactly("acme");
+  }
+
   private List<String> listPausedOrgs() {
     try (StoreReader reader = StoreReader.open(target.getLocation())) {
       return Pauses.selectPaused(reader, List.of("acme", "globex"));

@@ -4,6 +4,11 @@ import static io.orgledger.server.ApiClient.toJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.orgledger.api.RequestId;
+import io.orgledger.ledger.entry.Transactions;
+import io.orgledger.ledger.proto.Condition;
+import io.orgledger.ledger.proto.EntryOperation;
+import io.orgledger.ledger.proto.TransactionRequest;
 import io.orgledger.server.ApiClient.Answer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -63,6 +68,29 @@ class EntriesApiTest {
     applyTransaction("null", "{'name':'b','entry_version':0,'equals':null}", put).expectStatus(200);
     applyTransaction("null", "{'name':'a','exists':true,'equals':null}", put)
         .expectProblem(409, "condition_failed");
+  }
+
+  @Test
+  void recognizesRetryWithNullEqualsThatEarlierReleaseEncoded() {
+    TransactionRequest request =
+        TransactionRequest.newBuilder()
+            .addConditions(
+                Condition.newBuilder().setName("a").setExists(false).setEqualsJson("null"))
+            .addOperations(EntryOperation.newBuilder().setName("a").setPutJson("1"))
+            .build();
+    // The server prefixes each Idempotency-Key with 255 letters.
+    RequestId requestId = RequestId.of("k".repeat(255) + "key");
+    FLEET
+        .getCluster()
+        .getReplica(0)
+        .submit("encoded", requestId, Transactions.APPLY, request)
+        .join();
+    String body =
+        "{'conditions':[{'name':'a','exists':false,'equals':null}],"
+            + "'operations':[{'type':'put','name':'a','value':1}]}";
+
+    api.sendRequest("POST", "/v1/orgs/encoded/transactions", body, "Idempotency-Key", "key")
+        .expectStatus(200);
   }
 
   @Test

@@ -159,7 +159,7 @@ public final class Bucket {
     if (store.isVersioned()) {
       throw Futures.newFailure(
           shard
-              + " has versioning enabled, which would keep all erased content: suspend versioning, and delete the noncurrent versions");
+              + " has versioning enabled, which would keep all erased content: suspend versioning, and add a lifecycle rule that expires noncurrent versions");
     }
     if (refusal.isDone()) {
       throw Futures.newFailure(

@@ -144,9 +144,15 @@ public final class Transactions {
       @Nullable ApplicationEntry entry,
       Map<String, JsonFingerprint> fingerprints) {
     long version = entry == null ? 0 : entry.getVersion();
+    // Null is a value, except for an entry that must be absent: a serializer has then written it.
+    boolean isUnsetEquals =
+        condition.getEqualsJson().equals("null")
+            && ((condition.hasExists() && !condition.getExists())
+                || (condition.hasVersion() && condition.getVersion() == 0));
     return (!condition.hasExists() || condition.getExists() == (entry != null))
         && (!condition.hasVersion() || condition.getVersion() == version)
         && (!condition.hasEqualsJson()
+            || isUnsetEquals
             || (entry != null
                 && areEqual(entry.getValueJson(), condition.getEqualsJson(), fingerprints)));
   }

@@ -45,16 +45,11 @@ public final class EntryJson {
     if (fields.has("exists")) {
       condition.setExists(fields.getBoolean("exists"));
     }
-
+    if (fields.hasValue("equals")) {
+      condition.setEqualsJson(fields.getJson("equals"));
+    }
     if (fields.has("entry_version")) {
       condition.setVersion(fields.getInteger("entry_version"));
-    }
-    // Null is a value, except for an entry that must be absent: a serializer has then written it.
-    boolean requiresAbsence =
-        (condition.hasExists() && !condition.getExists())
-            || (condition.hasVersion() && condition.getVersion() == 0);
-    if (requiresAbsence ? fields.has("equals") : fields.hasValue("equals")) {
-      condition.setEqualsJson(fields.getJson("equals"));
     }
     return condition;
   }
