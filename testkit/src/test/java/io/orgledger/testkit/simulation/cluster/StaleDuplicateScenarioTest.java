@@ -23,6 +23,8 @@ class StaleDuplicateScenarioTest {
     scenario.saveWrite(holder, write);
     holder.getProcess().pause();
     scenario.world.getNetwork().partition(List.of("a"), List.of("b"));
+    // The seal keeps the pause short. After a second, the holder would confirm its log first.
+    scenario.cluster.sendSeal(holder.getLogId());
     scenario.saveWrite(
         successor, scenario.cluster.createWrite(KEY, Action.Kind.ERASE, 0, 0, false));
 
