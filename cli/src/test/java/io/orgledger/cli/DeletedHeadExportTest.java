@@ -4,7 +4,6 @@ import static io.orgledger.cli.TestDeployment.expectJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.store.ObjectNames;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -53,7 +52,6 @@ class DeletedHeadExportTest {
   }
 
   @Test
-  @ExpectedFailure(message = "exit code of get")
   void storeReadReportsError() {
     assertThat(deployment.runCommand("get", "acme").exitCode()).as("exit code of get").isEqualTo(1);
   }

@@ -53,7 +53,9 @@ public final class DirectStoreReader implements StoreReader {
       String key, BiConsumer<StoreOperation<T>, StoredKey> reader) {
     return workers.submit(
         "read key " + Messages.checkKey(key),
-        operation -> StoredKey.load(operation, key, stored -> reader.accept(operation, stored)));
+        operation ->
+            MissingHeadSearch.loadCheckedKey(
+                operation, key, stored -> reader.accept(operation, stored)));
   }
 
   @Override

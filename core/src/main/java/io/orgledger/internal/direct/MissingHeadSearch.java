@@ -2,6 +2,7 @@ package io.orgledger.internal.direct;
 
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Text;
+import io.orgledger.internal.log.ListingSearch;
 import io.orgledger.internal.log.LogImage;
 import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.store.ObjectNames;
@@ -33,6 +34,64 @@ final class MissingHeadSearch {
     store = operation.session.client;
   }
 
+  /** Like {@link StoredKey#load}, but fails if {@code key} has no head and a log lists it. */
+  static void loadCheckedKey(
+      StoreOperation<?> operation, String key, Consumer<StoredKey> onLoaded) {
+    // The key may have been created since the first read of its head.
+    Consumer<StoredKey> onReloaded =
+        stored -> {
+          if (stored.loaded == null) {
+            operation.failAsCorrupt(ListingSearch.describeMissingHead(key));
+          } else {
+            onLoaded.accept(stored);
+          }
+        };
+    StoredKey.load(
+        operation,
+        key,
+        stored -> {
+          if (stored.loaded == null) {
+            searchLogs(
+                operation,
+                key,
+                () -> StoredKey.load(operation, key, onReloaded),
+                () -> onLoaded.accept(stored));
+          } else {
+            onLoaded.accept(stored);
+          }
+        });
+  }
+
+  private static void searchLogs(
+      StoreOperation<?> operation, String key, Runnable onListed, Runnable onUnlisted) {
+    var search =
+        new ListingSearch(
+            operation.scheduler,
+            operation.session.logs,
+            operation.timeout.toNanos() / 2,
+            operation::reportProgress);
+    Consumer<Boolean> onSearched =
+        isListed -> {
+          if (operation.isActive()) {
+            operation.reportProgress();
+            (isListed ? onListed : onUnlisted).run();
+          }
+        };
+    listLogIds(operation.session.client, logIds -> search.searchLogs(logIds, key, onSearched));
+  }
+
+  private static void listLogIds(StoreClient store, Consumer<List<Long>> callback) {
+    store.listAll(
+        ObjectNames.MEMBER_PREFIX,
+        names ->
+            callback.accept(
+                names.stream()
+                    .flatMapToLong(name -> ObjectNames.parseMemberLogId(name).stream())
+                    .distinct()
+                    .boxed()
+                    .toList()));
+  }
+
   void start() {
     listHeads(null);
   }
@@ -49,13 +108,7 @@ final class MissingHeadSearch {
             return;
           }
           sortedHeadHashes = listedHashes.build().sorted().toArray();
-          store.listAll(
-              ObjectNames.MEMBER_PREFIX,
-              names ->
-                  checkLogs(
-                      names.stream()
-                          .flatMapToLong(name -> ObjectNames.parseMemberLogId(name).stream())
-                          .iterator()));
+          listLogIds(store, logIds -> checkLogs(logIds.iterator()));
         });
   }
 

@@ -3,6 +3,7 @@ package io.orgledger.internal.direct;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.head.StoredKeyLoader;
+import io.orgledger.internal.log.LogReaderCache;
 import io.orgledger.internal.state.PagedStateStore;
 import io.orgledger.internal.state.StateSettings;
 import io.orgledger.internal.state.StateStore;
@@ -26,6 +27,7 @@ final class StoreSession {
   final ObjectStore store;
   final StoreClient client;
   final StateStore states;
+  final LogReaderCache logs;
   final StoredKeyLoader loader;
   final ChallengeIssuer challenges;
   final Comparator<String> listingOrder;
@@ -47,9 +49,8 @@ final class StoreSession {
         new StoreClient(store, scheduler, () -> !isStopped() && (!retired || operationCount > 0));
     challenges = new ChallengeIssuer(scheduler, client);
     states = new PagedStateStore(scheduler, client, client, new Metrics(), STATE_SETTINGS);
-    loader =
-        new StoredKeyLoader(
-            client, states, Runtime.getRuntime().maxMemory() / LOG_CACHE_HEAP_DIVISOR);
+    logs = new LogReaderCache(client, Runtime.getRuntime().maxMemory() / LOG_CACHE_HEAP_DIVISOR);
+    loader = new StoredKeyLoader(client, states, logs);
   }
 
   boolean isStopped() {

@@ -56,9 +56,13 @@ public final class StoredKeyLoader {
 
   /** Creates a loader that caches log indexes, at about 200 bytes a key, in {@code cacheBytes}. */
   public StoredKeyLoader(StoreClient store, StateStore stateStore, long cacheBytes) {
+    this(store, stateStore, new LogReaderCache(store, cacheBytes));
+  }
+
+  public StoredKeyLoader(StoreClient store, StateStore stateStore, LogReaderCache logs) {
     this.store = store;
     this.stateStore = stateStore;
-    logs = new LogReaderCache(store, cacheBytes);
+    this.logs = logs;
   }
 
   /** Loads {@code key}. The caller releases {@code memory} once it has dropped the state. */

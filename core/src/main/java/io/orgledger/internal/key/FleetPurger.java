@@ -4,10 +4,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.log.LogImage;
+import io.orgledger.internal.log.LogReader;
+import io.orgledger.internal.log.LogTrim;
 import io.orgledger.internal.log.LogWriter;
 import io.orgledger.internal.membership.MemberCodec;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.PurgeRequest;
+import io.orgledger.internal.proto.RunReference;
 import io.orgledger.internal.routing.PeerOutbox;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
@@ -45,6 +48,9 @@ final class FleetPurger {
 
   /** The id of the request that this log is working on, for each requesting log. */
   private final Map<Long, Long> servedPurgeIds = new HashMap<>();
+
+  /** The trimmed logs whose indexes are being read. */
+  private final Set<Long> readingLogIds = new TreeSet<>();
 
   private @Nullable Purge purge;
 
@@ -114,13 +120,28 @@ final class FleetPurger {
         () -> false,
         GetRequest.of(ObjectNames.getRootName(logId)),
         result -> {
-          List<String> keys = request.getKeysList().stream().map(PurgeRequest.Key::getKey).toList();
-          if (result instanceof Found root && LogImage.isSealedWithoutKeys(logId, root, keys)) {
-            new SegmentCollector(store)
-                .deleteRetiredObjects(
-                    logId, () -> receiveCompletion(logId, request.getPurgeId()), () -> {});
+          if (result instanceof Found root
+              && LogImage.isTrimmed(logId, root)
+              && readingLogIds.add(logId)) {
+            new LogReader(logId, store)
+                .readRecords(List.of(), read -> purgeTrimmedLog(logId, read, request));
           }
         });
+  }
+
+  private void purgeTrimmedLog(long logId, LogReader.Result read, PurgeRequest request) {
+    readingLogIds.remove(logId);
+    if (read instanceof LogReader.Records records
+        && request.getKeysList().stream()
+            .allMatch(key -> records.image().findListing(key.getKey()) == null)) {
+      List<RunReference> runs = records.image().getRoot().getRunsList();
+      new SegmentCollector(store)
+          .deleteRetiredObjects(
+              logId,
+              runId -> LogTrim.isGarbage(runId, runs),
+              () -> receiveCompletion(logId, request.getPurgeId()),
+              () -> {});
+    }
   }
 
   private void retry(Purge running, int attempt) {

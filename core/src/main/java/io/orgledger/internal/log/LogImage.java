@@ -14,7 +14,6 @@ import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -75,17 +74,12 @@ public final class LogImage {
     }
   }
 
-  /**
-   * Returns whether {@code stored} is a sealed root without runs, and without a record of {@code
-   * keys}.
-   */
-  public static boolean isSealedWithoutKeys(long logId, Found stored, List<String> keys) {
+  /** Returns whether {@code stored} is a sealed root that references no run of its holder. */
+  public static boolean isTrimmed(long logId, Found stored) {
     try {
       Root root = ObjectFormat.decodeRoot(logId, stored.body());
       return root.getState() == LogState.LOG_STATE_SEALED
-          && root.getRunsCount() == 0
-          && Collections.disjoint(
-              new LogImage(root, stored.etag(), List.of()).rootFragments.keySet(), keys);
+          && root.getRunsList().stream().allMatch(run -> LogTrim.getGeneration(run.getRunId()) > 0);
     } catch (CorruptObjectException e) {
       return false;
     }

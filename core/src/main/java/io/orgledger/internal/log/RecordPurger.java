@@ -123,7 +123,8 @@ final class RecordPurger {
         GetRequest.of(ObjectNames.getRootName(logId)),
         result -> {
           if (isRetired(logId, result)) {
-            new SegmentCollector(storeAfterClose).deleteRetiredObjects(logId, () -> {}, () -> {});
+            new SegmentCollector(storeAfterClose)
+                .deleteRetiredObjects(logId, runId -> true, () -> {}, () -> {});
           }
         });
   }

@@ -3,8 +3,8 @@ package io.orgledger.internal.log;
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 
 import io.orgledger.internal.proto.LogState;
-import io.orgledger.internal.proto.RecordBatch;
 import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.proto.RunReference;
 import io.orgledger.internal.proto.StreamBatch;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
@@ -71,13 +71,13 @@ public final class RootRegister {
 
   /** Replaces the records of the sealed root {@code previous} by those that rule 9 still needs. */
   public void trimRoot(
-      StoredRoot previous, RecordBatch keptRecords, Consumer<SwapResult> callback) {
+      StoredRoot previous, List<RunReference> runs, Consumer<SwapResult> callback) {
     Root trimmed =
         previous.root().toBuilder()
             .setSequence(previous.root().getSequence() + 1)
             .clearRuns()
             .clearBatches()
-            .addBatches(keptRecords.toByteString())
+            .addAllRuns(runs)
             .build();
     putRoot(previous, trimmed, 0, callback);
   }
@@ -112,7 +112,7 @@ public final class RootRegister {
           case LOG_STATE_OPEN -> wasOpen && advances;
           case LOG_STATE_SEALED ->
               previous.getState() == LogState.LOG_STATE_SEALED
-                  ? advances && next.getRunsCount() == 0
+                  ? advances && next.getBatchesCount() == 0 && next.getRunsCount() > 0
                   : wasOpen
                       && next.getSequence() == previous.getSequence()
                       && startsWith(next.getRunsList(), previous.getRunsList())

@@ -61,10 +61,10 @@ public final class UploadGate extends ForwardingObjectStore implements Uploader.
     }
   }
 
-  /** A put can wait in a queue until its log has been replaced. */
+  /** A put can wait in a queue until its log has been replaced. A trim writes to any log. */
   private boolean isInEarlierLog(String name) {
     return log != null
-        && name.startsWith(ObjectNames.LOG_PREFIX)
+        && ObjectNames.parseRunId(name).stream().anyMatch(id -> LogTrim.getGeneration(id) == 0)
         && !name.startsWith(ObjectNames.getLogPrefix(log.getLogId()));
   }
 
@@ -83,20 +83,5 @@ public final class UploadGate extends ForwardingObjectStore implements Uploader.
             onOpen.run();
           }
         });
-  }
-
-  @Override
-  public void get(GetRequest request, Consumer<GetResult> callback) {
-    delegate.get(request, callback);
-  }
-
-  @Override
-  public int getShardCount() {
-    return delegate.getShardCount();
-  }
-
-  @Override
-  public int getShardIndex(String name) {
-    return delegate.getShardIndex(name);
   }
 }

@@ -14,6 +14,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public void get(GetRequest request, Consumer<GetResult> callback) {
+    delegate.get(request, callback);
+  }
+
+  @Override
   public void put(
       String name, ByteString body, PutCondition condition, Consumer<PutResult> callback) {
     delegate.put(name, body, condition, callback);
@@ -33,5 +38,15 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   @Override
   public long getClockMillis() {
     return delegate.getClockMillis();
+  }
+
+  @Override
+  public int getShardCount() {
+    return delegate.getShardCount();
+  }
+
+  @Override
+  public int getShardIndex(String name) {
+    return delegate.getShardIndex(name);
   }
 }

@@ -13,6 +13,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /** Removes the segments that no root needs (rule 18), so that none can return (rule 21). */
 public final class SegmentCollector {
@@ -26,10 +27,12 @@ public final class SegmentCollector {
   }
 
   /**
-   * Lists the runs and segments of the log {@code logId}, which is retired or is sealed without
-   * runs, and deletes them. Runs {@code onPinned} instead if a root may still need a segment.
+   * Deletes the segments of the retired or sealed log {@code logId}, and the runs whose id
+   * satisfies {@code isGarbageRun}. Runs {@code onPinned} instead if a root may still need a
+   * segment.
    */
-  public void deleteRetiredObjects(long logId, Runnable onDeleted, Runnable onPinned) {
+  public void deleteRetiredObjects(
+      long logId, LongPredicate isGarbageRun, Runnable onDeleted, Runnable onPinned) {
     store.listAll(
         ObjectNames.getLogPrefix(logId),
         names ->
@@ -40,6 +43,7 @@ public final class SegmentCollector {
                   List<String> garbage = new ArrayList<>(segments);
                   names.stream()
                       .filter(name -> name.startsWith(ObjectNames.getRunPrefix(logId)))
+                      .filter(name -> ObjectNames.parseRunId(name).stream().allMatch(isGarbageRun))
                       .forEach(garbage::add);
                   removeGarbage(garbage, onDeleted);
                 },

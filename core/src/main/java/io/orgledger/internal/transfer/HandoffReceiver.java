@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * The successor's side of a planned handoff. It warms its cache for a batch of proposed keys while
@@ -32,6 +33,7 @@ final class HandoffReceiver {
   private final KeyTable keys;
   private final StateStore stateStore;
   private final PeerOutbox outbox;
+  private final Consumer<String> onKeyGranted;
   private final Map<String, Batch> queuedBatchesByKey = new HashMap<>();
   private final Map<String, Batch> grantedBatchesByKey = new HashMap<>();
 
@@ -55,13 +57,15 @@ final class HandoffReceiver {
       LocalPlacement placement,
       KeyTable keys,
       StateStore stateStore,
-      PeerOutbox outbox) {
+      PeerOutbox outbox,
+      Consumer<String> onKeyGranted) {
     this.scheduler = scheduler;
     this.transfers = transfers;
     this.placement = placement;
     this.keys = keys;
     this.stateStore = stateStore;
     this.outbox = outbox;
+    this.onKeyGranted = onKeyGranted;
   }
 
   /** Returns whether a proposed key is waiting, or has been granted since the previous call. */
@@ -124,6 +128,7 @@ final class HandoffReceiver {
     batch.hintsByKey.forEach(
         (key, hint) -> {
           hasGrantedKey = true;
+          onKeyGranted.accept(key);
           grantedBatchesByKey.put(key, batch);
           transfers.acquireSlot();
           stateStore.warmCache(

@@ -89,7 +89,9 @@ public final class KeyMover implements LocalKeys {
 
     custody = new Custody(scheduler, placement, log, outbox, settings.maxOfferBytes());
     sender = new HandoffSender(scheduler, transfers, placement, keys, custody, outbox, metrics);
-    receiver = new HandoffReceiver(scheduler, transfers, placement, keys, stateStore, outbox);
+    receiver =
+        new HandoffReceiver(
+            scheduler, transfers, placement, keys, stateStore, outbox, this::onKeyGranted);
     join = new Join(transfers, placement, receiver, outbox);
     vacantKeys = new VacantKeys(scheduler, lifetime, keys, custody, sender, heads);
     var reader =
@@ -192,6 +194,10 @@ public final class KeyMover implements LocalKeys {
   /** The next step does not wait for a tick, which is late on a saturated replica. */
   private void onRecoveryStepDone() {
     scheduler.execute(recoverer::updateRecoveries);
+  }
+
+  private void onKeyGranted(String key) {
+    takeovers.markListed(key);
   }
 
   private void onKeyAdded(HeldKey held) {

@@ -382,26 +382,29 @@ final class LogRecovery {
 
   /** Keys that nobody can take over must not keep the other keys' erased records in the log. */
   private boolean isTrimDue() {
-    return overdueCount == entriesByKey.size() && overdueCount < trimmedKeyCount;
+    return overdueCount == entriesByKey.size()
+        && overdueCount < trimmedKeyCount
+        && requireNonNull(image).getRoot().getState() == LogState.LOG_STATE_SEALED;
   }
 
   private void trimLog() {
     phase = Phase.BUSY;
     trimmedKeyCount = entriesByKey.size();
-    List<RecordQuery> queries = entriesByKey.values().stream().map(Entry::createQuery).toList();
-    reader.readRecords(
-        queries,
-        MAX_BATCH_BYTES,
-        result -> {
-          // A member may have joined during the read.
-          if (result instanceof LogReader.Records records
-              && records.image().getRoot().getState() == LogState.LOG_STATE_SEALED
-              && trimSupport.pollMembers()) {
-            retirer.trimLog(
-                records, queries.stream().map(RecordQuery::key).toList(), this::reloadImage);
-          } else {
-            phase = Phase.OFFERING;
+    retirer.trimLog(
+        requireNonNull(image),
+        entriesByKey.values().stream().map(Entry::getKey).toList(),
+        memory.getAccount(),
+        // A member may have joined meanwhile.
+        () -> !closed && trimSupport.pollMembers(),
+        isTrimmed -> {
+          if (!isTrimmed) {
             scheduler.schedule(FAILURE_PAUSE_NANOS, () -> trimmedKeyCount = Integer.MAX_VALUE);
+          }
+          // Without the store, a reload would stop the offers.
+          if (reader.isFailing()) {
+            phase = Phase.OFFERING;
+          } else {
+            reloadImage();
           }
         });
   }

@@ -2,18 +2,17 @@ package io.orgledger.internal.transfer;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.orgledger.internal.base.Lifetime;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.key.CorruptionReporter;
 import io.orgledger.internal.log.LogImage;
-import io.orgledger.internal.log.LogReader;
+import io.orgledger.internal.log.LogTrim;
 import io.orgledger.internal.log.RootRegister;
 import io.orgledger.internal.log.RootRegister.StoredRoot;
 import io.orgledger.internal.membership.Membership;
-import io.orgledger.internal.proto.Delta;
-import io.orgledger.internal.proto.LogRecord;
 import io.orgledger.internal.proto.LogState;
-import io.orgledger.internal.proto.RecordBatch;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
@@ -21,6 +20,8 @@ import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.stream.SegmentCollector;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class LogRetirer {
   /** The holders of an ended stream detach within about this time. */
   private static final long PINNED_RETRY_NANOS = SECONDS.toNanos(1);
+
+  private static final long FAILURE_POLL_NANOS = SECONDS.toNanos(5);
 
   private final Scheduler scheduler;
   private final StoreClient store;
@@ -78,29 +81,39 @@ final class LogRetirer {
             });
   }
 
-  /**
-   * Leaves only the {@code records} of {@code keys} in their sealed log, unless its root has
-   * changed.
-   */
-  void trimLog(LogReader.Records records, List<String> keys, Runnable onDone) {
-    LogImage sealed = records.image();
-    RecordBatch.Builder kept = RecordBatch.newBuilder();
-    for (LogImage.KeyListing listing : sealed.getListings(keys)) {
-      LogRecord.Builder record =
-          LogRecord.newBuilder().setKey(listing.key()).setRound(listing.round());
-      records.getDeltas(listing.key()).forEach(delta -> kept.addRecords(record.setDelta(delta)));
-      Delta.Builder position =
-          Delta.newBuilder()
-              .setAfterVersion(listing.lastVersion())
-              .setLastVersion(listing.lastVersion())
-              .setNextDueMillis(listing.nextDueMillis());
-      kept.addRecords(record.setListing(listing.listing()).setDelta(position));
-    }
-    new RootRegister(store)
-        .trimRoot(
-            new StoredRoot(sealed.getRoot(), sealed.getEtag()),
-            kept.build(),
-            result -> onDone.run());
+  /** Leaves only the records of {@code keys} in a sealed log, and reports whether it has. */
+  void trimLog(
+      LogImage sealed,
+      List<String> keys,
+      MemoryBudget.Account memory,
+      BooleanSupplier isAllowed,
+      Consumer<Boolean> callback) {
+    Lifetime lifetime = new Lifetime();
+    var trim =
+        new LogTrim(
+            scheduler, store.createScopedClient(lifetime::isActive), memory, sealed, isAllowed);
+    Consumer<Boolean> onDone =
+        isTrimmed -> {
+          lifetime.close();
+          trim.releaseMemory();
+          callback.accept(isTrimmed);
+        };
+    runIfLogFails(sealed.getRoot().getLogId(), lifetime, () -> onDone.accept(false));
+    trim.start(keys, onDone);
+  }
+
+  /** A trim that cannot finish must not keep its memory, or delay the offers. */
+  private void runIfLogFails(long logId, Lifetime lifetime, Runnable onFailing) {
+    scheduler.schedule(
+        FAILURE_POLL_NANOS,
+        lifetime.bindTask(
+            () -> {
+              if (store.getFailingObjects().isLogFailing(logId)) {
+                onFailing.run();
+              } else {
+                runIfLogFails(logId, lifetime, onFailing);
+              }
+            }));
   }
 
   private static boolean hasState(long logId, @Nullable Found root, LogState state) {
@@ -115,6 +128,7 @@ final class LogRetirer {
     new SegmentCollector(store)
         .deleteRetiredObjects(
             logId,
+            runId -> true,
             () -> {
               retiredCount.increment();
               membership.reportRetired(logId);

@@ -2,11 +2,11 @@ package io.orgledger.internal.transfer;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.head.HeadPrefix;
 import io.orgledger.internal.head.StoredHead;
+import io.orgledger.internal.log.ListingSearch;
 import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.log.LogReaderCache;
 import io.orgledger.internal.membership.Membership;
@@ -15,12 +15,10 @@ import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.StoreClient;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
 /**
  * The store reads of a takeover: the key's head, and the log that the head names. Reading a log
@@ -31,10 +29,10 @@ final class RoundReader {
   /** A slow replica sees all offers come late, and must not load the indexes of all logs. */
   private static final int MAX_LOADING_LOG_COUNT = 2;
 
-  /** A sealed log that cannot be read must not keep new keys from being created. */
+  /** A log that cannot be read must not keep new keys from being created. */
   private static final long SEARCH_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
-  private final Scheduler scheduler;
+  private final ListingSearch listingSearch;
   private final StoreClient store;
   private final LogReaderCache logReaders;
   private final Membership membership;
@@ -48,7 +46,7 @@ final class RoundReader {
       Membership membership,
       int maxDirectlyReadLogs,
       Metrics metrics) {
-    this.scheduler = scheduler;
+    listingSearch = new ListingSearch(scheduler, logReaders, SEARCH_TIMEOUT_NANOS, () -> {});
     this.store = store;
     this.logReaders = logReaders;
     this.membership = membership;
@@ -77,38 +75,11 @@ final class RoundReader {
    * logs that a takeover may not read itself.
    */
   void searchSealedLogs(String key, Consumer<Boolean> callback) {
-    Set<LogReader> pendingReaders =
+    List<Long> logIds =
         membership.getView().getSealedLogIds().stream()
             .filter(logId -> !expectsOffers(logId) && !getFailingObjects().isLogFailing(logId))
-            .map(logReaders::getReader)
-            .collect(Collectors.toCollection(LinkedHashSet::new));
-    Lifetime search = new Lifetime();
-    Consumer<Boolean> finishSearch =
-        isListed -> {
-          if (search.isActive()) {
-            search.close();
-            callback.accept(isListed);
-          }
-        };
-    if (pendingReaders.isEmpty()) {
-      finishSearch.accept(false);
-    }
-    for (LogReader reader : List.copyOf(pendingReaders)) {
-      reader.readRecords(
-          List.of(),
-          result -> {
-            pendingReaders.remove(reader);
-            boolean isListed =
-                result instanceof LogReader.Records records
-                    && records.image().findListing(key) != null;
-            if (isListed || pendingReaders.isEmpty()) {
-              finishSearch.accept(isListed);
-            }
-          });
-    }
-    if (search.isActive()) {
-      scheduler.schedule(SEARCH_TIMEOUT_NANOS, () -> finishSearch.accept(false));
-    }
+            .toList();
+    listingSearch.searchLogs(logIds, key, callback);
   }
 
   private boolean expectsOffers(long logId) {

@@ -13,6 +13,7 @@ import io.orgledger.internal.head.HeadPrefix;
 import io.orgledger.internal.head.ReadReservation;
 import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.key.HeldKey;
+import io.orgledger.internal.log.ListingSearch;
 import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.proto.Request;
@@ -23,7 +24,6 @@ import io.orgledger.internal.routing.Router;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.FailingObjects;
-import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Failed;
 import io.orgledger.internal.store.ObjectStore.Found;
 import java.util.ArrayList;
@@ -459,8 +459,7 @@ final class Takeover {
                 finish(null, router::route);
               } else if (wasListed) {
                 host.markListed(key);
-                fail(
-                    "object " + ObjectNames.getHeadName(key) + ": absent, but a log lists its key");
+                fail(ListingSearch.describeMissingHead(key));
               } else {
                 reader.searchSealedLogs(key, bindToStep(this::handleAbsentHead));
               }

@@ -60,8 +60,8 @@ final class TakeoverTable implements Takeover.Host {
   /** The logs that hints have named, and that have answered no write as saved since. */
   private final Set<Long> suspectLogIds = new HashSet<>();
 
-  /** Listed keys whose head was absent. Between two offers, a write must not create them again. */
-  private final Set<String> keysWithoutHead = new HashSet<>();
+  /** Granted keys, and listed keys whose head was absent. No write may create them again. */
+  private final Set<String> listedKeys = new HashSet<>();
 
   private final Map<Long, Long> firstOfferNanosBySealedLog = new HashMap<>();
 
@@ -229,12 +229,12 @@ final class TakeoverTable implements Takeover.Host {
 
   @Override
   public boolean isListed(String key) {
-    return keysWithoutHead.contains(key) || custody.findListing(key) != null;
+    return listedKeys.contains(key) || custody.findListing(key) != null;
   }
 
   @Override
   public void markListed(String key) {
-    keysWithoutHead.add(key);
+    listedKeys.add(key);
   }
 
   @Override
@@ -242,7 +242,7 @@ final class TakeoverTable implements Takeover.Host {
     takeovers.remove(key);
     prefetchHitCount.add(prefetchedKeys.remove(key) && held != null ? 1 : 0);
     if (held != null) {
-      keysWithoutHead.remove(key);
+      listedKeys.remove(key);
       onKeyAdded.accept(held);
     }
   }

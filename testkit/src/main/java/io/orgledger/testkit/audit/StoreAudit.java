@@ -317,7 +317,7 @@ public final class StoreAudit {
           // The audit of the log checks what a trim keeps.
           case LOG_STATE_SEALED ->
               previous.getState() == LogState.LOG_STATE_SEALED
-                  ? root.getSequence() > previous.getSequence() && root.getRunsCount() == 0
+                  ? root.getSequence() > previous.getSequence() && root.getBatchesCount() == 0
                   : previous.getState() == LogState.LOG_STATE_OPEN
                       && root.getSequence() == previous.getSequence()
                       && isKeptBySeal(previous, previous.getRunsList(), root.getRunsList())

@@ -111,7 +111,6 @@ class DeletedHeadScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = "is pending")
   void completesErasureWhileUnavailableKeysHaveOver8Megabytes() {
     SimulatedReplica a = scenario.startReplica("a");
     List<String> keys = Scenario.findKeys("a").limit(40).toList();
@@ -124,7 +123,6 @@ class DeletedHeadScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = "round=1: checkpoint at version 0")
   void refusesKeyOfOpenLogBeforeItsFirstOffer() {
     SimulatedReplica b = scenario.startReplica("b");
     scenario.saveWrites(b, 3);
@@ -137,6 +135,51 @@ class DeletedHeadScenarioTest {
     scenario.waitUntil(() -> !b.holdsKey(KEY));
 
     assertWritesAreRefused(a);
+  }
+
+  @Test
+  void keepsRecordsOfSeveralRunsAcrossTwoTrims() {
+    SimulatedReplica a = scenario.startReplica("a");
+    List<String> keys = Scenario.findKeys("a").limit(24).toList();
+    saveLargeWrites(a, keys);
+    saveLargeWrites(a, List.of(OTHER_KEY));
+    Map<String, Found> heads = new TreeMap<>(scenario.store.getObjects());
+    heads.keySet().removeIf(name -> !name.startsWith(ObjectNames.HEAD_PREFIX));
+    scenario.store.getObjects().keySet().removeAll(heads.keySet());
+    a.getProcess().crash();
+    SimulatedReplica b = scenario.startReplica("b");
+    scenario.waitForLogState(a.getLogId(), LogState.LOG_STATE_SEALED);
+    long sealedSequence = scenario.audit.getRoot(a.getLogId()).getSequence();
+    scenario.world.runFor(Duration.ofMinutes(2));
+
+    String otherHeadName = ObjectNames.getHeadName(OTHER_KEY);
+    scenario.store.getObjects().put(otherHeadName, heads.remove(otherHeadName));
+    assertErasureOfOtherKeyCompletes(b);
+
+    assertThat(scenario.audit.getRoot(a.getLogId()).getSequence()).isEqualTo(sealedSequence + 2);
+    assertThat(scenario.audit.getRoot(a.getLogId()).getRunsCount()).isGreaterThan(1);
+    scenario.store.getObjects().putAll(heads);
+    assertThat(keys).allSatisfy(key -> assertThat(scenario.readStoredVersion(key)).isEqualTo(6));
+  }
+
+  @Test
+  @ExpectedFailure(message = "round=1: checkpoint at version 0")
+  void refusesKeyOfUnreadableLog() {
+    SimulatedReplica a = scenario.startReplica("a");
+    saveLargeWrites(a, List.of(KEY));
+    deleteHead();
+    a.getProcess().crash();
+    String runPrefix = ObjectNames.getRunPrefix(a.getLogId());
+    scenario
+        .store
+        .getObjects()
+        .replaceAll(
+            (name, found) ->
+                name.startsWith(runPrefix)
+                    ? new Found(found.body().substring(1), found.etag())
+                    : found);
+
+    assertWritesAreRefused(scenario.startReplica("a"));
   }
 
   private void saveLargeWrites(SimulatedReplica replica, List<String> keys) {

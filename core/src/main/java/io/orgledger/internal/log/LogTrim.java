@@ -1,0 +1,200 @@
+package io.orgledger.internal.log;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.base.Text;
+import io.orgledger.internal.log.LogImage.KeyListing;
+import io.orgledger.internal.log.RootRegister.StoredRoot;
+import io.orgledger.internal.proto.Delta;
+import io.orgledger.internal.proto.LogRecord;
+import io.orgledger.internal.proto.RunIndex;
+import io.orgledger.internal.proto.RunReference;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.store.Uploader;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Copies some keys' records of a sealed log to new runs, one at a time, and then swaps the root to
+ * only those runs (safety rule 9).
+ *
+ * <p>The high bits of a run id are its generation: 0 for the holder's runs, and one more for each
+ * trim. Only a run of a later generation than the stored root's can still become referenced.
+ */
+public final class LogTrim {
+  private static final int GENERATION_SHIFT = 44;
+  private static final long TARGET_RUN_BYTES = 4 << 20;
+
+  /** The records as they are read, parsed, encoded and sent. */
+  private static final int RECORD_COPY_COUNT = 4;
+
+  private final Scheduler scheduler;
+  private final StoreClient store;
+  private final MemoryBudget.Account memory;
+  private final LogImage sealed;
+  private final BooleanSupplier isAllowed;
+  private final long logId;
+  private final Uploader uploader;
+  private final Queue<KeyListing> remainingListings = new ArrayDeque<>();
+  private final List<RunReference> runs = new ArrayList<>();
+  private MemoryBudget.Reservation reservation;
+
+  /** The root is swapped only if {@code isAllowed} holds after the last upload. */
+  public LogTrim(
+      Scheduler scheduler,
+      StoreClient store,
+      MemoryBudget.Account memory,
+      LogImage sealed,
+      BooleanSupplier isAllowed) {
+    this.isAllowed = isAllowed;
+    this.scheduler = scheduler;
+    this.store = store;
+    this.memory = memory;
+    this.sealed = sealed;
+    reservation = memory.createReservation();
+    logId = sealed.getRoot().getLogId();
+    uploader = new Uploader(store, this::confirmRootUnchanged);
+  }
+
+  public static long getGeneration(long runId) {
+    return runId >>> GENERATION_SHIFT;
+  }
+
+  /** Returns whether neither a sealed root with {@code runs} nor a later one has {@code runId}. */
+  public static boolean isGarbage(long runId, List<RunReference> runs) {
+    return getGeneration(runId) <= getLatestGeneration(runs)
+        && runs.stream().noneMatch(run -> run.getRunId() == runId);
+  }
+
+  private static long getLatestGeneration(List<RunReference> runs) {
+    return runs.stream().mapToLong(run -> getGeneration(run.getRunId())).max().orElse(0);
+  }
+
+  /** Keeps only {@code keys}. Reports false if the root has changed or a run is unreadable. */
+  public void start(List<String> keys, Consumer<Boolean> callback) {
+    sealed.getListings(keys).stream()
+        .sorted(Comparator.comparingLong(listing -> Text.computeHash(listing.key())))
+        .forEach(remainingListings::add);
+    copyRemainingKeys(callback);
+  }
+
+  private void copyRemainingKeys(Consumer<Boolean> callback) {
+    if (!isAllowed.getAsBoolean()) {
+      callback.accept(false);
+      return;
+    }
+    if (remainingListings.isEmpty()) {
+      new RootRegister(store)
+          .trimRoot(
+              new StoredRoot(sealed.getRoot(), sealed.getEtag()),
+              runs,
+              result -> callback.accept(result instanceof StoreClient.Swapped));
+      return;
+    }
+    List<KeyListing> batch = new ArrayList<>();
+    long batchBytes = 0;
+    while (!remainingListings.isEmpty() && batchBytes < TARGET_RUN_BYTES) {
+      batchBytes += remainingListings.element().runBytes();
+      batch.add(remainingListings.remove());
+    }
+    memory.reserveAsync(
+        RECORD_COPY_COUNT * batchBytes,
+        scheduler::execute,
+        granted -> {
+          reservation = granted;
+          if (store.isActive()) {
+            copyBatch(batch, callback);
+          } else {
+            releaseMemory();
+          }
+        });
+  }
+
+  /** The caller runs this once the trim has ended, or its store client has been stopped. */
+  public void releaseMemory() {
+    reservation.release();
+  }
+
+  private void copyBatch(List<KeyListing> batch, Consumer<Boolean> callback) {
+    RecordReads reads = new RecordReads(logId, store);
+    for (KeyListing listing : batch) {
+      reads.addQuery(
+          new RecordQuery(listing.key(), listing.round(), 0), sealed.getFragments(listing.key()));
+    }
+    reads.start(
+        deltasByKey -> uploadRun(batch, new LogReader.Records(sealed, deltasByKey), callback),
+        missingRunName -> callback.accept(false),
+        damage -> callback.accept(false));
+  }
+
+  private void uploadRun(
+      List<KeyListing> batch, LogReader.Records records, Consumer<Boolean> callback) {
+    RunIndex.Builder index = RunIndex.newBuilder();
+    List<ByteString> frames = new ArrayList<>();
+    for (KeyListing listing : batch) {
+      LogRecord.Builder record =
+          LogRecord.newBuilder()
+              .setKey(listing.key())
+              .setRound(listing.round())
+              .setListing(listing.listing());
+      for (Delta delta : records.getDeltas(listing.key())) {
+        if (delta.getLastVersion() > delta.getAfterVersion()) {
+          ByteString frame = ObjectFormat.RUN_RECORD.encode(record.setDelta(delta).build());
+          frames.add(frame);
+          addEntry(index, listing, delta.getLastVersion(), frame.size());
+        }
+      }
+      addEntry(index, listing, listing.lastVersion(), 0);
+    }
+    ByteString indexFrame = ObjectFormat.RUN_INDEX.encode(index.build());
+    // Several recoverers may trim the same root.
+    long runId =
+        ((getLatestGeneration(sealed.getRoot().getRunsList()) + 1) << GENERATION_SHIFT)
+            + scheduler.getRandom().nextLong(1L << GENERATION_SHIFT);
+    runs.add(RunReference.newBuilder().setRunId(runId).setIndexLength(indexFrame.size()).build());
+    uploader.uploadObject(
+        ObjectNames.getRunName(logId, runId),
+        indexFrame.concat(ByteString.copyFrom(frames)),
+        () -> false,
+        isStored -> {
+          releaseMemory();
+          if (isStored) {
+            copyRemainingKeys(callback);
+          } else {
+            callback.accept(false);
+          }
+        });
+  }
+
+  private static void addEntry(
+      RunIndex.Builder index, KeyListing listing, long lastVersion, int recordLength) {
+    ByteString key = ByteString.copyFromUtf8(listing.key());
+    index
+        .setKeys(index.getKeys().concat(key))
+        .addKeyHashes(Text.computeHash(listing.key()))
+        .addKeyLengths(key.size())
+        .addRounds(listing.round())
+        .addListings(listing.listing().getNumber())
+        .addLastVersions(lastVersion)
+        .addNextDueMillis(listing.nextDueMillis())
+        .addRecordLengths(recordLength);
+  }
+
+  /** Safety rule 20: every listing after a change of the root then has the placeholder. */
+  private void confirmRootUnchanged(Consumer<Boolean> callback) {
+    store.get(
+        GetRequest.of(ObjectNames.getRootName(logId)),
+        result ->
+            callback.accept(result instanceof Found root && root.etag().equals(sealed.getEtag())));
+  }
+}
