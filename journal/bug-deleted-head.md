@@ -6,18 +6,23 @@
 
 ## Fix
 
-- Before a key counts as absent, the takeover consults its own custody and the sealed logs. It remembers a key that was offered without a head.
+- Before a key counts as absent, the takeover consults its own custody and the sealed logs. It remembers a key that was offered without a head, or that it has granted.
+- A store read that finds no head searches the logs of all members. If one lists the key, it reads the head again, since the key may be new.
 - `export` compares the logs' keys with the heads, and reports the difference as unreadable organizations.
-- When all the remaining keys of a sealed log are overdue, after about 70 s, the recoverer **trims** the log: its root then has only their records, and no runs. An erasure
-  deletes the runs of a sealed root that lacks its keys, and counts that log as purged. This also covers a key whose head is corrupt.
+- When all the remaining keys of a sealed log are overdue, after about 70 s, the recoverer **trims** the log: it copies their records to new runs of about 4 MB, and swaps the root to those. An erasure
+  deletes the earlier runs of a trimmed log that lacks its keys, and counts that log as purged. This also covers a key whose head is corrupt.
 
 Retiring the log, with a head that records the damage, would have been simpler. But it deletes the key's last writes, which a restored head needs.
 
 A trim drops a key under the condition that retires a log, a saved acquire of a higher round. `fencing.pml` has one key, for which a trim is a retirement or nothing.
 
+The first trim kept the records in the root, and so gave up above 8 MB, as the erasure tester, a model, showed. With runs, an erasure must not delete those of a
+second trim whose root put is pending. Run ids therefore have a generation, and only the generations up to the stored root's are collected.
+
 ## Cost
 
 After a crash, a request for an absent key reads the sealed logs' indexes, for at most 2 s. An export lists the heads twice, and reads every log's index.
+A store read of an absent key costs one LIST, and each member's root and uncached indexes.
 
 The first version trimmed in any fleet. The erasure tester, a model, found that a 0ae465f recoverer with the untrimmed root in its cache then reported `changed after its seal`, and never retired the log.
 `TrimSupport` now asks every live member first, by two message fields that 0ae465f ignores. In a mixed fleet, erasures therefore wait for the retirement. A 0ae465f replica that joins during the
@@ -25,8 +30,9 @@ trim's put can still cache the old root, and needs a restart. That version also 
 
 ## Not covered
 
-A store read of such a key finds it empty, since only a read of every log would tell. So does a replica that has had no offer, while an open log holds the key or more than eight logs
-are sealed. A log is not trimmed if the remaining keys have over 8 MB of records.
+An import searches no log. A replica that has neither granted the key nor had an offer searches no open log, and no sealed one while more than eight are sealed: every new key would
+otherwise cost a read of each member's log. Every search skips an unreadable log, which would otherwise fail all new keys (`refusesKeyOfUnreadableLog`).
+A search of only the open log from which a join or drain moves the key did not pass `refusesKeyOfOpenLogBeforeItsFirstOffer`, and was removed.
 
 ## Tests
 

@@ -39,6 +39,13 @@ tombstone. A copy that lands after the completion stays until the next listing; 
 - MinIO 2025-01-20 accepts `If-Match` for an absent object (minio/minio#21526, fixed since). There a delayed page or run still lands, so `UploadGate` and the
   collection after a fence stay.
 
+## What no deletion can fix
+
+A store decides on a delayed put by that object's present state alone, and no process need be running then. MinIO 2025-01-20 accepts every condition for an absent object,
+and every store accepts a segment's `If-None-Match` for one. A writer cannot know that the network has copied a put. With these puts, only an object that stays
+under the name can reject the copy: a permanent tombstone for each deleted page and run on that MinIO, and for each segment, 4.3 million a day for one stream.
+That was not built, and neither was the encryption above. Both cases remain expected failures.
+
 ## Tests
 
 `ErasureScenarioTest.rejects…`, `StreamScenarioTest.rejectsDelayedSegment…`, `StreamScenarioTest.…DuplicatedSegment…`, `UploaderTest` and `model/upload.pml`. Neither `ErasureCheck` has an exemption, and the simulator's
