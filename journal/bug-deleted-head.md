@@ -26,7 +26,8 @@ A store read of an absent key costs one LIST, and each member's root and uncache
 
 The first version trimmed in any fleet. The erasure tester, a model, found that a 0ae465f recoverer with the untrimmed root in its cache then reported `changed after its seal`, and never retired the log.
 `TrimSupport` now asks every live member first, by two message fields that 0ae465f ignores. In a mixed fleet, erasures therefore wait for the retirement. A 0ae465f replica that joins during the
-trim's put can still cache the old root, and needs a restart. That version also never repeated a trim whose read had failed.
+trim's put can still cache the old root. With real processes and that put held, it reported the same error, and its erasure was pending after 45 s. No write was lost,
+and the erasure completed once this release replaced it. No check before the put can exclude such a replica, since the put may land at any later time. The first version also never repeated a trim whose read had failed.
 
 ## Not covered
 

@@ -3,7 +3,6 @@ package io.orgledger.internal.key;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.log.LogImage;
 import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.log.LogTrim;
 import io.orgledger.internal.log.LogWriter;
@@ -121,7 +120,7 @@ final class FleetPurger {
         GetRequest.of(ObjectNames.getRootName(logId)),
         result -> {
           if (result instanceof Found root
-              && LogImage.isTrimmed(logId, root)
+              && LogTrim.isTrimmed(logId, root)
               && readingLogIds.add(logId)) {
             new LogReader(logId, store)
                 .readRecords(List.of(), read -> purgeTrimmedLog(logId, read, request));

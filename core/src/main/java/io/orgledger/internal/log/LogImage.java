@@ -10,9 +10,7 @@ import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.RecordBatch;
 import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.store.CorruptObjectException;
-import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
-import io.orgledger.internal.store.ObjectStore.Found;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -71,17 +69,6 @@ public final class LogImage {
                     0,
                     0));
       }
-    }
-  }
-
-  /** Returns whether {@code stored} is a sealed root that references no run of its holder. */
-  public static boolean isTrimmed(long logId, Found stored) {
-    try {
-      Root root = ObjectFormat.decodeRoot(logId, stored.body());
-      return root.getState() == LogState.LOG_STATE_SEALED
-          && root.getRunsList().stream().allMatch(run -> LogTrim.getGeneration(run.getRunId()) > 0);
-    } catch (CorruptObjectException e) {
-      return false;
     }
   }
 

@@ -8,8 +8,11 @@ import io.orgledger.internal.log.LogImage.KeyListing;
 import io.orgledger.internal.log.RootRegister.StoredRoot;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.LogRecord;
+import io.orgledger.internal.proto.LogState;
+import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.proto.RunIndex;
 import io.orgledger.internal.proto.RunReference;
+import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
@@ -74,6 +77,17 @@ public final class LogTrim {
   public static boolean isGarbage(long runId, List<RunReference> runs) {
     return getGeneration(runId) <= getLatestGeneration(runs)
         && runs.stream().noneMatch(run -> run.getRunId() == runId);
+  }
+
+  /** Returns whether {@code stored} is a sealed root that references no run of its holder. */
+  public static boolean isTrimmed(long logId, Found stored) {
+    try {
+      Root root = ObjectFormat.decodeRoot(logId, stored.body());
+      return root.getState() == LogState.LOG_STATE_SEALED
+          && root.getRunsList().stream().allMatch(run -> getGeneration(run.getRunId()) > 0);
+    } catch (CorruptObjectException e) {
+      return false;
+    }
   }
 
   private static long getLatestGeneration(List<RunReference> runs) {
