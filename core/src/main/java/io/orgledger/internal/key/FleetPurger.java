@@ -7,6 +7,7 @@ import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.log.LogTrim;
 import io.orgledger.internal.log.LogWriter;
 import io.orgledger.internal.membership.MemberCodec;
+import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.PurgeRequest;
 import io.orgledger.internal.proto.RunReference;
@@ -130,7 +131,9 @@ final class FleetPurger {
 
   private void purgeTrimmedLog(long logId, LogReader.Result read, PurgeRequest request) {
     readingLogIds.remove(logId);
+    // A root that has been retired meanwhile does not tell the generation of its last runs.
     if (read instanceof LogReader.Records records
+        && records.image().getRoot().getState() == LogState.LOG_STATE_SEALED
         && request.getKeysList().stream()
             .allMatch(key -> records.image().findListing(key.getKey()) == null)) {
       List<RunReference> runs = records.image().getRoot().getRunsList();

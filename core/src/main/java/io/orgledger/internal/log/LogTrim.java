@@ -1,6 +1,9 @@
 package io.orgledger.internal.log;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Text;
@@ -41,32 +44,46 @@ public final class LogTrim {
   /** The records as they are read, parsed, encoded and sent. */
   private static final int RECORD_COPY_COUNT = 4;
 
+  private static final long FAILURE_POLL_NANOS = SECONDS.toNanos(5);
+
   private final Scheduler scheduler;
   private final StoreClient store;
   private final MemoryBudget.Account memory;
   private final LogImage sealed;
   private final BooleanSupplier isAllowed;
+  private final Consumer<Boolean> callback;
   private final long logId;
+
+  /** Ends when the trim is abandoned, or when it sends the root put. */
+  private final Lifetime copying = new Lifetime();
+
+  private final StoreClient copyStore;
   private final Uploader uploader;
   private final Queue<KeyListing> remainingListings = new ArrayDeque<>();
   private final List<RunReference> runs = new ArrayList<>();
   private MemoryBudget.Reservation reservation;
 
-  /** The root is swapped only if {@code isAllowed} holds after the last upload. */
+  /**
+   * The root is swapped only if {@code isAllowed} holds after the last upload. {@code callback}
+   * gets whether it was swapped. The caller must hold no reservation in {@code memory}.
+   */
   public LogTrim(
       Scheduler scheduler,
       StoreClient store,
       MemoryBudget.Account memory,
       LogImage sealed,
-      BooleanSupplier isAllowed) {
-    this.isAllowed = isAllowed;
+      BooleanSupplier isAllowed,
+      Consumer<Boolean> callback) {
     this.scheduler = scheduler;
     this.store = store;
     this.memory = memory;
     this.sealed = sealed;
+    this.isAllowed = isAllowed;
+    this.callback = callback;
     reservation = memory.createReservation();
     logId = sealed.getRoot().getLogId();
-    uploader = new Uploader(store, this::confirmRootUnchanged);
+    copyStore = store.createScopedClient(copying::isActive);
+    uploader = new Uploader(copyStore, this::confirmRootUnchanged);
   }
 
   public static long getGeneration(long runId) {
@@ -94,20 +111,45 @@ public final class LogTrim {
     return runs.stream().mapToLong(run -> getGeneration(run.getRunId())).max().orElse(0);
   }
 
-  /** Keeps only {@code keys}. Reports false if the root has changed or a run is unreadable. */
-  public void start(List<String> keys, Consumer<Boolean> callback) {
+  /** Keeps only {@code keys}, of which the log must list at least one. */
+  public void start(List<String> keys) {
     sealed.getListings(keys).stream()
         .sorted(Comparator.comparingLong(listing -> Text.computeHash(listing.key())))
         .forEach(remainingListings::add);
-    copyRemainingKeys(callback);
+    scheduleFailureCheck();
+    copyRemainingKeys();
   }
 
-  private void copyRemainingKeys(Consumer<Boolean> callback) {
+  /** A copy that cannot finish must not keep its memory, or delay the offers. */
+  private void scheduleFailureCheck() {
+    scheduler.schedule(
+        FAILURE_POLL_NANOS,
+        copying.bindTask(
+            () -> {
+              if (store.getFailingObjects().isLogFailing(logId)) {
+                abandonCopy();
+              } else {
+                scheduleFailureCheck();
+              }
+            }));
+  }
+
+  /** No root can reference the new runs, and each retry would add as many. */
+  private void abandonCopy() {
+    copying.close();
+    reservation.release();
+    store.deleteGarbage(
+        runs.stream().map(run -> ObjectNames.getRunName(logId, run.getRunId())).toList());
+    callback.accept(false);
+  }
+
+  private void copyRemainingKeys() {
     if (!isAllowed.getAsBoolean()) {
-      callback.accept(false);
+      abandonCopy();
       return;
     }
     if (remainingListings.isEmpty()) {
+      copying.close();
       new RootRegister(store)
           .trimRoot(
               new StoredRoot(sealed.getRoot(), sealed.getEtag()),
@@ -126,33 +168,27 @@ public final class LogTrim {
         scheduler::execute,
         granted -> {
           reservation = granted;
-          if (store.isActive()) {
-            copyBatch(batch, callback);
+          if (copyStore.isActive()) {
+            copyBatch(batch);
           } else {
-            releaseMemory();
+            reservation.release();
           }
         });
   }
 
-  /** The caller runs this once the trim has ended, or its store client has been stopped. */
-  public void releaseMemory() {
-    reservation.release();
-  }
-
-  private void copyBatch(List<KeyListing> batch, Consumer<Boolean> callback) {
-    RecordReads reads = new RecordReads(logId, store);
+  private void copyBatch(List<KeyListing> batch) {
+    RecordReads reads = new RecordReads(logId, copyStore);
     for (KeyListing listing : batch) {
       reads.addQuery(
           new RecordQuery(listing.key(), listing.round(), 0), sealed.getFragments(listing.key()));
     }
     reads.start(
-        deltasByKey -> uploadRun(batch, new LogReader.Records(sealed, deltasByKey), callback),
-        missingRunName -> callback.accept(false),
-        damage -> callback.accept(false));
+        deltasByKey -> uploadRun(batch, new LogReader.Records(sealed, deltasByKey)),
+        missingRunName -> abandonCopy(),
+        damage -> abandonCopy());
   }
 
-  private void uploadRun(
-      List<KeyListing> batch, LogReader.Records records, Consumer<Boolean> callback) {
+  private void uploadRun(List<KeyListing> batch, LogReader.Records records) {
     RunIndex.Builder index = RunIndex.newBuilder();
     List<ByteString> frames = new ArrayList<>();
     for (KeyListing listing : batch) {
@@ -181,11 +217,11 @@ public final class LogTrim {
         indexFrame.concat(ByteString.copyFrom(frames)),
         () -> false,
         isStored -> {
-          releaseMemory();
           if (isStored) {
-            copyRemainingKeys(callback);
+            reservation.release();
+            copyRemainingKeys();
           } else {
-            callback.accept(false);
+            abandonCopy();
           }
         });
   }
@@ -205,10 +241,11 @@ public final class LogTrim {
   }
 
   /** Safety rule 20: every listing after a change of the root then has the placeholder. */
-  private void confirmRootUnchanged(Consumer<Boolean> callback) {
-    store.get(
+  private void confirmRootUnchanged(Consumer<Boolean> onConfirmed) {
+    copyStore.get(
         GetRequest.of(ObjectNames.getRootName(logId)),
         result ->
-            callback.accept(result instanceof Found root && root.etag().equals(sealed.getEtag())));
+            onConfirmed.accept(
+                result instanceof Found root && root.etag().equals(sealed.getEtag())));
   }
 }

@@ -12,6 +12,7 @@ import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreClient.PendingSwap;
 import io.orgledger.internal.store.StoreClient.SwapResult;
 import io.orgledger.internal.stream.StreamFormat;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -112,7 +113,10 @@ public final class RootRegister {
           case LOG_STATE_OPEN -> wasOpen && advances;
           case LOG_STATE_SEALED ->
               previous.getState() == LogState.LOG_STATE_SEALED
-                  ? advances && next.getBatchesCount() == 0 && next.getRunsCount() > 0
+                  ? advances
+                      && next.getBatchesCount() == 0
+                      && next.getRunsCount() > 0
+                      && Collections.disjoint(next.getRunsList(), previous.getRunsList())
                   : wasOpen
                       && next.getSequence() == previous.getSequence()
                       && startsWith(next.getRunsList(), previous.getRunsList())

@@ -393,7 +393,7 @@ final class LogRecovery {
     retirer.trimLog(
         requireNonNull(image),
         entriesByKey.values().stream().map(Entry::getKey).toList(),
-        memory.getAccount(),
+        memory.getAccount().getLargeItemAccount(),
         // A member may have joined meanwhile.
         () -> !closed && trimSupport.pollMembers(),
         isTrimmed -> {
@@ -416,6 +416,11 @@ final class LogRecovery {
         List.of(),
         records -> {
           image = records.image();
+          // Another recoverer has dropped these keys, so other logs list them.
+          entriesByKey
+              .values()
+              .removeIf(entry -> records.image().findListing(entry.getKey()) == null);
+          waitingEntries.removeIf(entry -> !entriesByKey.containsKey(entry.encodedKey));
           phase = Phase.OFFERING;
         });
   }

@@ -2,7 +2,6 @@ package io.orgledger.internal.transfer;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
@@ -31,8 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class LogRetirer {
   /** The holders of an ended stream detach within about this time. */
   private static final long PINNED_RETRY_NANOS = SECONDS.toNanos(1);
-
-  private static final long FAILURE_POLL_NANOS = SECONDS.toNanos(5);
 
   private final Scheduler scheduler;
   private final StoreClient store;
@@ -88,32 +85,7 @@ final class LogRetirer {
       MemoryBudget.Account memory,
       BooleanSupplier isAllowed,
       Consumer<Boolean> callback) {
-    Lifetime lifetime = new Lifetime();
-    var trim =
-        new LogTrim(
-            scheduler, store.createScopedClient(lifetime::isActive), memory, sealed, isAllowed);
-    Consumer<Boolean> onDone =
-        isTrimmed -> {
-          lifetime.close();
-          trim.releaseMemory();
-          callback.accept(isTrimmed);
-        };
-    runIfLogFails(sealed.getRoot().getLogId(), lifetime, () -> onDone.accept(false));
-    trim.start(keys, onDone);
-  }
-
-  /** A trim that cannot finish must not keep its memory, or delay the offers. */
-  private void runIfLogFails(long logId, Lifetime lifetime, Runnable onFailing) {
-    scheduler.schedule(
-        FAILURE_POLL_NANOS,
-        lifetime.bindTask(
-            () -> {
-              if (store.getFailingObjects().isLogFailing(logId)) {
-                onFailing.run();
-              } else {
-                runIfLogFails(logId, lifetime, onFailing);
-              }
-            }));
+    new LogTrim(scheduler, store, memory, sealed, isAllowed, callback).start(keys);
   }
 
   private static boolean hasState(long logId, @Nullable Found root, LogState state) {

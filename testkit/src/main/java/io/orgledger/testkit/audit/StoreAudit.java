@@ -7,6 +7,7 @@ import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.Listing;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.proto.RunReference;
 import io.orgledger.internal.proto.SegmentPart;
 import io.orgledger.internal.proto.Slot;
 import io.orgledger.internal.proto.StreamBatch;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * safety rules that are visible in the bucket at the moment that they break.
  */
 public final class StoreAudit {
+  /** See docs/storage-format.md. */
+  private static final int RUN_GENERATION_SHIFT = 44;
+
   private final Map<String, Found> objects;
   private final Map<String, AuditedKey> keys = new HashMap<>();
   private final Map<Long, LogContents> logs = new TreeMap<>();
@@ -317,7 +321,7 @@ public final class StoreAudit {
           // The audit of the log checks what a trim keeps.
           case LOG_STATE_SEALED ->
               previous.getState() == LogState.LOG_STATE_SEALED
-                  ? root.getSequence() > previous.getSequence() && root.getBatchesCount() == 0
+                  ? root.getSequence() > previous.getSequence() && hasOnlyLaterRuns(previous, root)
                   : previous.getState() == LogState.LOG_STATE_OPEN
                       && root.getSequence() == previous.getSequence()
                       && isKeptBySeal(previous, previous.getRunsList(), root.getRunsList())
@@ -333,6 +337,22 @@ public final class StoreAudit {
         previous.getSequence(),
         root.getState(),
         root.getSequence());
+  }
+
+  /**
+   * A trim keeps no batch and no run of {@code sealed}. Its own runs have the next generation, so
+   * neither the holder nor an erasure that has read an earlier root may delete them.
+   */
+  private static boolean hasOnlyLaterRuns(Root sealed, Root trimmed) {
+    long generation =
+        sealed.getRunsList().stream().mapToLong(StoreAudit::getGeneration).max().orElse(0);
+    return trimmed.getBatchesCount() == 0
+        && trimmed.getRunsCount() > 0
+        && trimmed.getRunsList().stream().allMatch(run -> getGeneration(run) == generation + 1);
+  }
+
+  private static long getGeneration(RunReference run) {
+    return run.getRunId() >>> RUN_GENERATION_SHIFT;
   }
 
   /** The seal of an attached root appends what the fence has returned. */

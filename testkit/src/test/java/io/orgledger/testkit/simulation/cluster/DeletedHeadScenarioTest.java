@@ -7,14 +7,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.harness.ExpectedFailure;
+import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.log.LogReader;
+import io.orgledger.internal.log.LogTrim;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.StoreClient;
+import io.orgledger.testkit.simulation.StoreFault;
+import io.orgledger.testkit.simulation.StoreRequest;
 import io.orgledger.testkit.simulation.cluster.SimulatedCluster.ClientWrite;
 import io.orgledger.testkit.simulation.model.Action;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
@@ -163,6 +173,131 @@ class DeletedHeadScenarioTest {
   }
 
   @Test
+  void deletesRunsOfEachFailedTrim() {
+    SimulatedReplica a = scenario.startReplica("a");
+    List<String> keys = Scenario.findKeys("a").limit(40).toList();
+    saveLargeWrites(a, keys);
+    keys.forEach(key -> scenario.store.getObjects().remove(ObjectNames.getHeadName(key)));
+    a.getProcess().crash();
+    scenario.startReplica("b");
+    Set<String> uploadedNames = new LinkedHashSet<>();
+    scenario.store.setFaultSelector(
+        request -> {
+          boolean isUpload = request.isPut(ObjectNames.getRunPrefix(a.getLogId()));
+          boolean isSecondRun =
+              isUpload && uploadedNames.add(request.name()) && uploadedNames.size() % 2 == 0;
+          if (isSecondRun) {
+            scenario.store.addRule(
+                other -> other.isPut(request.name()), StoreFault.FAIL, Duration.ZERO);
+          }
+          return isSecondRun ? StoreFault.FAIL : StoreFault.NONE;
+        });
+
+    scenario.world.waitUntil(() -> uploadedNames.size() == 7, Duration.ofMinutes(5));
+
+    assertThat(listTrimRuns(a)).isEmpty();
+  }
+
+  @Test
+  void uploadsRunsOnceWhileRootPutFails() {
+    SimulatedReplica a = crashWithDeletedHead();
+    SimulatedReplica b = scenario.startReplica("b");
+    scenario.waitForLogState(a.getLogId(), LogState.LOG_STATE_SEALED);
+    String rootName = ObjectNames.getRootName(a.getLogId());
+    scenario.injectFault(request -> request.isPut(rootName), Integer.MAX_VALUE, StoreFault.FAIL);
+
+    scenario.world.runFor(Duration.ofMinutes(3));
+
+    assertThat(listTrimRuns(a)).hasSize(1);
+    scenario.store.setFaultSelector(request -> StoreFault.NONE);
+    assertErasureOfOtherKeyCompletes(b);
+  }
+
+  @Test
+  void trimsWhileOtherWorkHoldsMostMemory() {
+    SimulatedReplica a = crashWithDeletedHead();
+    MemoryBudget budget = scenario.startReplica("b").getMemoryBudget();
+    scenario.world.runFor(Duration.ofSeconds(65));
+    assertThat(listTrimRuns(a)).isEmpty();
+    budget
+        .getAccount("other", MemoryBudget.Priority.LOAD)
+        .createReservation()
+        .resize(budget.getWorkLimitBytes() / 100 * 99);
+
+    scenario.world.runFor(Duration.ofMinutes(1));
+
+    assertThat(listTrimRuns(a))
+        .singleElement()
+        .matches(name -> scenario.audit.referencesRun(a.getLogId(), name));
+  }
+
+  @Test
+  void keepsErasurePendingWhileRetiredLogHasTrimmedRuns() {
+    SimulatedReplica a = scenario.startReplica("a");
+    saveLargeWrites(a, List.of(KEY, OTHER_KEY));
+    Found head = deleteHead();
+    a.getProcess().crash();
+    SimulatedReplica b = scenario.startReplica("b");
+    assertErasureOfOtherKeyCompletes(b);
+    // The retirement lands between the erasure's two reads of the root, and its deletion fails.
+    String rootName = ObjectNames.getRootName(a.getLogId());
+    int[] readCount = {0};
+    scenario.store.setFaultSelector(
+        request -> {
+          boolean isSealed =
+              scenario.audit.getRoot(a.getLogId()).getState() == LogState.LOG_STATE_SEALED;
+          boolean fails =
+              (request.isGet(rootName) && ++readCount[0] > 1 && isSealed)
+                  || (request.isPut(rootName) && readCount[0] < 2)
+                  || (request.method() == StoreRequest.Method.DELETE
+                      && request.name().startsWith(ObjectNames.getRunPrefix(a.getLogId())));
+          return fails ? StoreFault.FAIL : StoreFault.NONE;
+        });
+    scenario.store.getObjects().put(HEAD_NAME, head);
+
+    scenario.saveWrite(b, cluster.createWrite(KEY, Action.Kind.ERASE, 0, 0, false));
+    scenario.world.runFor(Duration.ofMinutes(1));
+
+    assertThat(scenario.audit.getRoot(a.getLogId()).getState())
+        .isEqualTo(LogState.LOG_STATE_RETIRED);
+    assertThat(cluster.getErasures().findPendingErasure(List.of(KEY))).isNotNull();
+    scenario.store.setFaultSelector(request -> StoreFault.NONE);
+    scenario.waitUntil(() -> cluster.getErasures().findPendingErasure(List.of(KEY)) == null);
+  }
+
+  @Test
+  void retiresLogFromWhichAnotherRecovererHasDroppedTheRemainingKeys() {
+    SimulatedReplica a = scenario.startReplica("a");
+    Map<String, String> keysBySuccessor =
+        Map.of("b", KEY, "c", Scenario.findKeys("a", "c", "b").findFirst().orElseThrow());
+    saveLargeWrites(a, List.of(KEY, keysBySuccessor.get("c")));
+    scenario.startReplica("b");
+    scenario.startReplica("c");
+    Set<String> recovererNames = new HashSet<>();
+    scenario
+        .world
+        .getNetwork()
+        .setDropFilter(
+            (source, target, message) -> {
+              boolean isDropped =
+                  message.getOwnership().getAcquiredCount() > 0 && !source.equals(target);
+              if (isDropped) {
+                recovererNames.add(target);
+              }
+              return isDropped;
+            });
+    a.getProcess().crash();
+    scenario.world.runFor(Duration.ofSeconds(65));
+
+    assertThat(recovererNames).hasSize(1);
+    trimLog(a.getLogId(), keysBySuccessor.get(recovererNames.iterator().next()));
+    scenario.world.runFor(Duration.ofMinutes(1));
+
+    assertThat(scenario.audit.getRoot(a.getLogId()).getState())
+        .isEqualTo(LogState.LOG_STATE_RETIRED);
+  }
+
+  @Test
   @ExpectedFailure(message = "round=1: checkpoint at version 0")
   void refusesKeyOfUnreadableLog() {
     SimulatedReplica a = scenario.startReplica("a");
@@ -180,6 +315,42 @@ class DeletedHeadScenarioTest {
                     : found);
 
     assertWritesAreRefused(scenario.startReplica("a"));
+  }
+
+  private SimulatedReplica crashWithDeletedHead() {
+    SimulatedReplica a = scenario.startReplica("a");
+    saveLargeWrites(a, List.of(KEY, OTHER_KEY));
+    deleteHead();
+    a.getProcess().crash();
+    return a;
+  }
+
+  /** Trims as a second recoverer would that has only {@code keptKey} left. */
+  private void trimLog(long logId, String keptKey) {
+    var process = cluster.getReaderProcess();
+    var store = new StoreClient(process.getStore(), process, () -> true);
+    var memory = new MemoryBudget(1 << 30).getAccount("trim", MemoryBudget.Priority.LOAD);
+    List<Boolean> results = new ArrayList<>();
+    new LogReader(logId, store)
+        .readRecords(
+            List.of(),
+            read ->
+                new LogTrim(
+                        process,
+                        store,
+                        memory,
+                        ((LogReader.Records) read).image(),
+                        () -> true,
+                        results::add)
+                    .start(List.of(keptKey)));
+    scenario.waitUntil(() -> results.contains(true));
+  }
+
+  private List<String> listTrimRuns(SimulatedReplica holder) {
+    return scenario.store.getObjects().keySet().stream()
+        .filter(name -> name.startsWith(ObjectNames.getRunPrefix(holder.getLogId())))
+        .filter(name -> LogTrim.getGeneration(ObjectNames.parseRunId(name).orElseThrow()) > 0)
+        .toList();
   }
 
   private void saveLargeWrites(SimulatedReplica replica, List<String> keys) {
