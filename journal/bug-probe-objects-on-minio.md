@@ -6,8 +6,11 @@ Found by the membership tester, a model.
 
 **Cause.** The [probe of a prefix](bug-prefix-fault-keeps-keys.md) sends `If-Match` for an absent object, which MinIO accepts.
 
-**Fix.** A probe that stores or finds the object deletes it. The object remains if the last response is lost or the last delete fails.
+**Fix.** The put also has a wrong `Content-MD5`. MinIO 2025-01-20 answers `400 BadDigest` and stores nothing, and the probe counts that as a rejection.
 
-**Cost.** Up to two deletes for each such probe on MinIO.
+**Failed attempts.** The first fix deleted the object, which remained after a lost response, a failed delete or a crash. On an absent object, that MinIO also accepts
+`If-Match: *`, and `If-Match` together with `If-None-Match` or `If-Unmodified-Since`.
 
-**Test.** `ShardProbeTest`
+**Cost.** None. No release sent such probes, so `fsck` needs no rule for their objects.
+
+**Test.** `S3ResponseTest.probeStoresNothingIfStoreIgnoresIfMatchForAbsentObject`, which replaces `ShardProbeTest`.
