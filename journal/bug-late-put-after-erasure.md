@@ -42,9 +42,29 @@ tombstone. A copy that lands after the completion stays until the next listing; 
 ## What no deletion can fix
 
 A store decides on a delayed put by that object's present state alone, and no process need be running then. MinIO 2025-01-20 accepts every condition for an absent object,
-and every store accepts a segment's `If-None-Match` for one. A writer cannot know that the network has copied a put. With these puts, only an object that stays
+and every store accepts a segment's `If-None-Match` for one. A writer cannot know that the network has copied a put. With single puts, only an object that stays
 under the name can reject the copy: a permanent tombstone for each deleted page and run on that MinIO, and for each segment, 4.3 million a day for one stream.
 That was not built, and neither was the encryption above. Both cases remain expected failures.
+
+## A prototype with multipart uploads
+
+An upload id can be completed once, and an abort revokes it, whatever the object's state. A script tried that on a single-node MinIO 2025-01-20:
+
+| Case | Result |
+| --- | --- |
+| A part or completion that arrives after its upload is aborted | 404, and nothing is stored |
+| A second copy of a completion, after the object is deleted | 404 |
+| A completion with `If-None-Match` over a tombstone | 412 |
+| 500 completions that race with "list the uploads, abort them, delete" | 79 accepted, and no object left |
+| A first completion after a plain delete | Accepted; until then the part stays on the disk |
+| A listing of the uploads under a key's prefix | Empty. Only the exact name finds an upload |
+| 64 KB, three times 100, on a loaded machine | Medians of 6.8 to 7.9 ms, against 2.3 to 2.9 ms for a put |
+
+So both leaks can be closed without a change of the stored objects. It was not built into the product:
+
+- Every deletion of a page or run would list that name's uploads, instead of sharing one request with 999 others. The parts of an unfinished upload are a new copy of the content, which neither `fsck` nor an erasure by 0ae465f finds.
+- It needs permissions to list and abort uploads, which the credentials of a running fleet may lack. The emulator and the simulator have no multipart uploads, so no fault test would cover the new write path.
+- A segment would take three billed requests and at least two round trips instead of one, and the stream exists only to save puts.
 
 ## Tests
 

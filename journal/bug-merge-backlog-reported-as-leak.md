@@ -1,0 +1,8 @@
+# A backlog of id merges was reported as a memory leak
+
+- **Found by** the simulator, in seeds 7731810 and 1496.
+- **Symptom.** `memory: idle r1 reserves 606 bytes in account page_writes after PT2M`.
+- **Cause.** In seed 7731810 nothing leaks, and the replica is not idle. With four ids in a page, one key has 408 id runs when the workload has ended. Three merges run at a time,
+  and each waits for a checkpoint, so 77 runs remain when the check gives up. With a longer wait, all accounts are empty after 181 s and the seed passes.
+  Seed 1496 no longer fails, so its cause is not known.
+- **Fix.** None in the product. `LivenessCheck` counts its 2 minutes from before the merges end.
