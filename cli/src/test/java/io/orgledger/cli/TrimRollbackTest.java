@@ -107,7 +107,7 @@ class TrimRollbackTest {
   }
 
   @Test
-  void keepsEveryWriteAfterHolderRunsAreDeleted() throws Exception {
+  void keepsEveryWriteAndCompletesErasureAfterRestart() throws Exception {
     long logId = untrimmed.getRoot().getLogId();
     List<String> runNames =
         untrimmed.getRoot().getRunsList().stream()
@@ -120,6 +120,8 @@ class TrimRollbackTest {
     recoverer.kill();
     recoverer = startReplica();
     assertJobsAreStored();
+    sendRequest(recoverer, "DELETE", KEPT_ORG, "");
+    waitUntil(() -> getErasureStatus().equals("complete"));
   }
 
   @Test
