@@ -186,6 +186,24 @@ class StreamScenarioTest {
   }
 
   @Test
+  @ExpectedFailure(message = "findings without the last segment")
+  void reportsDeletionOfLastSegment() {
+    Group group = startAttachedGroup(RARE_ROOTS);
+    List<String> earlierSlots = listSlots();
+    scenario.saveWrites(group.holder(), 1);
+    Map<String, Found> objects = new TreeMap<>(store.getObjects());
+    List<String> lastSlots =
+        listSlots().stream().filter(name -> !earlierSlots.contains(name)).toList();
+    assertThat(lastSlots).isNotEmpty();
+
+    lastSlots.forEach(objects::remove);
+
+    assertThat(runFsck(objects))
+        .as("findings without the last segment")
+        .anyMatch(finding -> finding.kind().isDamage());
+  }
+
+  @Test
   void fsckCollectsLateSegmentOfRetiredWriter() {
     Group group = startAttachedGroup(RARE_ROOTS);
     String name = listSlots().get(0);
