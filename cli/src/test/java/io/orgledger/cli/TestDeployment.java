@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.api.Replica;
+import io.orgledger.api.ReplicaBuilder;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.emulator.Emulator;
 import io.orgledger.emulator.EmulatorOptions;
@@ -70,8 +71,12 @@ final class TestDeployment implements AutoCloseable {
   }
 
   void startReplica(WebhookHandler webhooks) {
+    startReplica(webhooks, Replica.newBuilder());
+  }
+
+  void startReplica(WebhookHandler webhooks, ReplicaBuilder builder) {
     replica =
-        Replica.newBuilder()
+        builder
             .setName("a")
             .setStore(getLocation())
             .addApplication(Ledger.newApplication(webhooks))
@@ -80,6 +85,18 @@ final class TestDeployment implements AutoCloseable {
     server =
         LedgerServer.start(replica, new ServerSettings(address, TOKEN, ADMIN_TOKEN, null, null, 1));
     replica.start();
+  }
+
+  void stopReplica() {
+    if (server != null) {
+      server.close();
+      replica.close();
+      server = null;
+    }
+  }
+
+  long getMetric(String name) {
+    return replica.getMetrics().join().getOrDefault(name, 0L);
   }
 
   /** Runs a command against the store, and against the replica once that runs. */
@@ -136,10 +153,7 @@ final class TestDeployment implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    if (server != null) {
-      server.close();
-      replica.close();
-    }
+    stopReplica();
     emulator.close();
   }
 }

@@ -8,9 +8,9 @@ import java.util.function.Consumer;
 
 /**
  * Imports whole keys straight into the bucket, whether or not replicas run. An import is atomic and
- * create-only: it never changes a key that has an applied write. A key whose requests were all
- * rejected can be imported, and keeps those rejections. An imported key's round starts at the Unix
- * time in milliseconds.
+ * create-only: it never changes a key that has an applied write, even if its head was deleted. A
+ * key whose requests were all rejected can be imported, and keeps those rejections. An imported
+ * key's round starts at the Unix time in milliseconds.
  *
  * <p>Thread-safe. Imports beyond the limits of concurrency and memory wait without calling their
  * function. Futures fail with an {@link OrgledgerException} on timeout or corruption; repeating the

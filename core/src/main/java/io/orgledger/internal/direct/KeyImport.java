@@ -34,8 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Imports one key: its pages first, then its head with a conditional put, which makes the import
- * atomic. It replaces only an absent head, or a {@linkplain VacantState vacant} key whose round has
- * ended. The key is read beforehand, so that a repeated import writes nothing.
+ * atomic. It creates a key that has no head and that no log lists, or replaces a {@linkplain
+ * VacantState vacant} key whose round has ended. The key is read beforehand, so that a repeated
+ * import writes nothing.
  */
 final class KeyImport {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
@@ -154,7 +155,8 @@ final class KeyImport {
   private void inspectKey(StoredKey stored) {
     Loaded loaded = stored.loaded;
     if (loaded == null) {
-      createKey(EndedRound.ofAbsentHead(key), /* previousVersion= */ 0, List.of());
+      operation.readKey = null;
+      operation.session.absentKeys.checkKey(key, operation::reportProgress, this::handleAbsentHead);
       return;
     }
     stored.read(
@@ -168,6 +170,28 @@ final class KeyImport {
             createKey(loaded.endedRound(), stored.state.getVersion(), rejections.get());
           } else {
             waitForRoundEnd(Objects.requireNonNull(loaded.root()));
+          }
+        });
+  }
+
+  /** A new head would hide the writes that a log has for a head that was deleted from outside. */
+  private void handleAbsentHead(@Nullable String problem) {
+    if (!operation.isActive()) {
+      return;
+    }
+    if (problem == null) {
+      createKey(EndedRound.ofAbsentHead(key), /* previousVersion= */ 0, List.of());
+      return;
+    }
+    // A replica may have created the key since the read of its head.
+    StoredKey.load(
+        operation,
+        key,
+        stored -> {
+          if (stored.loaded == null) {
+            operation.failAsCorrupt(problem);
+          } else {
+            inspectKey(stored);
           }
         });
   }

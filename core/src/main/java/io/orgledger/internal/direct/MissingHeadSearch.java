@@ -77,19 +77,8 @@ final class MissingHeadSearch {
             (isListed ? onListed : onUnlisted).run();
           }
         };
-    listLogIds(operation.session.client, logIds -> search.searchLogs(logIds, key, onSearched));
-  }
-
-  private static void listLogIds(StoreClient store, Consumer<List<Long>> callback) {
-    store.listAll(
-        ObjectNames.MEMBER_PREFIX,
-        names ->
-            callback.accept(
-                names.stream()
-                    .flatMapToLong(name -> ObjectNames.parseMemberLogId(name).stream())
-                    .distinct()
-                    .boxed()
-                    .toList()));
+    ListingSearch.listLogIds(
+        operation.session.client, logIds -> search.searchLogs(logIds, key, onSearched));
   }
 
   void start() {
@@ -108,7 +97,7 @@ final class MissingHeadSearch {
             return;
           }
           sortedHeadHashes = listedHashes.build().sorted().toArray();
-          listLogIds(store, logIds -> checkLogs(logIds.iterator()));
+          ListingSearch.listLogIds(store, logIds -> checkLogs(logIds.iterator()));
         });
   }
 

@@ -29,6 +29,7 @@ final class StoreSession {
   final StateStore states;
   final LogReaderCache logs;
   final StoredKeyLoader loader;
+  final AbsentKeyCheck absentKeys;
   final ChallengeIssuer challenges;
   final Comparator<String> listingOrder;
 
@@ -51,6 +52,7 @@ final class StoreSession {
     states = new PagedStateStore(scheduler, client, client, new Metrics(), STATE_SETTINGS);
     logs = new LogReaderCache(client, Runtime.getRuntime().maxMemory() / LOG_CACHE_HEAP_DIVISOR);
     loader = new StoredKeyLoader(client, states, logs);
+    absentKeys = new AbsentKeyCheck(client, logs);
   }
 
   boolean isStopped() {

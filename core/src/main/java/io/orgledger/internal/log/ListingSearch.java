@@ -2,6 +2,7 @@ package io.orgledger.internal.log;
 
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.StoreClient;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -31,6 +32,19 @@ public final class ListingSearch {
 
   public static String describeMissingHead(String key) {
     return "object " + ObjectNames.getHeadName(key) + ": absent, but a log lists its key";
+  }
+
+  /** Lists the logs that have a member object, which includes all that are not retired. */
+  public static void listLogIds(StoreClient store, Consumer<List<Long>> callback) {
+    store.listAll(
+        ObjectNames.MEMBER_PREFIX,
+        names ->
+            callback.accept(
+                names.stream()
+                    .flatMapToLong(name -> ObjectNames.parseMemberLogId(name).stream())
+                    .distinct()
+                    .boxed()
+                    .toList()));
   }
 
   /** Reports whether one of the distinct {@code logIds} has a record of {@code key}. */

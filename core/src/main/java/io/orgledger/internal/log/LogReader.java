@@ -43,8 +43,16 @@ public final class LogReader {
     }
   }
 
-  /** The root or a run that it references is absent or damaged. */
-  public record Unreadable(String reason) implements Result {}
+  /**
+   * The root or a run that it references is absent or damaged.
+   *
+   * @param isRootAbsent also true for an undamaged log before its first commit
+   */
+  public record Unreadable(String reason, boolean isRootAbsent) implements Result {
+    public Unreadable(String reason) {
+      this(reason, false);
+    }
+  }
 
   /** The records in the runs of {@code image} have {@code sizeBytes}, and were not read. */
   public record TooLarge(LogImage image, long sizeBytes) implements Result {}
@@ -143,7 +151,7 @@ public final class LogReader {
           if (cached != null && result instanceof NotModified) {
             callback.accept(new Records(cached, Map.of()));
           } else if (!(result instanceof Found found)) {
-            callback.accept(new Unreadable("object " + rootName + ": absent"));
+            callback.accept(new Unreadable("object " + rootName + ": absent", true));
           } else if (missing != null && missing.rootEtag().equals(found.etag())) {
             callback.accept(missing.toResult());
           } else {
