@@ -6,17 +6,20 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.cli.FleetRecording.Exchange;
+import io.orgledger.harness.ChildProcess;
 import io.orgledger.testkit.cluster.LocalCluster;
 import io.orgledger.testkit.cluster.LocalStore;
 import io.orgledger.testkit.cluster.ProcessSettings;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -35,12 +38,14 @@ class ErasureUpgradeTest {
   private static final List<String> FORMAT1_ORGS = List.of("paged", "buffered");
 
   @TempDir Path directory;
+  @TempDir Path backupDirectory;
   @AutoClose RecordingReceiver receiver;
   @AutoClose LocalStore store;
 
-  @Test
-  void removesErasedContentAndKeepsLaterWrites() throws Exception {
-    List<String> launcher = ProcessSettings.getCurrentLauncher();
+  private final List<String> launcher = ProcessSettings.getCurrentLauncher();
+
+  @BeforeEach
+  void startStore() throws Exception {
     receiver = new RecordingReceiver();
     store =
         new LocalStore(
@@ -49,6 +54,10 @@ class ErasureUpgradeTest {
             new ProcessSettings(
                 launcher, List.of("-XX:TieredStopAtLevel=1"), List.of(), List.of()));
     store.start();
+  }
+
+  @Test
+  void removesErasedContentAndKeepsLaterWrites() throws Exception {
     try (LocalCluster format1Fleet = createReleasedFleet("format1")) {
       format1Fleet.addReplicas(1);
       eraseInFormat1(format1Fleet.getUrls().get(0));
@@ -74,6 +83,43 @@ class ErasureUpgradeTest {
         assertThat(createLaterInvoice(url, org).answer().path("number").asInt()).isEqualTo(2);
       }
     }
+  }
+
+  @Test
+  void removesErasedContentOfKeysThatEarlierReleaseImported() throws Exception {
+    try (LocalCluster format1Fleet = createReleasedFleet("format1")) {
+      format1Fleet.addReplicas(1);
+      eraseInFormat1(format1Fleet.getUrls().get(0));
+      runReleasedCommand("format1", "export");
+    }
+    store.close();
+    directory = directory.resolve("restored");
+    receiver.close();
+    startStore();
+    runReleasedCommand("format2", "import");
+    assertThat(listObjectsWithMarker()).isNotEmpty();
+
+    try (LocalCluster fleet =
+        GoldenFleet.createCluster(launcher, directory.resolve("new"), store, receiver)) {
+      fleet.addReplicas(1);
+      waitUntil(() -> listObjectsWithMarker().isEmpty());
+    }
+  }
+
+  private void runReleasedCommand(String release, String name) throws Exception {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                System.getProperty(release + ".distribution") + "/orgledger",
+                name,
+                backupDirectory.resolve("backup.jsonl").toString()));
+    command.addAll(store.getAddress().toFlags());
+    Process process =
+        ChildProcess.newBuilder(command, store.getAddress().environment().apply("tool"))
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), ISO_8859_1);
+    assertThat(process.waitFor()).as(output).isZero();
   }
 
   private LocalCluster createReleasedFleet(String release) throws Exception {

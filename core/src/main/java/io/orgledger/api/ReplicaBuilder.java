@@ -33,7 +33,10 @@ public final class ReplicaBuilder {
   private static final int PAGE_CACHE_HEAP_DIVISOR = 3;
 
   private final Application.Builder application =
-      Application.newBuilder().addCommand(Pauses.RESUME).addQuery(ScheduleStatus.QUERY);
+      Application.newBuilder()
+          .addCommand(Pauses.RESUME)
+          .addQuery(ScheduleStatus.QUERY)
+          .addQuery(ScheduleStatus.ERASED_RESULTS_QUERY);
   private final List<OwnershipListener> ownershipListeners = new ArrayList<>();
   private @Nullable StoreLocation store;
   private @Nullable String name;

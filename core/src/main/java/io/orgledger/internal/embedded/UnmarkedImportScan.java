@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.orgledger.api.Empty;
 import io.orgledger.api.KeyPage;
 import io.orgledger.api.OrgledgerException;
+import io.orgledger.api.Query;
 import io.orgledger.api.QueryResult;
 import io.orgledger.internal.execution.ScheduleStatus;
 import io.orgledger.internal.store.ObjectNames;
@@ -12,12 +13,13 @@ import io.orgledger.internal.store.ObjectStore.GetRequest;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads every key of a cluster that an earlier release created, once, to find the imported keys
- * that lack a marker. One replica runs it. {@link ObjectNames#IMPORT_SCAN} has its cursor, and is
- * empty at the end.
+ * that lack a marker, or need a holder for an erasure. One replica runs it. {@link
+ * ObjectNames#IMPORT_SCAN} has its cursor, and is empty at the end.
  */
 record UnmarkedImportScan(ImportMarkers markers) {
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -77,17 +79,28 @@ record UnmarkedImportScan(ImportMarkers markers) {
                             }));
   }
 
-  /** Fails if the page must be repeated. A damaged key, which fsck reports, is skipped. */
   private CompletableFuture<?> inspectKey(String key) {
+    return CompletableFuture.allOf(
+        runQuery(key, ScheduleStatus.QUERY, status -> status),
+        runQuery(
+            key,
+            ScheduleStatus.ERASED_RESULTS_QUERY,
+            hasResults -> hasResults ? ScheduleStatus.SCHEDULED : ScheduleStatus.IDLE));
+  }
+
+  /** Fails if the page must be repeated. A damaged key, which fsck reports, is skipped. */
+  private <R> CompletableFuture<?> runQuery(
+      String key, Query<Empty, R> query, Function<R, ScheduleStatus> toStatus) {
     CompletableFuture<Void> done = new CompletableFuture<>();
     var unused =
         markers
             .replica()
-            .queryWithoutTakeover(key, ScheduleStatus.QUERY, Empty.INSTANCE)
+            .queryWithoutTakeover(key, query, Empty.INSTANCE)
             .whenComplete(
                 (result, failure) -> {
-                  ScheduleStatus status = failure == null ? result.value() : null;
-                  if (status != null) {
+                  R value = failure == null ? result.value() : null;
+                  if (value != null) {
+                    ScheduleStatus status = toStatus.apply(value);
                     markers.scheduler().execute(() -> repairKey(key, status, done));
                   } else if (failure == null
                       ? result.status() == QueryResult.Status.REJECTED

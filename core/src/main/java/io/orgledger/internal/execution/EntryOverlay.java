@@ -230,4 +230,10 @@ final class EntryOverlay {
       throw new IllegalStateException("the transaction was used after its function returned");
     }
   }
+
+  /** Includes an erasure of format 1. May miss a page. */
+  boolean hasErasedResults() {
+    state.searchFormat1Erasure(pins);
+    return state.hasErasedResults();
+  }
 }

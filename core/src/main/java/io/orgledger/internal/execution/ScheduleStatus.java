@@ -25,6 +25,15 @@ public enum ScheduleStatus {
           Codec.of(status -> new byte[] {(byte) status.ordinal()}, bytes -> values()[bytes[0]]),
           (view, none) -> getStatus((StateReader) view));
 
+  /** Every replica has registered it. A key with erased results needs a holder to delete them. */
+  public static final Query<Empty, Boolean> ERASED_RESULTS_QUERY =
+      Query.of(
+          "orgledger:has-erased-results",
+          1,
+          Codec.EMPTY,
+          Codec.of(hasResults -> new byte[hasResults ? 1 : 0], bytes -> bytes.length != 0),
+          (view, none) -> ((StateReader) view).overlay.hasErasedResults());
+
   private static ScheduleStatus getStatus(StateReader view) {
     long dueMillis = view.getNextDueMillis();
     if (view.isPaused()) {

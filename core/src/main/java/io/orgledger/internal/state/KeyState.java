@@ -111,6 +111,9 @@ public interface KeyState {
   /** Returns whether the holder must call {@link #advanceErasure}. */
   boolean isErasurePending();
 
+  /** Returns whether a request id from before {@link #getErasure} still has its result. */
+  boolean hasErasedResults();
+
   /** Starts the background work of a pending erasure, and returns what it needs next. */
   ErasureStep advanceErasure(long round);
 

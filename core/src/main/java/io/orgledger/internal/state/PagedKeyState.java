@@ -320,6 +320,14 @@ final class PagedKeyState implements KeyState {
   }
 
   @Override
+  public boolean hasErasedResults() {
+    long erasedVersion = getErasure().getVersion();
+    return ids.getRecords().findFirstResultVersion() < erasedVersion
+        || layout.idRuns().stream()
+            .anyMatch(run -> IdRunWriter.hasErasedResults(run, erasedVersion));
+  }
+
+  @Override
   public ErasureStep advanceErasure(long round) {
     ErasureProgress progress = erasure;
     if (progress == null || !progress.isPending()) {
