@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.cli.FleetRecording.Exchange;
 import io.orgledger.harness.ChildProcess;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.testkit.cluster.LocalCluster;
 import io.orgledger.testkit.cluster.LocalStore;
 import io.orgledger.testkit.cluster.ProcessSettings;
@@ -106,13 +107,36 @@ class ErasureUpgradeTest {
     }
   }
 
+  @Test
+  @ExpectedFailure(message = "paused in the answer to the erasure")
+  void reportsPauseOfRestoreThroughEarlierRelease() throws Exception {
+    runCommand(launcher, "import", DamagedExportTest.FORMAT_1_EXPORT.toAbsolutePath());
+    try (LocalCluster format2Fleet = createReleasedFleet("format2");
+        LocalCluster newFleet =
+            GoldenFleet.createCluster(launcher, directory.resolve("new"), store, receiver)) {
+      newFleet.waitUntilReady(newFleet.startReplica("upgraded"));
+      var gateway = format2Fleet.startReplica("gateway");
+      format2Fleet.waitUntilReady(gateway);
+      URI gatewayUrl = gateway.getUrl();
+
+      // The upgraded replica is the preferred owner of at least one of them.
+      for (String org : List.of("ledger", "application", "erased", "both")) {
+        Exchange erasure = send(gatewayUrl, "DELETE", org, "erase-after-restore", "");
+        assertThat(erasure.status()).isEqualTo(200);
+        assertThat(erasure.answer().get("paused"))
+            .as("paused in the answer to the erasure of %s", org)
+            .isEqualTo(send(gatewayUrl, "GET", org, "", "").answer().get("paused"));
+      }
+    }
+  }
+
   private void runReleasedCommand(String release, String name) throws Exception {
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                System.getProperty(release + ".distribution") + "/orgledger",
-                name,
-                backupDirectory.resolve("backup.jsonl").toString()));
+    runCommand(getReleasedLauncher(release), name, backupDirectory.resolve("backup.jsonl"));
+  }
+
+  private void runCommand(List<String> commandLauncher, String name, Path file) throws Exception {
+    List<String> command = new ArrayList<>(commandLauncher);
+    command.addAll(List.of(name, file.toString()));
     command.addAll(store.getAddress().toFlags());
     Process process =
         ChildProcess.newBuilder(command, store.getAddress().environment().apply("tool"))
@@ -123,8 +147,12 @@ class ErasureUpgradeTest {
   }
 
   private LocalCluster createReleasedFleet(String release) throws Exception {
-    List<String> launcher = List.of(System.getProperty(release + ".distribution") + "/orgledger");
-    return GoldenFleet.createCluster(launcher, directory.resolve(release), store, receiver);
+    return GoldenFleet.createCluster(
+        getReleasedLauncher(release), directory.resolve(release), store, receiver);
+  }
+
+  private static List<String> getReleasedLauncher(String release) {
+    return List.of(System.getProperty(release + ".distribution") + "/orgledger");
   }
 
   private void eraseInFormat1(URI url) throws Exception {
