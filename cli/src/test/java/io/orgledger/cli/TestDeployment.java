@@ -127,11 +127,16 @@ final class TestDeployment implements AutoCloseable {
   /** Sends a request whose idempotency key is its path, and returns the body. */
   String sendRequest(String method, String path, String body)
       throws IOException, InterruptedException {
+    return sendRequest(method, path, path, body);
+  }
+
+  private String sendRequest(String method, String path, String idempotencyKey, String body)
+      throws IOException, InterruptedException {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create(server.getUrl() + path))
             .version(HttpClient.Version.HTTP_1_1)
             .header("Authorization", "Bearer " + (method.equals("DELETE") ? ADMIN_TOKEN : TOKEN))
-            .header("Idempotency-Key", path)
+            .header("Idempotency-Key", idempotencyKey)
             .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
             .build();
     return HTTP.send(request, HttpResponse.BodyHandlers.ofString()).body();
@@ -140,6 +145,11 @@ final class TestDeployment implements AutoCloseable {
   JsonNode requestJson(String method, String path, String body)
       throws IOException, InterruptedException {
     return ReplicaApi.MAPPER.readTree(sendRequest(method, path, body));
+  }
+
+  JsonNode requestJson(String method, String path, String idempotencyKey, String body)
+      throws IOException, InterruptedException {
+    return ReplicaApi.MAPPER.readTree(sendRequest(method, path, idempotencyKey, body));
   }
 
   /** Returns the status of one event of the meter {@code m}. */
