@@ -2,6 +2,7 @@
  * Safety model of rules 20 and 21: once a collector has finished, no put stores content. One writer uploads one run or page,
  * or fills one slot. The collector seals its log, lists the objects, and removes them; the writer may also remove what it has
  * stored. Each put that has been sent may land at any later time, and the writer may miss any response.
+ * An import has no log: for it, `sealed` stands for the head put that starts the round of its pages, which precedes an erasure.
  *
  * Each MUTANT_* macro removes one rule, and must fail.
  */

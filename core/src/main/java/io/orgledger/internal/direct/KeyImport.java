@@ -259,7 +259,29 @@ final class KeyImport {
         content.imageFactory().createImage(previousVersion + 1, rejections),
         operation::reportProgress,
         snapshot -> putMarker(() -> putHead(ended, snapshot)),
-        failure -> operation.failAsCorrupt(failure.reason()));
+        failure -> handlePageFailure(ended.getRound() + 1, failure.reason()));
+  }
+
+  private void handlePageFailure(long round, String reason) {
+    new ImportConfirmation(operation.session.client, key, round)
+        .confirmOpen(
+            isOpen -> {
+              if (isOpen) {
+                operation.failAsCorrupt(reason);
+              } else {
+                restartImport();
+              }
+            });
+  }
+
+  /**
+   * Follows another head's put. A store that accepts {@code If-Match} for an absent object may have
+   * stored pages of this attempt after an erasure. Those that the head reaches stay, since this
+   * import's head may have landed before a takeover replaced it.
+   */
+  private void restartImport() {
+    operation.reportProgress();
+    operation.session.states.collectPages(key, this::loadKey);
   }
 
   /**
@@ -289,8 +311,7 @@ final class KeyImport {
               if (head != null) {
                 operation.complete(ImportStatus.CREATED);
               } else {
-                // The pages stay: this head may have landed before a takeover replaced it.
-                loadKey();
+                restartImport();
               }
             });
   }

@@ -49,7 +49,9 @@ final class StoreSession {
     client =
         new StoreClient(store, scheduler, () -> !isStopped() && (!retired || operationCount > 0));
     challenges = new ChallengeIssuer(scheduler, client);
-    states = new PagedStateStore(scheduler, client, client, new Metrics(), STATE_SETTINGS);
+    var pagedStates = new PagedStateStore(scheduler, client, client, new Metrics(), STATE_SETTINGS);
+    pagedStates.setConfirmations((key, round) -> new ImportConfirmation(client, key, round));
+    states = pagedStates;
     logs = new LogReaderCache(client, Runtime.getRuntime().maxMemory() / LOG_CACHE_HEAP_DIVISOR);
     loader = new StoredKeyLoader(client, states, logs);
     absentKeys = new AbsentKeyCheck(client, logs);

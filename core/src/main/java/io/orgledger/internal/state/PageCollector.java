@@ -28,6 +28,10 @@ record PageCollector(PageStore pages, String key) {
 
   /** Deletes the pages of rounds below {@code round} that the saved {@code layout} lacks. */
   void collectEarlierRounds(long round, Layout layout) {
+    collectEarlierRounds(round, layout, () -> {});
+  }
+
+  private void collectEarlierRounds(long round, Layout layout, Runnable onDone) {
     PageAuditor.findPages(
         pages,
         key,
@@ -38,12 +42,16 @@ record PageCollector(PageStore pages, String key) {
                 names ->
                     pages.deleteObjects(
                         names.stream().filter(name -> audit.isCollectable(name, round)).toList(),
-                        () -> {})));
+                        onDone)));
   }
 
   /** Like {@link #collectEarlierRounds}, for a replica that may have lost the key. */
   void collectFromHead() {
-    readLayout((head, layout) -> collectEarlierRounds(head.getRound(), layout), () -> {});
+    collectFromHead(() -> {});
+  }
+
+  void collectFromHead(Runnable onDone) {
+    readLayout((head, layout) -> collectEarlierRounds(head.getRound(), layout, onDone), onDone);
   }
 
   /**

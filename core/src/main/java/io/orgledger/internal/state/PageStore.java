@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,9 @@ final class PageStore {
   private final Metrics.Counter writtenBytes;
   private final Metrics.Counter deleteCount;
   private final List<Consumer<String>> transferListeners = new ArrayList<>();
-  private Uploader uploader;
+  private final Uploader uploader;
+  private BiFunction<String, Long, Uploader.LogConfirmation> confirmations =
+      (key, round) -> Uploader.LogConfirmation.NONE;
   private WriteSizeProbe sizeProbe = WriteSizeProbe.UNLIMITED;
 
   /** The loads in flight at one priority, each with the callbacks that wait for it. */
@@ -406,6 +409,7 @@ final class PageStore {
     uploader.uploadObject(
         name,
         page.body(),
+        confirmations.apply(page.address().key(), page.address().round()),
         isAbandoned,
         isStored -> {
           reservation.release();
@@ -421,8 +425,8 @@ final class PageStore {
   /** The {@code body} of a page object, in which {@code address} decodes to {@code contents}. */
   record NewPage(PageAddress address, Page contents, ByteString body) {}
 
-  void setLogConfirmation(Uploader.LogConfirmation confirmation) {
-    uploader = new Uploader(background.client(), confirmation);
+  void setConfirmations(BiFunction<String, Long, Uploader.LogConfirmation> confirmations) {
+    this.confirmations = confirmations;
   }
 
   WriteSizeProbe getSizeProbe() {

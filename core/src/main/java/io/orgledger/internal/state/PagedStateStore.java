@@ -12,6 +12,7 @@ import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.Uploader;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /** Keeps states in immutable pages of the object store. */
@@ -84,7 +85,12 @@ public final class PagedStateStore implements StateStore {
 
   /** Sets the check of the replica's log that each page upload needs, before the first one. */
   public void setLogConfirmation(Uploader.LogConfirmation confirmation) {
-    pages.setLogConfirmation(confirmation);
+    setConfirmations((key, round) -> confirmation);
+  }
+
+  /** Like {@link #setLogConfirmation}, with a check for the key and the round of each page. */
+  public void setConfirmations(BiFunction<String, Long, Uploader.LogConfirmation> confirmations) {
+    pages.setConfirmations(confirmations);
   }
 
   /** Sets the source of a limit on each write, in addition to the fixed ones. */
@@ -184,6 +190,11 @@ public final class PagedStateStore implements StateStore {
             onBuilt.andThen(unused -> removeListener.run()),
             onFailure.andThen(unused -> removeListener.run()))
         .start();
+  }
+
+  @Override
+  public void collectPages(String key, Runnable onDone) {
+    new PageCollector(pages, key).collectFromHead(onDone);
   }
 
   /** Reads and verifies every page that {@code snapshot} reaches, bypassing the cache. */

@@ -48,4 +48,7 @@ public interface StateStore {
       Runnable onProgress,
       Consumer<Snapshot> onBuilt,
       Consumer<KeyState.PageFailure> onFailure);
+
+  /** Deletes the pages of earlier rounds that the head of {@code key} does not reach. */
+  void collectPages(String key, Runnable onDone);
 }

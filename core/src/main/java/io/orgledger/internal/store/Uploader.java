@@ -26,12 +26,12 @@ public final class Uploader {
   private static final byte PLACEHOLDER_TAG = '?';
 
   private final StoreClient store;
-  private final LogConfirmation confirmation;
+  private final LogConfirmation defaultConfirmation;
   private int placeholderCount;
 
   /** Checks the writer's log. */
   public interface LogConfirmation {
-    /** For a writer without a log, such as an import. */
+    /** For a store that belongs to no replica. */
     LogConfirmation NONE = callback -> callback.accept(true);
 
     /** Reports whether a request that begins after this call shows the log open. */
@@ -40,7 +40,7 @@ public final class Uploader {
 
   public Uploader(StoreClient store, LogConfirmation confirmation) {
     this.store = store;
-    this.confirmation = confirmation;
+    defaultConfirmation = confirmation;
   }
 
   public static boolean isPlaceholder(ByteString body) {
@@ -81,7 +81,17 @@ public final class Uploader {
    */
   public void uploadObject(
       String name, ByteString body, BooleanSupplier isAbandoned, Consumer<Boolean> callback) {
-    new Upload(name, body, isAbandoned, callback).putPlaceholder();
+    uploadObject(name, body, defaultConfirmation, isAbandoned, callback);
+  }
+
+  /** Uploads with a {@code confirmation} of this object's own. */
+  public void uploadObject(
+      String name,
+      ByteString body,
+      LogConfirmation confirmation,
+      BooleanSupplier isAbandoned,
+      Consumer<Boolean> callback) {
+    new Upload(name, body, confirmation, isAbandoned, callback).putPlaceholder();
   }
 
   /** Each attempt has other bytes, so a delayed one cannot restore an ETag that a put expects. */
@@ -96,12 +106,19 @@ public final class Uploader {
   private final class Upload {
     private final String name;
     private final ByteString body;
+    private final LogConfirmation confirmation;
     private final BooleanSupplier isAbandoned;
     private final Consumer<Boolean> callback;
 
-    Upload(String name, ByteString body, BooleanSupplier isAbandoned, Consumer<Boolean> callback) {
+    Upload(
+        String name,
+        ByteString body,
+        LogConfirmation confirmation,
+        BooleanSupplier isAbandoned,
+        Consumer<Boolean> callback) {
       this.name = name;
       this.body = body;
+      this.confirmation = confirmation;
       this.isAbandoned = isAbandoned;
       this.callback = callback;
     }
