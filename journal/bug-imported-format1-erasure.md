@@ -1,8 +1,8 @@
-# Erased answers stayed in keys that 0ae465f had imported
+# Erased answers stayed in keys that an earlier release had imported
 
 Found by the tester of tools, a model.
 
-**Symptom.** c3e1efa erased an organization and exported it, and 0ae465f imported that file. After the upgrade, its head and a
+**Symptom.** c3e1efa erased an organization and exported it, and 0ae465f or c3e1efa imported that file. After the upgrade, its head and a
 page kept the erased answers.
 
 **Cause.** Only a holder completes [such an erasure](bug-format1-erasure.md), and an imported key without traffic has none.

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Erases with processes of c3e1efa, and in a fleet that mixes 0ae465f with this release. */
 @Timeout(180)
@@ -86,8 +88,10 @@ class ErasureUpgradeTest {
     }
   }
 
-  @Test
-  void removesErasedContentOfKeysThatEarlierReleaseImported() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"format1", "format2"})
+  void removesErasedContentOfKeysThatEarlierReleaseImported(String importingRelease)
+      throws Exception {
     try (LocalCluster format1Fleet = createReleasedFleet("format1")) {
       format1Fleet.addReplicas(1);
       eraseInFormat1(format1Fleet.getUrls().get(0));
@@ -97,7 +101,7 @@ class ErasureUpgradeTest {
     directory = directory.resolve("restored");
     receiver.close();
     startStore();
-    runReleasedCommand("format2", "import");
+    runReleasedCommand(importingRelease, "import");
     assertThat(listObjectsWithMarker()).isNotEmpty();
 
     try (LocalCluster fleet =
