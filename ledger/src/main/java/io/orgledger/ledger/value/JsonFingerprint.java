@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,8 @@ public record JsonFingerprint(long high, long low, int valueCount) {
   private static final class Hasher {
     /** A longer exponent may overflow. */
     private static final int MAX_EXPONENT_LENGTH = 18;
+
+    private static final Pattern LEADING_ZEROS = Pattern.compile("^[+-]?0*+");
 
     private final JsonParser parser;
     private final int maxValueCount;
@@ -124,11 +127,12 @@ public record JsonFingerprint(long high, long low, int valueCount) {
       point = point < 0 ? index : point;
       long exponent = point - lastDigit - (lastDigit < point ? 1L : 0L);
       if (index < end) {
-        String exponentText = new String(text, index + 1, end - index - 1);
-        if (exponentText.length() > MAX_EXPONENT_LENGTH) {
-          stream.putString(exponentText);
+        String sum = addToInteger(new String(text, index + 1, end - index - 1), exponent);
+        if (sum.length() > MAX_EXPONENT_LENGTH) {
+          stream.putString(sum);
+          exponent = Long.MAX_VALUE;
         } else {
-          exponent += Long.parseLong(exponentText);
+          exponent = Long.parseLong(sum);
         }
       }
       for (int digit = firstDigit; digit <= lastDigit; digit++) {
@@ -137,6 +141,23 @@ public record JsonFingerprint(long high, long low, int valueCount) {
         }
       }
       stream.putChar(text[start] == '-' ? '-' : '+').putLong(exponent);
+    }
+
+    /** Returns the canonical text of the sum. A BigInteger would parse in quadratic time. */
+    private static String addToInteger(String integer, long addend) {
+      String digits = LEADING_ZEROS.matcher(integer).replaceFirst("");
+      boolean isNegative = integer.startsWith("-");
+      if (digits.length() <= MAX_EXPONENT_LENGTH) {
+        return Long.toString((isNegative ? -1 : 1) * Long.parseLong("0" + digits) + addend);
+      }
+      char[] sum = ("0" + digits).toCharArray();
+      long carry = isNegative ? -addend : addend;
+      for (int index = sum.length - 1; carry != 0; index--) {
+        carry += sum[index] - '0';
+        sum[index] = (char) ('0' + Math.floorMod(carry, 10));
+        carry = Math.floorDiv(carry, 10);
+      }
+      return (isNegative ? "-" : "") + LEADING_ZEROS.matcher(new String(sum)).replaceFirst("");
     }
   }
 }

@@ -9,6 +9,8 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class JsonFingerprintTest {
   @Test
@@ -28,6 +30,24 @@ class JsonFingerprintTest {
             .isEqualTo(new BigDecimal(left).compareTo(new BigDecimal(right)) == 0);
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1e0000000000000000000002, 100, true",
+    "1e-0000000000000000000002, 0.01, true",
+    "1e+0000000000000000000000, 1, true",
+    "1e+100000000000000000, 1e100000000000000000, true",
+    "10e999999999999999999, 1e1000000000000000000, true",
+    "0.1e1000000000000000000, 1e999999999999999999, true",
+    "100e99999999999999999999, 1e100000000000000000001, true",
+    "10e-100000000000000000000, 1e-099999999999999999999, true",
+    "1e100000000000000000000, 1e-100000000000000000000, false",
+    "10e100000000000000000000, 1e100000000000000000000, false",
+    "1e18446744073709551616, 1, false"
+  })
+  void comparesLongExponentsByValue(String left, String right, boolean isEqual) {
+    assertThat(hashJson(left).equals(hashJson(right))).isEqualTo(isEqual);
   }
 
   @Test
