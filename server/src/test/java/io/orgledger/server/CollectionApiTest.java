@@ -100,6 +100,10 @@ class CollectionApiTest {
                         provider.getCalls(org).get(0).webhookId(),
                         lateReply == Reply.PAID_700_USD ? "USD" : "EUR")));
     assertThat(api.getJson("/v1/orgs/" + org + "/deliveries").get("deliveries")).isEmpty();
+    if (expectedStatus.equals("open")) {
+      sendPost(org, "/invoices/a/void").expectProblem(409, "confirmation_required");
+      sendPost(org, "/invoices/a/void?confirm_not_charged=true").expectStatus(200);
+    }
   }
 
   @ParameterizedTest

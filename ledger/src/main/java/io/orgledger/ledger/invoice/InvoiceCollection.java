@@ -79,6 +79,15 @@ final class InvoiceCollection {
    * Returns {@code invoice}, unless the provider may charge or have charged its last webhook id.
    */
   static Invoice.Builder requireAnswer(Invoice.Builder invoice) {
+    if (invoice.getPaymentsCount() > 0) {
+      throw new RejectedException(
+          Rejections.CONFIRMATION_REQUIRED,
+          "collection "
+              + invoice.getPayments(0).getWebhookId()
+              + " has a payment that may differ from the total, so a replacement invoice would"
+              + " charge twice; pay the invoice, or refund the charge and send a new request with"
+              + " confirm_not_charged=true");
+    }
     if (isCollectable(invoice) && hasUnansweredCollection(invoice.build())) {
       throw new RejectedException(
           Rejections.CONFIRMATION_REQUIRED,
