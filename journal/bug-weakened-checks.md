@@ -14,3 +14,10 @@
 
 Three assertions of `LargeFleetScenarioTest` were about mechanisms that no longer exist, and stay removed: the withdrawal of a slow joiner, groups of over 7 credits, and no
 prefetch while many replicas are silent.
+
+A later review, by another model, covered the checks that changed with the [refusal to void](bug-void-of-unanswered-invoice.md):
+
+| Check | Weakened form | Now |
+| --- | --- | --- |
+| `HistoryChecker` | Any `void` could get `confirmation_required` | Only after a saved `declined` of that invoice. Mutant `void-always-requires-confirmation` |
+| The simulator's late payments | No unanswered invoice was voided any more, so none was paid late | A confirmed `void` precedes some late answers. Mutant `late-payment-of-void-invoice-is-dropped` |

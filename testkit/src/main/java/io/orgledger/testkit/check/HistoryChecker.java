@@ -160,7 +160,7 @@ public final class HistoryChecker {
     return recordsByKey;
   }
 
-  private static boolean isExpectedRejection(Attempt attempt) {
+  private static boolean isExpectedRejection(KeyRecords records, Attempt attempt) {
     String code = attempt.getErrorCode();
     return switch (attempt.getKind()) {
       case INVOICE, PERIOD_INVOICE -> code.equals(Rejections.ALREADY_EXISTS);
@@ -169,7 +169,7 @@ public final class HistoryChecker {
           code.equals(Rejections.INVALID_STATUS)
               || code.equals(Rejections.NOT_FOUND)
               || (code.equals(Rejections.CONFIRMATION_REQUIRED)
-                  && (attempt.getKind() == Kind.VOID || attempt.getKind() == Kind.WRITE_OFF));
+                  && SettlementCheck.mayRequireConfirmation(records, attempt));
       default -> false;
     };
   }
@@ -181,7 +181,7 @@ public final class HistoryChecker {
     }
     uncertainWriteCount += records.getWrites().stream().filter(RecordedWrite::isUncertain).count();
     for (Attempt attempt : records.attempts) {
-      if (attempt.getOutcome() == Outcome.REJECTED && !isExpectedRejection(attempt)) {
+      if (attempt.getOutcome() == Outcome.REJECTED && !isExpectedRejection(records, attempt)) {
         records.addViolation(Property.RUN_HEALTH, "a valid request got %s", attempt);
       }
     }

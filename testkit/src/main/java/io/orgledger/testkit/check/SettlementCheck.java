@@ -35,6 +35,18 @@ final class SettlementCheck {
     }
   }
 
+  /** Only a void of an invoice that an operator has already declined may need a confirmation. */
+  static boolean mayRequireConfirmation(KeyRecords records, Attempt rejected) {
+    return (rejected.getKind() == Kind.VOID || rejected.getKind() == Kind.WRITE_OFF)
+        && records.getWrites(Kind.DECLINE).stream()
+            .filter(write -> write.getRequest().getInvoiceId().equals(rejected.getInvoiceId()))
+            .anyMatch(
+                write ->
+                    write.acknowledgement != null
+                        ? write.acknowledgement.getVersion() < rejected.getVersion()
+                        : write.isUncertain());
+  }
+
   private static void checkPayments(
       KeyRecords records, FinalInvoice invoice, List<WebhookDelivery> deliveries) {
     List<String> paymentIds = invoice.getPaymentIdsList();

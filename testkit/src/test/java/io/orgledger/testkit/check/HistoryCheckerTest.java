@@ -15,6 +15,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HistoryCheckerTest {
   /** Small, so that the sample's keys are checked in different passes. */
@@ -44,6 +46,30 @@ class HistoryCheckerTest {
   void acceptsOldVersionInReadThatOverlapsWrite() throws IOException {
     history.ownerRead.setStartMicros(history.retry.getStartMicros()).setVersion(1).setResult(1);
     assertViolations();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "m-0, SAVED, 9, 10, true",
+    "m-0, SAVED, 10, 9, false",
+    "m-1, SAVED, 9, 10, false",
+    "m-0, UNAVAILABLE, 0, 9, false"
+  })
+  void acceptsRefusedVoidOnlyAfterDeclineOfItsInvoice(
+      String declinedId, Outcome outcome, long declineVersion, long voidVersion, boolean isValid)
+      throws IOException {
+    history
+        .addAnswer(Kind.DECLINE, outcome, 3, declineVersion)
+        .setInvoiceId(declinedId)
+        .setStartMicros(SampleHistory.SETTLED_MICROS);
+    history
+        .addAnswer(Kind.VOID, Outcome.REJECTED, 3, voidVersion)
+        .setInvoiceId("m-0")
+        .setErrorCode("confirmation_required")
+        .setStartMicros(SampleHistory.SETTLED_MICROS);
+    history.state.setVersion(Math.max(declineVersion, voidVersion));
+
+    assertViolations(isValid ? new Property[0] : new Property[] {Property.RUN_HEALTH});
   }
 
   @Test

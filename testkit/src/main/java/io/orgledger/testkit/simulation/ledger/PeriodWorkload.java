@@ -115,6 +115,9 @@ final class PeriodWorkload {
     sendDecline(id);
     if (sampler.sampleBoolean(0.3)) {
       sendCollect(id);
+    } else if (sampler.sampleBoolean(0.3)) {
+      client.resolveWrites();
+      sendWrite(createTemplate(Kind.VOID).setInvoiceId(id), Invoices.VOID_CONFIRMED, id);
     }
     client.resolveWrites();
     receiver.releaseAnswers();
