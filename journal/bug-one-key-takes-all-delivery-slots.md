@@ -7,10 +7,13 @@ Found by the client tester, a model. While one organization had 300 collections 
 A key now gets a further slot only while it has fewer than are free, and likewise for memory. A waiting key that has slots does not block
 those behind it. Granting each key one slot beyond the limit would isolate any number of keys, but break the bound that a receiver is sized for.
 
-Cost: one key has at most 128 attempts in flight. Nine keys that each take their share in turn can still fill the slots, and the first slot that
-is then freed goes to a key without one.
+Nine keys that each took their share in turn still filled the slots. So a quarter of them is now reserved for keys that have none, and a key gets
+a further one while it has fewer than twice the unreserved free slots. One key still reaches 128; in turn, five take the 192 unreserved slots, and 64 more the rest.
+Reserving half would need twice as many keys, but halve the attempts of one key.
+
+Cost: one key has at most 128 attempts in flight, and a few busy keys together at most 192. The first slot that is freed goes to a key without one.
 
 No order of grants can pass `deliversAnotherKeyWhileManyKeysGetNoAnswers`. It has 256 attempts in flight before the other key's entry exists, and none ends.
 A further attempt must exceed the bound, or end one before its timeout, which does not stop its handler.
 
-Test: `OutboxIsolationTest.deliversAnotherKeyWhileOneKeyGetsNoAnswers`.
+Tests: `OutboxIsolationTest.deliversAnotherKeyWhileOneKeyGetsNoAnswers`, `DeliverySlotsTest`.

@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the attempts of one outbox, in number and in memory. A key is granted a slot before it
- * loads the message. Keys that get none wait in order. A key gets a further slot only while it has
- * less than what is free, so that its unanswered attempts do not delay other keys.
+ * loads the message. Keys that get none wait in order. So that unanswered attempts do not delay
+ * other keys, a quarter of the slots is reserved for keys that have none, and a key gets only a
+ * share of the other slots and of the memory that are free.
  */
 final class DeliverySlots {
   /** The stored message, its decoded form, and a handler's request body and socket buffer. */
@@ -96,9 +97,7 @@ final class DeliverySlots {
     long heapBytes = toHeapBytes(requireNonNull(messageBytesByWaitingKey.get(key)));
     int keySlotCount = usedCountsByKey.getOrDefault(key, 0);
     MemoryBudget.Reservation memory =
-        keySlotCount < maxCount - usedCount
-            ? account.tryReserve(heapBytes * (keySlotCount + 1))
-            : null;
+        hasFreeSlot(keySlotCount) ? account.tryReserve(heapBytes * (keySlotCount + 1)) : null;
     if (memory == null) {
       return false;
     }
@@ -110,6 +109,12 @@ final class DeliverySlots {
     grantsByKey.put(
         key, new Grant(memory, scheduler.schedule(GRANT_TIMEOUT_NANOS, () -> cancelGrant(key))));
     return true;
+  }
+
+  /** One key can take two thirds of the unreserved slots, which is half of all. */
+  private boolean hasFreeSlot(int keySlotCount) {
+    long freeCount = maxCount - usedCount;
+    return keySlotCount == 0 ? freeCount > 0 : keySlotCount < 2 * (freeCount - (maxCount + 3L) / 4);
   }
 
   private static long toHeapBytes(int messageBytes) {
