@@ -18,3 +18,5 @@ A store that is behind is still trusted after a stop. Those are the readings of 
 **Cost.** Until the clocks agree, commands run twice, and those job writes are refused, also if the wall clock is the wrong one. Nothing stored or sent changes.
 
 **Test.** `StartupClockTest`.
+
+This fix missed other uses of the time, and [was replaced](bug-brief-clock-jump-runs-jobs.md).

@@ -13,3 +13,5 @@ Commands then use the store's time, and timers wait for both clocks.
 A store that is behind by less than the length of the stop is still trusted.
 
 **Tests.** `ExecutionClockTest`: `limitsTimersWhileStoreIsAheadSinceTheStart`, `ignoresClockThatIsBehindAfterStopOfThreeDays`. `ClockStepScenarioTest.firesNoTimerEarlyAtReplicaThatStartsWhileStoreIsAhead`.
+
+Commands [no longer get](bug-brief-clock-jump-runs-jobs.md) the store's time while either clock may be right.

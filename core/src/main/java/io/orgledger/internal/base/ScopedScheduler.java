@@ -33,6 +33,11 @@ public final class ScopedScheduler implements Scheduler {
   }
 
   @Override
+  public long getSkippedMillis() {
+    return delegate.getSkippedMillis();
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return delegate.getRandom();
   }

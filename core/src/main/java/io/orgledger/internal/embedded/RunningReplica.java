@@ -141,7 +141,7 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
   /** Blocks until the engine serves. */
   void start(Duration timeout) {
     loop.execute(watchdog::start);
-    loop.execute(() -> clock.startPolling(engine::getClusterMillis, this::refreshStoreClock));
+    loop.execute(this::startClock);
     loop.execute(() -> quarantine.loadTable(this::startEngine));
     if (!waitUntilDone(started, timeout)) {
       throw new OrgledgerException(
@@ -173,6 +173,13 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
             new UnmarkedImportScan(markers).continueScan();
           }
         });
+  }
+
+  private void startClock() {
+    var clusterClock = engine.getClusterClock();
+    clock.setPeerClock(clusterClock::isConfirmedByPeer);
+    clock.limitTimersAtStart(clusterClock::getMaxExpectedMillis);
+    clock.startPolling(clusterClock::getSteadyMillis, this::refreshStoreClock);
   }
 
   private void refreshStoreClock() {

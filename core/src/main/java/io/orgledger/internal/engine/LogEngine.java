@@ -192,9 +192,8 @@ public final class LogEngine implements Engine {
                 memory);
   }
 
-  /** See {@link ClusterClock#getSteadyMillis}. */
-  public long getClusterMillis() {
-    return stateStore.getClock().getSteadyMillis();
+  public ClusterClock getClusterClock() {
+    return stateStore.getClock();
   }
 
   /** See {@link KeyTable#flushIds}. */

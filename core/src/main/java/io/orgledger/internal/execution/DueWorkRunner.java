@@ -45,7 +45,10 @@ final class DueWorkRunner {
     if (!clock.isConfirmed()) {
       return createIdleOutcome(round, state);
     }
-    long nowMillis = clock.getMillis();
+    long readingMillis = clock.getMillis();
+    long earliestMillis = clock.getEarliestPossibleMillis(readingMillis);
+    boolean isDisputed = clock.isDisputed(readingMillis);
+    long nowMillis = isDisputed ? earliestMillis : readingMillis;
     var transaction = new StateTransaction(key, state, pins, nowMillis, isRestored);
 
     boolean paused = transaction.isPaused();
@@ -53,12 +56,14 @@ final class DueWorkRunner {
     TimerSelector.Selection selection =
         paused ? TimerSelector.Selection.NONE : selector.selectTimer(transaction);
     Position timer = selection.timer();
-    if (timer != null && timer.millis() > clock.getTimerLimitMillis()) {
+    if (timer != null && timer.millis() > Math.min(earliestMillis, clock.getStartLimitMillis())) {
       timer = null;
     }
     long otherDueMillis = timer == null ? Long.MAX_VALUE : timer.millis();
     boolean awaitsSlot = false;
-    for (Front front : paused ? List.<Front>of() : OutboxQueues.listFronts(overlay)) {
+    // A disputed time of a first attempt would lengthen or shorten the entry's maximum age.
+    boolean maySend = !paused && !isDisputed;
+    for (Front front : maySend ? OutboxQueues.listFronts(overlay) : List.<Front>of()) {
       Position due = front.position();
       // An earlier timer gets only half of the turns, or a catch-up would send none of its
       // messages.
@@ -80,7 +85,7 @@ final class DueWorkRunner {
           ? createSavedOutcome(round, state, null)
           : Outcomes.PAGE_MISS;
     }
-    if (restartLatestDelay(transaction, state)) {
+    if (!isDisputed && restartLatestDelay(transaction, state)) {
       return createSavedOutcome(round, state, null);
     }
     if (selection.lastWaitingTimer() != null) {

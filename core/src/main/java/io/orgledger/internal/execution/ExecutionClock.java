@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.state.ClusterClock;
 import java.time.Instant;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
@@ -15,6 +17,9 @@ import org.slf4j.LoggerFactory;
  * The time of commands, timers and outbox attempts. It is the wall clock while the store's agrees.
  * Otherwise it is the store's, unless only that one has stepped against the monotonic clock. See
  * journal/bug-wrong-holder-clock.md.
+ *
+ * <p>Another time is possible too for a minute after a jump of both clocks, and while they have
+ * disagreed since the start. See journal/bug-brief-clock-jump-runs-jobs.md.
  */
 public final class ExecutionClock {
   private static final Logger LOGGER = LoggerFactory.getLogger(ExecutionClock.class);
@@ -26,27 +31,33 @@ public final class ExecutionClock {
   /** For how long the store's clock is requested after a step or a gap. */
   private static final long REFRESH_MILLIS = 10_000;
 
-  private static final long RECENT_JUMP_MILLIS = MINUTES.toMillis(1);
-
   /** Above the lag of the store's time from its slowest usable response. */
   private static final long MAX_STORE_LAG_MILLIS = MINUTES.toMillis(1);
 
+  /** Above the drift of an unsynchronized host, which must not stop its commands. */
+  private static final long MAX_UNCERTAINTY_MILLIS = MINUTES.toMillis(1);
+
   private final Scheduler scheduler;
   private final LongSupplier storeClock;
+  private final JumpFilter jumps = new JumpFilter(TOLERANCE_MILLIS);
   private LongSupplier clusterClock = () -> 0;
+  private LongPredicate peerClock = millis -> false;
+  private LongSupplier startLimit = () -> Long.MAX_VALUE;
 
   // Epoch times, each with the monotonic time of its reading.
   private long lastMillis;
   private long lastMonotonicMillis;
   private long lastStoreMillis;
   private long lastStoreMonotonicMillis;
-  private long beforeJumpMillis;
-  private long jumpMonotonicMillis;
 
+  private long pendingJumpMillis;
   private long refreshUntilMillis = Long.MIN_VALUE;
   private boolean storeStepped;
   private boolean corrected;
+
+  /** Whether two of the wall clock, the store's and a peer's have agreed since the start. */
   private boolean haveClocksAgreed;
+
   private boolean hasUnconfirmedGap;
 
   /** {@code storeClock} returns the store's time in epoch milliseconds, or 0 if it is unknown. */
@@ -70,6 +81,24 @@ public final class ExecutionClock {
     scheduler.schedule(POLL_INTERVAL_NANOS, () -> startPolling(clusterClock, refreshStoreClock));
   }
 
+  /** {@code peerClock} returns whether a peer confirms an epoch time as the current one. */
+  public void setPeerClock(LongPredicate peerClock) {
+    this.peerClock = peerClock;
+  }
+
+  /**
+   * Limits timers for one period of the {@link JumpFilter}, which sees no jump that precedes the
+   * start.
+   *
+   * @param limit returns the latest epoch time that needs no jump or stop to explain it
+   */
+  public void limitTimersAtStart(LongSupplier limit) {
+    startLimit = limit;
+    scheduler.schedule(
+        MILLISECONDS.toNanos(ClusterClock.JUMP_PERIOD_MILLIS),
+        () -> startLimit = () -> Long.MAX_VALUE);
+  }
+
   /** Returns epoch milliseconds. They jump only if the wall clock and the store's both do. */
   public long getMillis() {
     long wallMillis = scheduler.getWallMillis();
@@ -80,9 +109,14 @@ public final class ExecutionClock {
     long monotonicMillis = NANOSECONDS.toMillis(scheduler.getNanos());
     long elapsedMillis = monotonicMillis - lastMonotonicMillis;
     long referenceMillis = lastMillis + elapsedMillis;
+    boolean hadClocksAgreed = haveClocksAgreed;
     if (storeMillis != 0) {
       haveClocksAgreed |= Math.abs(storeMillis - wallMillis) <= TOLERANCE_MILLIS;
-      if (isStoreContradicted(storeMillis, wallMillis)) {
+      if (!haveClocksAgreed && peerClock.test(wallMillis) != peerClock.test(storeMillis)) {
+        haveClocksAgreed = true;
+        storeStepped = peerClock.test(wallMillis);
+        referenceMillis = wallMillis;
+      } else if (isStoreContradicted(storeMillis, wallMillis)) {
         storeStepped = true;
         referenceMillis = wallMillis;
       }
@@ -107,12 +141,13 @@ public final class ExecutionClock {
           Instant.ofEpochMilli(wallMillis),
           Instant.ofEpochMilli(referenceMillis));
     }
-    long expectedMillis = lastMillis == 0 ? referenceMillis : lastMillis + elapsedMillis;
+    boolean isFirstReading = lastMillis == 0;
     lastMillis = corrected ? referenceMillis : wallMillis;
-    if (Math.abs(lastMillis - expectedMillis) > TOLERANCE_MILLIS) {
-      beforeJumpMillis = expectedMillis;
-      jumpMonotonicMillis = monotonicMillis;
+    long elapsedTotalMillis = monotonicMillis + scheduler.getSkippedMillis();
+    if (isFirstReading || haveClocksAgreed != hadClocksAgreed) {
+      jumps.acceptReading(lastMillis, elapsedTotalMillis);
     }
+    pendingJumpMillis = jumps.measureJumpMillis(lastMillis, elapsedTotalMillis);
     lastMonotonicMillis = monotonicMillis;
     return lastMillis;
   }
@@ -127,16 +162,42 @@ public final class ExecutionClock {
         && wallMillis >= clusterMillis - TOLERANCE_MILLIS;
   }
 
+  /** Returns the latest due time of a timer that may fire; see {@link #limitTimersAtStart}. */
+  long getStartLimitMillis() {
+    return startLimit.getAsLong();
+  }
+
+  /** Returns whether {@code nowMillis}, the latest reading, is too uncertain for a command. */
+  boolean isDisputed(long nowMillis) {
+    return getLatestPossibleMillis(nowMillis) - getEarliestPossibleMillis(nowMillis)
+        > MAX_UNCERTAINTY_MILLIS;
+  }
+
+  /** Returns {@code nowMillis}, the latest reading, or an earlier time that may be right. */
+  long getEarliestPossibleMillis(long nowMillis) {
+    return Math.min(nowMillis, Math.min(removePendingJump(nowMillis), getOtherMillis(nowMillis)));
+  }
+
+  /** Returns {@code nowMillis}, the latest reading, or a later time that may be right. */
+  private long getLatestPossibleMillis(long nowMillis) {
+    return Math.max(nowMillis, Math.max(removePendingJump(nowMillis), getOtherMillis(nowMillis)));
+  }
+
+  /** Returns {@code nowMillis}, the latest reading, without a jump that may still be reverted. */
+  private long removePendingJump(long nowMillis) {
+    return nowMillis - pendingJumpMillis;
+  }
+
   /**
-   * Returns the latest due time of a timer that may fire. If the clocks have disagreed since the
-   * start and neither is behind the cluster's, either may be right, so timers wait for both.
+   * Returns the wall clock if the clocks have disagreed since the start and neither is behind the
+   * cluster's, since either may then be right. Otherwise returns {@code nowMillis}.
    */
-  long getTimerLimitMillis() {
+  private long getOtherMillis(long nowMillis) {
     if (haveClocksAgreed || !corrected) {
-      return Long.MAX_VALUE;
+      return nowMillis;
     }
     long wallMillis = scheduler.getWallMillis();
-    return wallMillis < clusterClock.getAsLong() - TOLERANCE_MILLIS ? Long.MAX_VALUE : wallMillis;
+    return wallMillis < clusterClock.getAsLong() - TOLERANCE_MILLIS ? nowMillis : wallMillis;
   }
 
   private boolean isStoreStep(long storeMillis, long monotonicMillis) {
@@ -149,13 +210,10 @@ public final class ExecutionClock {
   /** Returns the other times that a clock shows, or that both showed before a recent jump. */
   LongStream streamConflictingTimes() {
     long nowMillis = getMillis();
-    long jumpAgeMillis = lastMonotonicMillis - jumpMonotonicMillis;
     return LongStream.of(
             scheduler.getWallMillis(),
             hasUnconfirmedGap ? lastStoreMillis : storeClock.getAsLong(),
-            beforeJumpMillis != 0 && jumpAgeMillis < RECENT_JUMP_MILLIS
-                ? beforeJumpMillis + jumpAgeMillis
-                : 0)
+            removePendingJump(nowMillis))
         .filter(millis -> millis != 0 && Math.abs(millis - nowMillis) > TOLERANCE_MILLIS);
   }
 
@@ -164,9 +222,11 @@ public final class ExecutionClock {
     return storeClock.getAsLong();
   }
 
-  /** Returns the later of the wall clock and the store's. */
+  /** Returns the latest of the wall clock, the store's, and the time without a pending jump. */
   long getLatestMillis() {
-    return Math.max(scheduler.getWallMillis(), storeClock.getAsLong());
+    return Math.max(
+        Math.max(scheduler.getWallMillis(), storeClock.getAsLong()),
+        removePendingJump(getMillis()));
   }
 
   /**

@@ -151,13 +151,13 @@ final class RequestRunner {
     ByteString result;
     boolean rejected = false;
     try {
-      if (usesDisputedTimer(command, transaction, state, request, pins)) {
+      if (readsDisputedTime(command, transaction, state, request, pins)) {
         return Outcomes.createError(
             Status.STATUS_UNAVAILABLE,
             round,
             state,
             ErrorCodes.UNAVAILABLE,
-            "the clocks of the holder and the store disagree on whether a timer of this write is due");
+            "this write depends on the time, and the clocks of the holder and the store disagree or have just jumped");
       }
       result = Writes.applyCommand(command, transaction, request.getInput(), request, pins);
     } catch (WriteRefusedException e) {
@@ -191,27 +191,23 @@ final class RequestRunner {
         Outcomes.newResponse(Status.STATUS_SAVED, round, state.getVersion()), result, rejected);
   }
 
-  /**
-   * While either of two clocks may be right, runs the command at the earlier time without applying
-   * it. Returns whether it uses a timer that is due at the later time, that of {@code transaction}.
-   */
-  private boolean usesDisputedTimer(
+  /** While the time is disputed, runs the command without applying it, to see if it reads that. */
+  private boolean readsDisputedTime(
       MonitoredOperation<StateTransaction> command,
       StateTransaction transaction,
       KeyState state,
       Request request,
       PagePins pins) {
-    long earlierMillis = clock.getTimerLimitMillis();
-    if (earlierMillis >= transaction.nowMillis || command.isReserved()) {
+    long nowMillis = transaction.nowMillis;
+    if (!clock.isDisputed(nowMillis) || command.isReserved()) {
       return false;
     }
-    var trial = new StateTransaction(transaction.getKey(), state, pins, earlierMillis, isRestored);
+    var trial = new StateTransaction(transaction.getKey(), state, pins, nowMillis, isRestored);
     try {
       // After a page miss, the run that follows is not applied either.
-      return command.run(trial, request.getInput(), pins) != null
-          && trial.hasUsedTimerDueBy(transaction.nowMillis);
+      return command.run(trial, request.getInput(), pins) != null && trial.hasReadTime();
     } catch (RejectedException e) {
-      return trial.hasUsedTimerDueBy(transaction.nowMillis);
+      return trial.hasReadTime();
     } finally {
       trial.close();
     }

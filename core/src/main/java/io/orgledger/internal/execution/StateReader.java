@@ -34,6 +34,7 @@ public class StateReader implements StateView {
   final EntryOverlay overlay;
   private final KeyState state;
   final long nowMillis;
+  private boolean hasReadTime;
   final EntryTable entries;
   private final String key;
 
@@ -64,7 +65,12 @@ public class StateReader implements StateView {
 
   @Override
   public Instant getTime() {
+    hasReadTime = true;
     return Instant.ofEpochMilli(nowMillis);
+  }
+
+  final boolean hasReadTime() {
+    return hasReadTime;
   }
 
   @Override

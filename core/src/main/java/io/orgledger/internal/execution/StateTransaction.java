@@ -37,7 +37,6 @@ class StateTransaction extends StateReader implements Transaction {
   private boolean dueTimeChanged;
   private boolean mayExceedStateLimit;
   private long earliestSetTimerMillis = Long.MAX_VALUE;
-  private Instant earliestUsedDueTime = Instant.MAX;
 
   StateTransaction(
       String key, KeyState state, PagePins pins, long nowMillis, BooleanSupplier isRestored) {
@@ -103,31 +102,6 @@ class StateTransaction extends StateReader implements Transaction {
   @Override
   public <I> void setTimer(String id, Instant dueTime, Command<I, ?> command, I input) {
     putTimer(createTimer(prepareTimerId(id), dueTime, command, input));
-    if (dueTime.isAfter(getTime())) {
-      recordDueTime(dueTime);
-    }
-  }
-
-  @Override
-  public @Nullable Timer findTimer(String id) {
-    Timer timer = super.findTimer(id);
-    if (timer != null && !dueTimeChanged) {
-      recordDueTime(timer.dueTime());
-    }
-    return timer;
-  }
-
-  private void recordDueTime(Instant dueTime) {
-    if (dueTime.isBefore(earliestUsedDueTime)) {
-      earliestUsedDueTime = dueTime;
-    }
-  }
-
-  /**
-   * Returns whether the command found a saved timer, or set a future one, due by {@code millis}.
-   */
-  final boolean hasUsedTimerDueBy(long millis) {
-    return !earliestUsedDueTime.isAfter(Instant.ofEpochMilli(millis));
   }
 
   @Override

@@ -25,6 +25,9 @@ import org.slf4j.LoggerFactory;
  * journal/bug-clock-jump-expires-ids.md.
  */
 public final class ClusterClock {
+  /** For how long a jump of the clocks must last before timers follow it. */
+  public static final long JUMP_PERIOD_MILLIS = MINUTES.toMillis(1);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterClock.class);
   private static final long MIN_POLL_INTERVAL_NANOS = SECONDS.toNanos(1);
   private static final long MAX_POLL_INTERVAL_NANOS = MINUTES.toNanos(1);
@@ -32,10 +35,16 @@ public final class ClusterClock {
   /** Bounds the effect of a jump of the monotonic clock, below the slack of the windows. */
   private static final long MAX_ELAPSED_MILLIS = MINUTES.toMillis(3);
 
+  /** Above the error of a {@code Date} header. */
+  private static final long TOLERANCE_MILLIS = 5_000;
+
   private final Scheduler scheduler;
   private final StoreClient store;
   private long pollIntervalNanos;
   private @Nullable Reading latest;
+
+  /** The reading before {@link #latest}, if another replica has written that. */
+  private @Nullable Reading previous;
 
   /** A version of the object, which was computed at or before {@code nanos}. */
   private record Reading(ClockRecord record, String etag, long nanos) {}
@@ -89,6 +98,36 @@ public final class ClusterClock {
             latest.record().getRecent(), getElapsedMillis(latest), getStoreMillis());
   }
 
+  /**
+   * Returns the latest epoch time that the store's clock can show without a recent jump or stop of
+   * all replicas, or 0 until it is read.
+   */
+  public long getMaxExpectedMillis() {
+    if (scheduler.hasSimulatedWallClock()) {
+      return Long.MAX_VALUE;
+    }
+    return latest == null
+        ? 0
+        : latest.record().getTimers().getMillis() + getElapsedMillis(latest) + MAX_ELAPSED_MILLIS;
+  }
+
+  /**
+   * Returns whether {@code millis} can be the current epoch time by a peer whose clocks agreed.
+   * Only an update between two readings counts, since any other may be from before a stop.
+   */
+  public boolean isConfirmedByPeer(long millis) {
+    if (latest == null || previous == null || latest.record().getAgreedMillis() == 0) {
+      return false;
+    }
+    long ageMillis = millis - latest.record().getAgreedMillis();
+    return ageMillis >= getElapsedMillis(latest) - TOLERANCE_MILLIS
+        && ageMillis <= getElapsedMillis(previous) + TOLERANCE_MILLIS;
+  }
+
+  private boolean areClocksInAgreement() {
+    return Math.abs(getStoreMillis() - scheduler.getWallMillis()) <= TOLERANCE_MILLIS;
+  }
+
   /** The wall clock replaces the clock of a store that sends no {@code Date} header. */
   private long getStoreMillis() {
     long storeMillis = store.getClockMillis();
@@ -100,7 +139,10 @@ public final class ClusterClock {
         MAX_ELAPSED_MILLIS, NANOSECONDS.toMillis(scheduler.getNanos() - reading.nanos()));
   }
 
-  /** Only a replica that finds the object unchanged advances it: normally its last writer. */
+  /**
+   * Only a replica that finds the object unchanged advances it: normally its last writer. One whose
+   * clocks disagree first leaves a peer the time to do so.
+   */
   private void pollObject() {
     store.get(
         GetRequest.of(ObjectNames.CLOCK),
@@ -111,11 +153,18 @@ public final class ClusterClock {
             ClockRecord.Time time =
                 SteadyTime.startPeriod(
                     Math.min(scheduler.getWallMillis(), storeMillis), storeMillis);
-            putRecord(ClockRecord.newBuilder().setRecent(time).setRetention(time), null);
-          } else if (latest != null && latest.etag().equals(found.etag())) {
+            putRecord(
+                ClockRecord.newBuilder()
+                    .setRecent(time)
+                    .setRetention(time)
+                    .setTimers(SteadyTime.startPeriod(storeMillis, storeMillis)),
+                null);
+          } else if (latest == null || !latest.etag().equals(found.etag())) {
+            adoptObject(found);
+          } else if (areClocksInAgreement() || getElapsedMillis(latest) >= MAX_ELAPSED_MILLIS) {
             putRecord(advanceRecord(latest), found.etag());
           } else {
-            adoptObject(found);
+            scheduler.schedule(pollIntervalNanos, this::pollObject);
           }
         });
   }
@@ -125,6 +174,9 @@ public final class ClusterClock {
     long elapsedMillis = getElapsedMillis(reading);
     long storeMillis = getStoreMillis();
     return ClockRecord.newBuilder()
+        .setTimers(
+            SteadyTime.advanceTime(
+                record.getTimers(), elapsedMillis, storeMillis, JUMP_PERIOD_MILLIS))
         .setRecent(
             SteadyTime.advanceTime(
                 record.getRecent(), elapsedMillis, storeMillis, IdWindows.RECENT_PERIOD_MILLIS))
@@ -138,7 +190,11 @@ public final class ClusterClock {
 
   private void putRecord(ClockRecord.Builder builder, @Nullable String expectedEtag) {
     long nanos = scheduler.getNanos();
-    ClockRecord record = builder.setNonce(scheduler.getRandom().nextLong()).build();
+    ClockRecord record =
+        builder
+            .setAgreedMillis(areClocksInAgreement() ? getStoreMillis() : 0)
+            .setNonce(scheduler.getRandom().nextLong())
+            .build();
     store.compareAndSwap(
         ObjectNames.CLOCK,
         ObjectFormat.CLOCK.encode(record),
@@ -146,6 +202,7 @@ public final class ClusterClock {
         /* hedgeDelayNanos= */ 0,
         result -> {
           if (result instanceof Swapped swapped) {
+            previous = null;
             latest = new Reading(record, swapped.etag(), nanos);
             scheduler.schedule(pollIntervalNanos, this::pollObject);
           } else {
@@ -159,6 +216,7 @@ public final class ClusterClock {
       if (found != null) {
         ClockRecord record =
             ObjectFormat.CLOCK.decode(ObjectNames.CLOCK, found.body(), ClockRecord.parser());
+        previous = latest;
         latest = new Reading(record, found.etag(), scheduler.getNanos());
       }
     } catch (CorruptObjectException e) {

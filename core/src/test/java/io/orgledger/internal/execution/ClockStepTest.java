@@ -6,13 +6,19 @@ import io.orgledger.api.Application;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
+import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Outbox;
 import io.orgledger.api.OutboxEntry;
+import io.orgledger.api.RejectedException;
+import io.orgledger.api.Transaction;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClockStepTest {
   private static final Duration DAY = Duration.ofDays(1);
@@ -246,7 +252,7 @@ class ClockStepTest {
 
   @Test
   void retriesAnEntryThatWasFirstSentWhileTheWallClockWasBehind() {
-    fixture.storeClockMillis = fixture.getTime().toEpochMilli();
+    stepBothClocksAndFire(Duration.ZERO);
     fixture.stepClock(DAY.negated());
     enqueueNotice();
     fixture.fireDueTimers();
@@ -255,6 +261,111 @@ class ClockStepTest {
     advanceBothClocksAndFire(Duration.ofMinutes(1));
 
     assertThat(attemptCount).isEqualTo(2);
+  }
+
+  @Test
+  void rejectsNothingByTheTimeOfABriefJumpOfBothClocks() {
+    Instant deadline = fixture.getTime().plus(Duration.ofHours(1));
+    Consumer<Transaction> checkDeadline =
+        transaction -> {
+          if (transaction.getTime().isAfter(deadline)) {
+            throw new RejectedException("expired", "the deadline has passed");
+          }
+        };
+    stepBothClocksAndFire(Duration.ZERO);
+    stepBothClocksAndFire(DAY);
+
+    assertThat(fixture.tryWrite(checkDeadline).errorCode()).isEqualTo(ErrorCodes.UNAVAILABLE);
+    assertThat(
+            fixture
+                .tryWrite(transaction -> RunnerFixture.ADD.execute(transaction, -1L))
+                .errorCode())
+        .isEqualTo("overdrawn");
+    advanceBothClocksAndFire(Duration.ofMinutes(1));
+    assertThat(fixture.tryWrite(checkDeadline).errorCode()).isEqualTo("expired");
+  }
+
+  @Test
+  void neitherRestartsNorSetsARelativeTimerWhileBothClocksAreBrieflyBehind() {
+    Consumer<Transaction> setTimer =
+        transaction -> transaction.setTimerAfter("a", Duration.ofHours(1), COUNT, Empty.INSTANCE);
+    stepBothClocksAndFire(Duration.ZERO);
+    fixture.write(setTimer);
+
+    stepBothClocksAndFire(DAY.negated());
+    String errorCode = fixture.tryWrite(setTimer).errorCode();
+    stepBothClocksAndFire(DAY);
+
+    assertThat(readRunCount()).isZero();
+    assertThat(errorCode).isEqualTo(ErrorCodes.UNAVAILABLE);
+  }
+
+  @Test
+  void sendsNoExpiredEntryWhileBothClocksAreBrieflyBehind() {
+    stepBothClocksAndFire(Duration.ZERO);
+    enqueueNotice();
+    fixture.fireDueTimers();
+    advanceBothClocksAndFire(DAY);
+
+    stepBothClocksAndFire(DAY.negated());
+
+    assertThat(attemptCount).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, -10})
+  void startsNoAttemptWhileTheClocksDisagreeSinceTheStart(int storeHours) {
+    enqueueNotice();
+    fixture.storeClockMillis = fixture.getTime().plus(Duration.ofHours(storeHours)).toEpochMilli();
+
+    fixture.fireDueTimers();
+    assertThat(attemptCount).isZero();
+
+    stepBothClocksAndFire(Duration.ZERO);
+    assertThat(findNotice().firstAttemptTime()).isEqualTo(fixture.getTime());
+  }
+
+  @Test
+  void startsAttemptAtTheTimeOfCommandsWhileTheClocksDifferByUnderAMinute() {
+    Instant storeTime = fixture.getTime().plusSeconds(45);
+    fixture.storeClockMillis = storeTime.toEpochMilli();
+    enqueueNotice();
+
+    fixture.fireTimer();
+
+    assertThat(findNotice().firstAttemptTime()).isEqualTo(storeTime);
+  }
+
+  @Test
+  void keepsTheAgeOfAnEntryWhileTheWallClockIsBehindSinceTheStart() {
+    enqueueNotice();
+    fixture.fireDueTimers();
+    fixture.storeClockMillis = fixture.getTime().toEpochMilli();
+
+    stepAndFire(DAY.negated());
+    advanceBothClocksAndFire(Duration.ofMinutes(5));
+    stepBothClocksAndFire(DAY);
+
+    assertThat(findNotice().isParked()).isFalse();
+    assertThat(attemptCount).isEqualTo(2);
+  }
+
+  @Test
+  void parksNoEntryWhileBothClocksAreBrieflyAhead() {
+    stepBothClocksAndFire(Duration.ZERO);
+    enqueueNotice();
+    fixture.fireDueTimers();
+
+    stepBothClocksAndFire(DAY);
+    advanceBothClocksAndFire(Duration.ofSeconds(5));
+
+    assertThat(findNotice().isParked()).isFalse();
+  }
+
+  private void stepBothClocksAndFire(Duration step) {
+    fixture.storeClockMillis = fixture.getTime().plus(step).toEpochMilli();
+    stepAndFire(step);
+    fixture.write(transaction -> {});
   }
 
   private void advanceBothClocksAndFire(Duration duration) {

@@ -57,6 +57,38 @@ class ClusterClockTest {
   }
 
   @Test
+  void expectsStepOnlyAfterSeveralUpdates() {
+    long startMillis = fixture.wallMillis;
+    stepClocks(Duration.ofDays(1));
+
+    fixture.runReplicas(Duration.ofMinutes(1));
+    assertThat(fixture.startReplica().getClock().getMaxExpectedMillis())
+        .isEqualTo(startMillis + Duration.ofMinutes(4).toMillis());
+    fixture.runReplicas(Duration.ofMinutes(2));
+    assertThat(fixture.startReplica().getClock().getMaxExpectedMillis())
+        .isGreaterThan(fixture.wallMillis);
+  }
+
+  @Test
+  void confirmsTimeOnlyAfterAPeerWithAgreeingClocksHasWritten() {
+    List<ClusterClock> clocks = List.of(replica.getClock(), fixture.startReplica().getClock());
+    assertThat(clocks).noneMatch(clock -> clock.isConfirmedByPeer(fixture.wallMillis));
+
+    fixture.runReplicas(Duration.ofMinutes(1));
+    assertThat(clocks)
+        .noneMatch(clock -> clock.isConfirmedByPeer(fixture.wallMillis + 70_000))
+        .noneMatch(clock -> clock.isConfirmedByPeer(fixture.wallMillis - 10_000))
+        .filteredOn(clock -> clock.isConfirmedByPeer(fixture.wallMillis))
+        .hasSize(1);
+
+    fixture.storeMillis += 600_000;
+    fixture.runReplicas(Duration.ofMinutes(4));
+    assertThat(clocks)
+        .noneMatch(clock -> clock.isConfirmedByPeer(fixture.wallMillis))
+        .noneMatch(clock -> clock.isConfirmedByPeer(fixture.storeMillis));
+  }
+
+  @Test
   void keepsEventThroughStepThatLastsForDays() {
     Request event = saveRequest(createEvent(Duration.ZERO));
 

@@ -207,6 +207,11 @@ public final class SimulatedProcess implements Scheduler {
   }
 
   @Override
+  public long getSkippedMillis() {
+    return world.getSkippedMillis();
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return random;
   }

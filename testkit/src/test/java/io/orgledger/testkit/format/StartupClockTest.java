@@ -2,8 +2,11 @@ package io.orgledger.testkit.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.api.Command;
 import io.orgledger.internal.proto.Response.Status;
+import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.job.Jobs;
+import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.JobDefinition;
 import io.orgledger.testkit.simulation.cluster.ClusterSettings;
 import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
@@ -11,7 +14,7 @@ import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Job writes at a replica that starts while the store's clock is 10 minutes ahead. */
+/** Writes while one of two times, 10 minutes apart, may be right. */
 class StartupClockTest {
   private static final Duration OFFSET = Duration.ofMinutes(10);
 
@@ -19,16 +22,46 @@ class StartupClockTest {
   private SimulatedReplica replica = bucket.startReplica("a", ClusterSettings.DEFAULT);
 
   @ParameterizedTest
-  @CsvSource({
-    "existing, 60, STATUS_UNAVAILABLE",
-    "new, 5, STATUS_UNAVAILABLE",
-    "new, 60, STATUS_SAVED",
-    "new, -5, STATUS_SAVED"
-  })
-  void refusesOnlyJobWithRunBetweenTheClocks(String jobId, int runMinute, Status expectedStatus) {
+  @CsvSource({"existing, 60", "new, 5", "new, 60", "new, -5"})
+  void refusesJobUntilTheClocksAgree(String jobId, int runMinute) {
     assertThat(putJob("first", "existing", 5)).isEqualTo(Status.STATUS_SAVED);
+    restartReplica(OFFSET, OFFSET.negated());
+
+    assertThat(putJob("second", jobId, runMinute)).isEqualTo(Status.STATUS_UNAVAILABLE);
+    replica.getProcess().jumpClock(OFFSET);
+    assertThat(putJob("second", jobId, runMinute)).isEqualTo(Status.STATUS_SAVED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, -10", "0, 10"})
+  void refusesOnlyWritesThatReadTheTime(int stopMinutes, int wallOffsetMinutes) {
+    assertThat(putJob("first", "existing", 5)).isEqualTo(Status.STATUS_SAVED);
+    restartReplica(Duration.ofMinutes(stopMinutes), Duration.ofMinutes(wallOffsetMinutes));
+    var invoice = InvoiceRequest.newBuilder().setId("i").setCurrency("USD").build();
+
+    assertThat(putJob("second", "new", 5)).isEqualTo(Status.STATUS_UNAVAILABLE);
+    assertThat(submitWrite("cancel", Jobs.CANCEL, "existing")).isEqualTo(Status.STATUS_UNAVAILABLE);
+    assertThat(submitWrite("invoice", Invoices.CREATE, invoice))
+        .isEqualTo(Status.STATUS_UNAVAILABLE);
+    assertThat(
+            bucket.submitRequest(replica, GoldenLedger.listUsageWrites("acme").get(0)).getStatus())
+        .isEqualTo(Status.STATUS_SAVED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 5", "-10, -5"})
+  void refusesJobWithRunWithinJumpOfBothClocksForAMinute(int jumpMinutes, int runMinute) {
+    assertThat(putJob("first", "existing", 60)).isEqualTo(Status.STATUS_SAVED);
+    bucket.world.jumpWallClocks(Duration.ofMinutes(jumpMinutes));
+
+    assertThat(putJob("second", "new", runMinute)).isEqualTo(Status.STATUS_UNAVAILABLE);
+    bucket.world.runFor(Duration.ofMinutes(1));
+    assertThat(putJob("second", "new", runMinute)).isEqualTo(Status.STATUS_SAVED);
+  }
+
+  private void restartReplica(Duration stopDuration, Duration wallOffset) {
     replica.getProcess().crash();
-    bucket.world.advanceWallClocks(OFFSET);
+    bucket.world.advanceWallClocks(stopDuration);
     replica =
         new SimulatedReplica(
             bucket.world,
@@ -36,15 +69,8 @@ class StartupClockTest {
             bucket.world.startProcess("b:7000"),
             ClusterSettings.DEFAULT,
             GoldenBucket.APPLICATION);
-    replica.getProcess().jumpClock(OFFSET.negated());
+    replica.getProcess().jumpClock(wallOffset);
     bucket.world.runFor(Duration.ofSeconds(20));
-
-    assertThat(putJob("second", jobId, runMinute)).isEqualTo(expectedStatus);
-
-    replica.getProcess().jumpClock(OFFSET);
-    assertThat(putJob("second", jobId, runMinute))
-        .isEqualTo(
-            expectedStatus == Status.STATUS_SAVED ? Status.STATUS_DUPLICATE : Status.STATUS_SAVED);
   }
 
   private Status putJob(String requestId, String jobId, int runMinute) {
@@ -55,8 +81,12 @@ class StartupClockTest {
                 GoldenLedger.START_TIME.plus(Duration.ofMinutes(runMinute)).toEpochMilli())
             .setWebhookPayloadJson("{}")
             .build();
+    return submitWrite(requestId, Jobs.PUT, job);
+  }
+
+  private <I> Status submitWrite(String requestId, Command<I, ?> command, I input) {
     return bucket
-        .submitRequest(replica, GoldenLedger.createWrite("acme", requestId, Jobs.PUT, job))
+        .submitRequest(replica, GoldenLedger.createWrite("acme", requestId, command, input))
         .getStatus();
   }
 }
