@@ -26,6 +26,7 @@ import io.orgledger.internal.runtime.ResultCallbacks;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.store.StoreMonitor;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -161,10 +162,13 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
   void monitorImports(Replica replica) {
     loop.execute(
         () -> {
+          // The engine's monitor would count these failures against the replica's health.
+          var store = new StoreMonitor(adapters.store(), adapters.scheduler());
+          metrics.getProblems().setSource("import markers", store::listProblems);
           var markers =
               new ImportMarkers(
                   adapters.scheduler(),
-                  new StoreClient(adapters.store(), adapters.scheduler(), () -> true),
+                  new StoreClient(store, adapters.scheduler(), () -> true),
                   replica,
                   engine::getView);
           pausedImports.pollMarkers(markers);

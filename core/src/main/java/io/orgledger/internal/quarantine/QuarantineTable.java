@@ -175,7 +175,10 @@ public final class QuarantineTable {
   }
 
   private void applyPoll(long pollNumber, GetResult result) {
-    if (result instanceof Failed || pollNumber < appliedPollNumber) {
+    // Before the first load, only a damaged object can be unmodified.
+    if (result instanceof Failed
+        || pollNumber < appliedPollNumber
+        || (result instanceof NotModified && loadCallback != null)) {
       return;
     }
     appliedPollNumber = pollNumber;
@@ -185,6 +188,10 @@ public final class QuarantineTable {
       try {
         storedEntries = QuarantineObject.decodeEntries(object);
       } catch (CorruptObjectException e) {
+        if (loadCallback != null) {
+          LOG.error("cannot start until this object is restored or deleted: {}", e.getMessage());
+          return;
+        }
         LOG.error("keeping the last {} entries: {}", storedEntries.size(), e.getMessage());
       }
     }

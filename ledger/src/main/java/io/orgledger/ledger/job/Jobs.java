@@ -109,7 +109,7 @@ public final class Jobs {
           }
           Instant now = transaction.getTime();
           Instant firstRun =
-              getValidatedFirstRun(definition, nextRun == null ? now : nextRun.minusSeconds(1));
+              getValidatedFirstRun(definition, nextRun == null ? now : nextRun.minusNanos(1));
           storeJob(transaction, createJob(definition, firstRun, now));
         });
   }

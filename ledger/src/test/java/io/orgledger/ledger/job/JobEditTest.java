@@ -7,6 +7,7 @@ import io.orgledger.ledger.proto.InvoiceLine;
 import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.JobDefinition;
 import io.orgledger.ledger.proto.WorkStatus;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -255,6 +256,20 @@ class JobEditTest {
 
     assertThat(fixture.putJob(createCronJob("0 0 * * 0-6", 1)).getNextRunAtMillis())
         .isEqualTo(parseTime("03-01T00:00").toEpochMilli());
+  }
+
+  @Test
+  void importsNoRunBeforeANextRunWithFractionalSeconds() {
+    JobDefinition.Builder job = createCronJob(DAILY, 1);
+    Instant nextRun = parseTime("03-01T00:00").plusMillis(1);
+    fixture
+        .cluster
+        .getStoreWriter()
+        .importKey(JobFixture.ORG, content -> Jobs.importJob(content, job.build(), nextRun))
+        .join();
+
+    assertThat(fixture.putJob(job).getNextRunAtMillis())
+        .isEqualTo(parseTime("03-02T00:00").toEpochMilli());
   }
 
   @Test
