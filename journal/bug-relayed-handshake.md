@@ -15,7 +15,9 @@ proxy can move, so the offers are at its two ends.
 
 The first version broke `bench` and `chaos` with partitions: their proxy splits frames, and assumed 4-byte trailers. It now reads both offers.
 
-**Cost.** 12 bytes and two HMAC computations for each frame; the effect on throughput was not measured. Connections to 0ae465f keep the checksum. Bare
+**Cost.** 12 bytes and two HMAC computations for each frame, also over TLS. The client tester, a model, measured three replicas on one core each, where the JVM has no
+SHA-256 intrinsic: 20 readers of 7 MB values completed 298 to 419 reads in 30 s, against 765 to 808 before, and the slowest small write took 1.0 s, against 0.4 s.
+One healthy replica was sealed in one of 12 such runs. Connections to 0ae465f keep the checksum. Bare
 acknowledgements have no MAC; a forged one only keeps a connection open.
 
 **Test.** `TcpNetworkTest.rejectsFrameThatProxyReplacesAfterRelayingHandshake`, `rejectsFrameThatProxyReplays` and `refusesHandshakeWhoseMacOfferProxyRemoves`.
