@@ -7,6 +7,7 @@ Found by the library tester, a model. With a bounded queue, slow callbacks stall
 **Fix.** Such a task goes to a shared pool. A direct executor such as `Runnable::run` still runs inline, since its user asked for that.
 
 **Failed attempts.** A test of the executor's type missed every wrapper of a pool. A search of the stack for the JDK's pool missed Tomcat's, as the client tester, a model, showed.
+A search of only the visible frames missed a policy that is a lambda, as another tester showed.
 A task that runs inline now looks for a rejection policy on its stack, which costs a direct executor a walk of a few frames.
 
 **Open.** A wrapper that catches the refusal and runs the task makes the same calls as a direct executor. A pool that discards a task makes the same as one that queues it;

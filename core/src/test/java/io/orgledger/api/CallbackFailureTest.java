@@ -78,6 +78,7 @@ class CallbackFailureTest {
     return List.of(
         new ThreadPoolExecutor.AbortPolicy(),
         new ThreadPoolExecutor.CallerRunsPolicy(),
+        (task, executor) -> task.run(),
         (task, executor) -> throwUnchecked(new IOException("injected")));
   }
 

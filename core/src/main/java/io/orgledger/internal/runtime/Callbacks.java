@@ -98,12 +98,14 @@ public final class Callbacks {
 
   /** Only the stack distinguishes the policy of a full pool from a direct executor. */
   private static boolean isInRejectionPolicy() {
-    return StackWalker.getInstance()
+    return StackWalker.getInstance(StackWalker.Option.SHOW_HIDDEN_FRAMES)
         .walk(
             frames ->
                 frames
-                    .dropWhile(frame -> frame.getClassName().equals(Callbacks.class.getName()))
-                    .takeWhile(frame -> !frame.getClassName().equals(Callbacks.class.getName()))
+                    .takeWhile(
+                        frame ->
+                            !(frame.getClassName().equals(Callbacks.class.getName())
+                                && frame.getMethodName().equals("execute")))
                     .anyMatch(frame -> frame.getMethodName().equals("rejectedExecution")));
   }
 

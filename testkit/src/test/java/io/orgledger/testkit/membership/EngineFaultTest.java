@@ -166,7 +166,9 @@ class EngineFaultTest {
   void keepsJoinersUnreadyWhileReplicasServeBeyondPartition(long seed) {
     LoadedCluster loaded = new LoadedCluster(seed, 1 + (int) (seed % 2));
     List<String> addresses =
-        IntStream.range(0, 16).mapToObj(index -> "joiner-" + index + ":7000").toList();
+        IntStream.range(0, seed % 4 == 0 ? 2 : 16)
+            .mapToObj(index -> "joiner-" + index + ":7000")
+            .toList();
     loaded.world.getNetwork().partition(addresses, loaded.getAddresses());
     List<SimulatedReplica> joiners =
         addresses.stream()
@@ -178,12 +180,19 @@ class EngineFaultTest {
 
   private static void assertOnlyLargerSideServes(
       LoadedCluster loaded, List<SimulatedReplica> smallerSide, List<SimulatedReplica> largerSide) {
+    int unservedStepCount = 0;
     for (int step = 0; step < 150; step++) {
       loaded.world.runFor(Duration.ofMillis(200));
       if (smallerSide.stream().anyMatch(SimulatedReplica::isReady)) {
         assertThat(largerSide).noneMatch(SimulatedReplica::isReady);
+      } else if (largerSide.stream().noneMatch(SimulatedReplica::isReady)) {
+        unservedStepCount++;
       }
     }
+    assertThat(unservedStepCount).as("steps without a ready replica").isLessThanOrEqualTo(2);
+    String seals = "seals_total{reason=\"partition\"}";
+    assertThat(smallerSide).allMatch(replica -> replica.getMetric(seals) == 1);
+    assertThat(largerSide).allMatch(replica -> replica.getMetric(seals) == 0);
     assertThat(smallerSide).noneMatch(SimulatedReplica::isReady);
     loaded.assertEveryWriteSucceeds(largerSide);
 
