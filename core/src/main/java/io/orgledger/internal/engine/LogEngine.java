@@ -416,6 +416,8 @@ public final class LogEngine implements Engine {
 
     private void startServing(KeyMover mover) {
       serving = true;
+      // No change of the view reports a member that failed while this log was being opened.
+      quarantine.onMemberFailed();
       if (state == State.DRAINING) {
         mover.startDrain(drainDeadlineNanos - scheduler.getNanos());
       }

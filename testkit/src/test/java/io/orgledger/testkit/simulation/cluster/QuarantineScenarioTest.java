@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.api.ErrorCodes;
+import io.orgledger.internal.proto.QuarantineEntry;
+import io.orgledger.internal.proto.QuarantineRecord;
 import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.testkit.simulation.SimulatedProcess;
+import io.orgledger.testkit.simulation.StoreFault;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -93,6 +97,31 @@ class QuarantineScenarioTest {
     scenario.world.runFor(TIMEOUT);
 
     assertThat(commands.getRunCount(KEY)).isPositive().isEqualTo(runCount);
+  }
+
+  @Test
+  void replicaReadsEntryThatWasStoredWhileItOpenedItsLog() {
+    scenario.injectFault(
+        request -> request.clientAddress().equals("f") && request.isPut(ObjectNames.LOG_PREFIX),
+        Integer.MAX_VALUE,
+        StoreFault.FAIL);
+    SimulatedReplica joiner = scenario.cluster.startReplica("f", "f");
+    scenario.world.runFor(Duration.ofSeconds(1));
+    QuarantineRecord record =
+        QuarantineRecord.newBuilder()
+            .addEntries(
+                QuarantineEntry.newBuilder().setKey(KEY).setOperation(BlockingCommands.NAME))
+            .build();
+    scenario
+        .store
+        .getObjects()
+        .put(ObjectNames.QUARANTINE, new Found(ObjectFormat.QUARANTINE.encode(record), "entry"));
+
+    scenario.store.heal();
+    scenario.waitUntil(joiner::isReady);
+    scenario.world.runFor(Duration.ofMillis(100));
+
+    assertThat(joiner.getMetric("quarantined_operations")).isOne();
   }
 
   @Test
