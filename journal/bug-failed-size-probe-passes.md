@@ -8,6 +8,8 @@
 
 **Fix.** Only an answer to the put's condition does. After any other failure the write runs again, with a backoff of up to 1 s, and requests a new probe. So the probes end when the request expires.
 
+At first a timer kept its reservation while it waited, so 300 such timers stopped those of all other keys, as a tester of the fix, a model, showed. It now waits without one, and starts again.
+
 **Cost.** While all probes fail, a write of a new size above 512 KiB times out, even if its commit would succeed.
 
-**Test.** `SizeLimitTest.rejectsLargeInputWithoutSealAfterTransientProbeFailures`.
+**Test.** `SizeLimitTest.rejectsLargeInputWithoutSealAfterTransientProbeFailures` and `HeapAccountingTest.firesSmallTimerWhileTheSizeProbesOfOthersFail`.

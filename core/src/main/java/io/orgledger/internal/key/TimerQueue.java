@@ -404,6 +404,10 @@ final class TimerQueue {
         keysAwaitingSlot.put(held.getKey(), held);
         moveKey(held, awaitsSlot.otherDueMillis());
         scheduleWake();
+      } else if (pins.hasPrerequisite()) {
+        // It may fail for any time, so the firing waits without memory, and then starts again.
+        suspendedKeys.add(held);
+        loader.loadPages(held, state, pins, unused -> suspendKey(held, /* millis= */ 0));
       } else {
         suspendedKeys.add(held);
         loader.loadPages(

@@ -121,6 +121,11 @@ public final class PagePins {
     }
   }
 
+  /** Returns whether the last run waits for a {@link Prerequisite}, instead of pages. */
+  public boolean hasPrerequisite() {
+    return prerequisite != null;
+  }
+
   /** Returns false if no prerequisite has aborted the last run. */
   boolean tryStartPrerequisite(Runnable onEnded) {
     Prerequisite required = prerequisite;

@@ -72,12 +72,18 @@ class HeapAccountingTest {
                   Instant.ofEpochMilli(dueMillis),
                   READ_VALUES,
                   transaction.add("count", 0)));
+  private static final Command<Long, Long> SCHEDULE_PUT =
+      createCommand(
+          "schedule_put",
+          (transaction, byteCount) ->
+              transaction.setTimerAfter("timer", Duration.ofSeconds(1), PUT_VALUE, byteCount));
   private static final Application APPLICATION =
       Application.newBuilder()
           .addCommand(PUT_BATCH)
           .addCommand(PUT_VALUE)
           .addCommand(READ_VALUES)
           .addCommand(SET_TIMER)
+          .addCommand(SCHEDULE_PUT)
           .build();
 
   private final GoldenBucket bucket = new GoldenBucket(1);
@@ -100,6 +106,34 @@ class HeapAccountingTest {
     bucket.world.runFor(Duration.ofSeconds(10));
     assertThat(replica.getMemoryBudget().getReservedBytes()).isZero();
     assertThat(trySave(replica, "org-0", PUT_BATCH, savedCount)).isTrue();
+  }
+
+  @Test
+  void firesSmallTimerWhileTheSizeProbesOfOthersFail() {
+    SimulatedReplica replica = startReplica("a", 64 * MEGABYTE);
+    bucket
+        .world
+        .getStore()
+        .setFaultSelector(
+            request ->
+                request.isPut(ObjectNames.PROBE_PREFIX)
+                        && request.name().length() == ObjectNames.PROBE_PREFIX.length() + 16
+                    ? StoreFault.FAIL
+                    : StoreFault.NONE);
+    for (int index = 0; index < 64; index++) {
+      assertThat(trySave(replica, "large-" + index, SCHEDULE_PUT, 700_000)).isTrue();
+    }
+    bucket.world.runFor(Duration.ofSeconds(2));
+    assertThat(trySave(replica, "small", SCHEDULE_PUT, 1)).isTrue();
+    long savedWriteCount = replica.getMetric("saved_writes_total");
+
+    bucket.world.runFor(Duration.ofSeconds(2));
+
+    assertThat(replica.getMetric("saved_writes_total")).isEqualTo(savedWriteCount + 1);
+    bucket.world.getStore().heal();
+    bucket.world.waitUntil(
+        () -> replica.getMetric("saved_writes_total") == savedWriteCount + 65,
+        Duration.ofMinutes(1));
   }
 
   @Test
