@@ -113,7 +113,7 @@ final class DeliverySlots {
 
   /** One key can take two thirds of the unreserved slots, which is half of all. */
   private boolean hasFreeSlot(int keySlotCount) {
-    long freeCount = maxCount - usedCount;
+    long freeCount = (long) maxCount - usedCount;
     return keySlotCount == 0 ? freeCount > 0 : keySlotCount < 2 * (freeCount - (maxCount + 3L) / 4);
   }
 
