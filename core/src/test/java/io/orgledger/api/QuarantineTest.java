@@ -281,13 +281,30 @@ class QuarantineTest {
   }
 
   @Test
+  void survivingRunClearsOnlyTheExitOfItsOwnInput() {
+    addProvisionalEntry(/* processId= */ 2, /* amount= */ 7);
+    recordSurvivingRun(/* processId= */ 4, /* amount= */ 7);
+    addProvisionalEntry(/* processId= */ 4, /* amount= */ 7);
+    recordSurvivingRun(/* processId= */ 6, /* amount= */ 8);
+    assertThat(cluster.getQuarantine().listItems()).isEmpty();
+
+    addProvisionalEntry(/* processId= */ 6, /* amount= */ 7);
+
+    assertThat(submitAdd(addReplica(), 7).errorCode()).isEqualTo(ErrorCodes.QUARANTINED);
+  }
+
+  private void recordSurvivingRun(long processId, long amount) {
+    addProvisionalEntry(processId, amount);
+    ((DirectQuarantine) cluster.getQuarantine())
+        .removeEntries(entry -> entry.getProvisionalProcessId() == processId)
+        .join();
+  }
+
+  @Test
   void survivingRunKeepsTheItemOfAnotherInput() {
     addProvisionalEntry(/* processId= */ 2, /* amount= */ 7);
     addProvisionalEntry(/* processId= */ 4, /* amount= */ 7);
-    addProvisionalEntry(/* processId= */ 6, /* amount= */ 8);
-    ((DirectQuarantine) cluster.getQuarantine())
-        .removeEntries(entry -> entry.getProvisionalProcessId() == 6)
-        .join();
+    recordSurvivingRun(/* processId= */ 6, /* amount= */ 8);
 
     Replica replica = addReplica();
     assertThat(submitAdd(replica, 7).errorCode()).isEqualTo(ErrorCodes.QUARANTINED);
