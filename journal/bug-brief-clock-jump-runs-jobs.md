@@ -1,6 +1,6 @@
 # A disputed time ran jobs early, and reached invoices and webhooks
 
-The jump was a known issue, from the fault tester, a model. The client tester, a model, found the last three symptoms.
+The jump was a known issue, from the fault tester, a model. It stays open. The client tester, a model, found the last three symptoms.
 
 **Symptoms**, on real processes:
 
@@ -12,41 +12,41 @@ The jump was a known issue, from the fault tester, a model. The client tester, a
 
 **Cause.** `ExecutionClock` had to choose one time from readings that fit two histories. Only timers, and commands that found or set one, allowed for the other.
 
-**Fix.** The clock reports the earliest and the latest possible time. They differ in two cases:
-
-| Case | Ends when |
-| --- | --- |
-| Both clocks jumped against the monotonic clock (`JumpFilter`) | They return, or the jump has lasted for a minute |
-| They have disagreed since the start, and neither is behind the cluster's clock | They agree, or a peer confirms one |
-
-Timers fire by the earliest. If the two are over a minute apart, no outbox attempt starts, no delay restarts, and a write whose command reads the time gets `unavailable`.
-That replaces the [tracking of timers](bug-edit-with-store-ahead.md), which missed every other use of the time.
+**Fix**, for all symptoms but the first. The time is disputed while the store has been over a minute ahead of the wall clock since the start, the wall clock is not
+behind the cluster's, and no peer has confirmed either. Then timers fire by the wall clock, no outbox attempt starts, no delay restarts, and a write whose command
+reads the time gets `unavailable`. That replaces the [tracking of timers](bug-edit-with-store-ahead.md), which missed every other use of the time.
 Commands accept an uncertainty of up to a minute, so that a host that drifts keeps serving.
 
 A peer confirms a time through the object `clock`, whose writer records its time if its own two clocks agree. Only an update between two of the
 replica's readings counts, since any other may be from before a stop. A replica whose clocks disagree waits 3 minutes before it writes, so it does not displace that peer.
 
-A starting replica sees no jump. For a minute, its timers therefore stop 3 minutes after a third time in that object, which follows steps with a period of one minute.
+**The hold after a jump of both clocks was built and undone.** In e0a0b151, such a jump counted only once it had lasted for a minute. Until then, timers fired by the
+earlier time, and a jump of over a minute disputed the time. That passed `firesNoTimerEarlyDuringBriefJumpOfAllClocks` for jumps of 5 and 55 s. It was undone for two reasons:
 
-| Attempt | Result |
+- A jump of 5 s cannot be told from a step that must take effect within 3 s: for those 3 s, their readings are the same. The fault cases W9 and W11 step both clocks,
+  and expect writes after 2 s and runs after 3 s. They failed.
+- The hold refused invoices for a minute after every real step, and delayed job writes and webhooks as long.
+
+| Other attempt | Result |
 | --- | --- |
-| Timers wait 10 s after a jump | Covered only shorter jumps. It also slowed the simulator, which skips time by moving the wall clocks. Such a skip is now reported as elapsed time (`Scheduler.getSkippedMillis`) |
+| Timers wait 10 s after a jump | Covered only shorter jumps. It also slowed the simulator, which skips time by moving the wall clocks |
+| For a minute after a start, timers stop 3 minutes after a slower time in the object `clock` | In e0a0b151, undone with the hold. After every stop of all replicas for over 3 minutes, overdue timers waited for a minute |
+| Also dispute the time for a minute after a start that the object `clock` does not explain | Built. After an ordinary stop of 10 minutes, a real replica refused invoices for 60 s. That is far more common than a start within a jump, so it was withdrawn |
+| Also dispute the time if the wall clock is the one ahead at the start | In e0a0b151, undone. W16 starts a replica whose wall clock is 10 minutes ahead, and its job must be accepted |
 | Run a command at each possible time, and refuse it if it uses a due timer or only some runs reject it | Built, and passed 600 seeds. It left the cancellation and `created_at` wrong |
 | Start outbox attempts at the earliest time | If that clock is the wrong one, its correction ages the entry and parks it |
 | Restart delays at the earliest time | The same; seed 564 left a webhook undelivered |
-| Also dispute the time for a minute after a start that the object `clock` does not explain | Built. After an ordinary stop of 10 minutes, a real replica refused invoices for 60 s. That is far more common than a start within a jump, so it was withdrawn |
 
-**Cost.** After a real step of both clocks by over a minute, invoices, job writes and webhooks wait for a minute, and so do the timers that the step made due.
-After a stop of all replicas for over 3 minutes, the timers that became due in it wait for a minute. A replica that starts with either clock over a minute ahead has those
-refusals for about a minute beside a correct peer, and otherwise until the clock is corrected. That includes a wall clock that is ahead, where the store's time used to be taken.
-The object `clock` has two more fields; `0ae465f` does not read it.
+**Cost.** A replica that starts with the store over a minute ahead has those refusals for about a minute beside a correct peer, and otherwise until the clock is corrected.
+That includes a wall clock that is behind by less than a stop of all replicas. The object `clock` has one more field; `0ae465f` does not read it.
 
 **What no fix can do.**
 
-- A jump that has lasted has the readings of a correction. Any finite wait follows some jump, and an infinite one never follows a correction.
+- A jump of both clocks has the readings of a correction until it ends. Any finite wait follows some jump and delays every correction.
+  A replica that starts during a jump has the readings of one that starts after a stop. `firesNoTimerEarlyDuringBriefJumpOfAllClocks` is an expected failure.
 - With no peer, a wall clock at the cluster's time and a store a day later are the readings of a store that is ahead, and of a wall clock that stopped with the replicas.
   Any time given to a command is wrong in one history, so only the refusal is right in both. `ignoresStoreThatIsAheadAtTheStart` shows the refusal's cause as an expected failure.
-- A replica that starts during a jump has the readings of one that starts after a stop. Its commands and webhooks use the jumped time, unless they too wait after every
-  stop of all replicas, as in the last attempt above. `disputesJumpOfBothClocksThatPrecedesTheStart` is an expected failure.
+- With no peer, a store that is behind by less than a stop has the readings of a wall clock that is ahead, whose replica must serve with the store's time.
+  `ignoresStoreThatIsBehindByLessThanTheStop` is an expected failure.
 
-**Tests.** `ClockStepScenarioTest.firesNoTimerEarlyDuringBriefJumpOfAllClocks`, `StartupClockTest`, `ClockStepTest`, `ExecutionClockTest`, `ClusterClockTest`.
+**Tests.** `StartupClockTest`, `ClockStepTest`, `ExecutionClockTest`, `ClusterClockTest`.

@@ -14,4 +14,4 @@ A store that is behind by less than the length of the stop is still trusted.
 
 **Tests.** `ExecutionClockTest`: `limitsTimersWhileStoreIsAheadSinceTheStart`, `ignoresClockThatIsBehindAfterStopOfThreeDays`. `ClockStepScenarioTest.firesNoTimerEarlyAtReplicaThatStartsWhileStoreIsAhead`.
 
-Commands [no longer get](bug-brief-clock-jump-runs-jobs.md) the store's time while either clock may be right.
+Commands [no longer get](bug-brief-clock-jump-runs-jobs.md) the store's time while it is over a minute ahead and either clock may be right.

@@ -18,8 +18,10 @@ the final answer for days after a real stop. A retry that either clock shows as 
 | Always the store's clock | Its jump would run the jobs of the whole fleet early |
 | The cluster's clock | It cannot tell a jump of both clocks from a stop of all replicas, so jobs would be late for a day after each stop |
 
-A jump of both clocks has [its own fix](bug-brief-clock-jump-runs-jobs.md).
-A first wait of 10 s passed 8,000 seeds, but was withdrawn because it delayed timers after every step by which a test ages its cluster.
+Jobs therefore still follow a jump of both clocks. Until it ends, it has the readings of a correction, so a wait covers only shorter jumps.
+A wait of 10 s was built, and passed `firesNoTimerEarlyDuringBriefJumpOfAllClocks` and 8,000 seeds. It was withdrawn because it delays timers after every real step:
+three cases of `TimerScenarioTest` and two tests on real processes, which expect runs soon after a step, failed. Also refusing job writes in that time failed a seed's check of availability.
+A hold of a minute was [built and undone](bug-brief-clock-jump-runs-jobs.md) too.
 
 **Cost.** Two more clock readings for each request, and up to 40 gets after a step. Nothing stored or sent changes.
 

@@ -28,11 +28,6 @@ public interface Scheduler {
     return false;
   }
 
-  /** Returns by how much a simulation has advanced all wall clocks in place of waiting. */
-  default long getSkippedMillis() {
-    return 0;
-  }
-
   RandomGenerator getRandom();
 
   /** Returns the busy fraction of the CPU since the previous call; 0 if it is not measured. */

@@ -33,11 +33,6 @@ public final class ScopedScheduler implements Scheduler {
   }
 
   @Override
-  public long getSkippedMillis() {
-    return delegate.getSkippedMillis();
-  }
-
-  @Override
   public RandomGenerator getRandom() {
     return delegate.getRandom();
   }

@@ -46,9 +46,9 @@ final class DueWorkRunner {
       return createIdleOutcome(round, state);
     }
     long readingMillis = clock.getMillis();
-    long earliestMillis = clock.getEarliestPossibleMillis(readingMillis);
+    long timerLimitMillis = clock.getTimerLimitMillis();
     boolean isDisputed = clock.isDisputed(readingMillis);
-    long nowMillis = isDisputed ? earliestMillis : readingMillis;
+    long nowMillis = isDisputed ? timerLimitMillis : readingMillis;
     var transaction = new StateTransaction(key, state, pins, nowMillis, isRestored);
 
     boolean paused = transaction.isPaused();
@@ -56,7 +56,7 @@ final class DueWorkRunner {
     TimerSelector.Selection selection =
         paused ? TimerSelector.Selection.NONE : selector.selectTimer(transaction);
     Position timer = selection.timer();
-    if (timer != null && timer.millis() > Math.min(earliestMillis, clock.getStartLimitMillis())) {
+    if (timer != null && timer.millis() > timerLimitMillis) {
       timer = null;
     }
     long otherDueMillis = timer == null ? Long.MAX_VALUE : timer.millis();

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.state.ClusterClock;
 import java.time.Instant;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -17,9 +16,6 @@ import org.slf4j.LoggerFactory;
  * The time of commands, timers and outbox attempts. It is the wall clock while the store's agrees.
  * Otherwise it is the store's, unless only that one has stepped against the monotonic clock. See
  * journal/bug-wrong-holder-clock.md.
- *
- * <p>Another time is possible too for a minute after a jump of both clocks, and while they have
- * disagreed since the start. See journal/bug-brief-clock-jump-runs-jobs.md.
  */
 public final class ExecutionClock {
   private static final Logger LOGGER = LoggerFactory.getLogger(ExecutionClock.class);
@@ -31,6 +27,8 @@ public final class ExecutionClock {
   /** For how long the store's clock is requested after a step or a gap. */
   private static final long REFRESH_MILLIS = 10_000;
 
+  private static final long RECENT_JUMP_MILLIS = MINUTES.toMillis(1);
+
   /** Above the lag of the store's time from its slowest usable response. */
   private static final long MAX_STORE_LAG_MILLIS = MINUTES.toMillis(1);
 
@@ -39,18 +37,17 @@ public final class ExecutionClock {
 
   private final Scheduler scheduler;
   private final LongSupplier storeClock;
-  private final JumpFilter jumps = new JumpFilter(TOLERANCE_MILLIS);
   private LongSupplier clusterClock = () -> 0;
   private LongPredicate peerClock = millis -> false;
-  private LongSupplier startLimit = () -> Long.MAX_VALUE;
 
   // Epoch times, each with the monotonic time of its reading.
   private long lastMillis;
   private long lastMonotonicMillis;
   private long lastStoreMillis;
   private long lastStoreMonotonicMillis;
+  private long beforeJumpMillis;
+  private long jumpMonotonicMillis;
 
-  private long pendingJumpMillis;
   private long refreshUntilMillis = Long.MIN_VALUE;
   private boolean storeStepped;
   private boolean corrected;
@@ -86,19 +83,6 @@ public final class ExecutionClock {
     this.peerClock = peerClock;
   }
 
-  /**
-   * Limits timers for one period of the {@link JumpFilter}, which sees no jump that precedes the
-   * start.
-   *
-   * @param limit returns the latest epoch time that needs no jump or stop to explain it
-   */
-  public void limitTimersAtStart(LongSupplier limit) {
-    startLimit = limit;
-    scheduler.schedule(
-        MILLISECONDS.toNanos(ClusterClock.JUMP_PERIOD_MILLIS),
-        () -> startLimit = () -> Long.MAX_VALUE);
-  }
-
   /** Returns epoch milliseconds. They jump only if the wall clock and the store's both do. */
   public long getMillis() {
     long wallMillis = scheduler.getWallMillis();
@@ -109,7 +93,6 @@ public final class ExecutionClock {
     long monotonicMillis = NANOSECONDS.toMillis(scheduler.getNanos());
     long elapsedMillis = monotonicMillis - lastMonotonicMillis;
     long referenceMillis = lastMillis + elapsedMillis;
-    boolean hadClocksAgreed = haveClocksAgreed;
     if (storeMillis != 0) {
       haveClocksAgreed |= Math.abs(storeMillis - wallMillis) <= TOLERANCE_MILLIS;
       if (!haveClocksAgreed && peerClock.test(wallMillis) != peerClock.test(storeMillis)) {
@@ -141,13 +124,12 @@ public final class ExecutionClock {
           Instant.ofEpochMilli(wallMillis),
           Instant.ofEpochMilli(referenceMillis));
     }
-    boolean isFirstReading = lastMillis == 0;
+    long expectedMillis = lastMillis == 0 ? referenceMillis : lastMillis + elapsedMillis;
     lastMillis = corrected ? referenceMillis : wallMillis;
-    long elapsedTotalMillis = monotonicMillis + scheduler.getSkippedMillis();
-    if (isFirstReading || haveClocksAgreed != hadClocksAgreed) {
-      jumps.acceptReading(lastMillis, elapsedTotalMillis);
+    if (Math.abs(lastMillis - expectedMillis) > TOLERANCE_MILLIS) {
+      beforeJumpMillis = expectedMillis;
+      jumpMonotonicMillis = monotonicMillis;
     }
-    pendingJumpMillis = jumps.measureJumpMillis(lastMillis, elapsedTotalMillis);
     lastMonotonicMillis = monotonicMillis;
     return lastMillis;
   }
@@ -162,42 +144,24 @@ public final class ExecutionClock {
         && wallMillis >= clusterMillis - TOLERANCE_MILLIS;
   }
 
-  /** Returns the latest due time of a timer that may fire; see {@link #limitTimersAtStart}. */
-  long getStartLimitMillis() {
-    return startLimit.getAsLong();
-  }
-
-  /** Returns whether {@code nowMillis}, the latest reading, is too uncertain for a command. */
-  boolean isDisputed(long nowMillis) {
-    return getLatestPossibleMillis(nowMillis) - getEarliestPossibleMillis(nowMillis)
-        > MAX_UNCERTAINTY_MILLIS;
-  }
-
-  /** Returns {@code nowMillis}, the latest reading, or an earlier time that may be right. */
-  long getEarliestPossibleMillis(long nowMillis) {
-    return Math.min(nowMillis, Math.min(removePendingJump(nowMillis), getOtherMillis(nowMillis)));
-  }
-
-  /** Returns {@code nowMillis}, the latest reading, or a later time that may be right. */
-  private long getLatestPossibleMillis(long nowMillis) {
-    return Math.max(nowMillis, Math.max(removePendingJump(nowMillis), getOtherMillis(nowMillis)));
-  }
-
-  /** Returns {@code nowMillis}, the latest reading, without a jump that may still be reverted. */
-  private long removePendingJump(long nowMillis) {
-    return nowMillis - pendingJumpMillis;
+  /**
+   * Returns the latest due time of a timer that may fire. If the clocks have disagreed since the
+   * start and neither is behind the cluster's, either may be right, so timers wait for both.
+   */
+  long getTimerLimitMillis() {
+    if (haveClocksAgreed || !corrected) {
+      return Long.MAX_VALUE;
+    }
+    long wallMillis = scheduler.getWallMillis();
+    return wallMillis < clusterClock.getAsLong() - TOLERANCE_MILLIS ? Long.MAX_VALUE : wallMillis;
   }
 
   /**
-   * Returns the wall clock if the clocks have disagreed since the start and neither is behind the
-   * cluster's, since either may then be right. Otherwise returns {@code nowMillis}.
+   * Returns whether {@code nowMillis}, the latest reading, is too far ahead of a wall clock that
+   * may be right for a command or an outbox attempt. See journal/bug-brief-clock-jump-runs-jobs.md.
    */
-  private long getOtherMillis(long nowMillis) {
-    if (haveClocksAgreed || !corrected) {
-      return nowMillis;
-    }
-    long wallMillis = scheduler.getWallMillis();
-    return wallMillis < clusterClock.getAsLong() - TOLERANCE_MILLIS ? nowMillis : wallMillis;
+  boolean isDisputed(long nowMillis) {
+    return getTimerLimitMillis() < nowMillis - MAX_UNCERTAINTY_MILLIS;
   }
 
   private boolean isStoreStep(long storeMillis, long monotonicMillis) {
@@ -210,10 +174,13 @@ public final class ExecutionClock {
   /** Returns the other times that a clock shows, or that both showed before a recent jump. */
   LongStream streamConflictingTimes() {
     long nowMillis = getMillis();
+    long jumpAgeMillis = lastMonotonicMillis - jumpMonotonicMillis;
     return LongStream.of(
             scheduler.getWallMillis(),
             hasUnconfirmedGap ? lastStoreMillis : storeClock.getAsLong(),
-            removePendingJump(nowMillis))
+            beforeJumpMillis != 0 && jumpAgeMillis < RECENT_JUMP_MILLIS
+                ? beforeJumpMillis + jumpAgeMillis
+                : 0)
         .filter(millis -> millis != 0 && Math.abs(millis - nowMillis) > TOLERANCE_MILLIS);
   }
 
@@ -222,11 +189,9 @@ public final class ExecutionClock {
     return storeClock.getAsLong();
   }
 
-  /** Returns the latest of the wall clock, the store's, and the time without a pending jump. */
+  /** Returns the later of the wall clock and the store's. */
   long getLatestMillis() {
-    return Math.max(
-        Math.max(scheduler.getWallMillis(), storeClock.getAsLong()),
-        removePendingJump(getMillis()));
+    return Math.max(scheduler.getWallMillis(), storeClock.getAsLong());
   }
 
   /**

@@ -157,7 +157,7 @@ final class RequestRunner {
             round,
             state,
             ErrorCodes.UNAVAILABLE,
-            "this write depends on the time, and the clocks of the holder and the store disagree or have just jumped");
+            "this write depends on the time, and the store's clock is over a minute ahead of the holder's");
       }
       result = Writes.applyCommand(command, transaction, request.getInput(), request, pins);
     } catch (WriteRefusedException e) {

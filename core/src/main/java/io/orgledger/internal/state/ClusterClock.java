@@ -25,9 +25,6 @@ import org.slf4j.LoggerFactory;
  * journal/bug-clock-jump-expires-ids.md.
  */
 public final class ClusterClock {
-  /** For how long a jump of the clocks must last before timers follow it. */
-  public static final long JUMP_PERIOD_MILLIS = MINUTES.toMillis(1);
-
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterClock.class);
   private static final long MIN_POLL_INTERVAL_NANOS = SECONDS.toNanos(1);
   private static final long MAX_POLL_INTERVAL_NANOS = MINUTES.toNanos(1);
@@ -99,19 +96,6 @@ public final class ClusterClock {
   }
 
   /**
-   * Returns the latest epoch time that the store's clock can show without a recent jump or stop of
-   * all replicas, or 0 until it is read.
-   */
-  public long getMaxExpectedMillis() {
-    if (scheduler.hasSimulatedWallClock()) {
-      return Long.MAX_VALUE;
-    }
-    return latest == null
-        ? 0
-        : latest.record().getTimers().getMillis() + getElapsedMillis(latest) + MAX_ELAPSED_MILLIS;
-  }
-
-  /**
    * Returns whether {@code millis} can be the current epoch time by a peer whose clocks agreed.
    * Only an update between two readings counts, since any other may be from before a stop.
    */
@@ -153,12 +137,7 @@ public final class ClusterClock {
             ClockRecord.Time time =
                 SteadyTime.startPeriod(
                     Math.min(scheduler.getWallMillis(), storeMillis), storeMillis);
-            putRecord(
-                ClockRecord.newBuilder()
-                    .setRecent(time)
-                    .setRetention(time)
-                    .setTimers(SteadyTime.startPeriod(storeMillis, storeMillis)),
-                null);
+            putRecord(ClockRecord.newBuilder().setRecent(time).setRetention(time), null);
           } else if (latest == null || !latest.etag().equals(found.etag())) {
             adoptObject(found);
           } else if (areClocksInAgreement() || getElapsedMillis(latest) >= MAX_ELAPSED_MILLIS) {
@@ -174,9 +153,6 @@ public final class ClusterClock {
     long elapsedMillis = getElapsedMillis(reading);
     long storeMillis = getStoreMillis();
     return ClockRecord.newBuilder()
-        .setTimers(
-            SteadyTime.advanceTime(
-                record.getTimers(), elapsedMillis, storeMillis, JUMP_PERIOD_MILLIS))
         .setRecent(
             SteadyTime.advanceTime(
                 record.getRecent(), elapsedMillis, storeMillis, IdWindows.RECENT_PERIOD_MILLIS))

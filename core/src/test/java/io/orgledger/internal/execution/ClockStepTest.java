@@ -6,16 +6,12 @@ import io.orgledger.api.Application;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
-import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Outbox;
 import io.orgledger.api.OutboxEntry;
-import io.orgledger.api.RejectedException;
-import io.orgledger.api.Transaction;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -264,59 +260,9 @@ class ClockStepTest {
   }
 
   @Test
-  void rejectsNothingByTheTimeOfABriefJumpOfBothClocks() {
-    Instant deadline = fixture.getTime().plus(Duration.ofHours(1));
-    Consumer<Transaction> checkDeadline =
-        transaction -> {
-          if (transaction.getTime().isAfter(deadline)) {
-            throw new RejectedException("expired", "the deadline has passed");
-          }
-        };
-    stepBothClocksAndFire(Duration.ZERO);
-    stepBothClocksAndFire(DAY);
-
-    assertThat(fixture.tryWrite(checkDeadline).errorCode()).isEqualTo(ErrorCodes.UNAVAILABLE);
-    assertThat(
-            fixture
-                .tryWrite(transaction -> RunnerFixture.ADD.execute(transaction, -1L))
-                .errorCode())
-        .isEqualTo("overdrawn");
-    advanceBothClocksAndFire(Duration.ofMinutes(1));
-    assertThat(fixture.tryWrite(checkDeadline).errorCode()).isEqualTo("expired");
-  }
-
-  @Test
-  void neitherRestartsNorSetsARelativeTimerWhileBothClocksAreBrieflyBehind() {
-    Consumer<Transaction> setTimer =
-        transaction -> transaction.setTimerAfter("a", Duration.ofHours(1), COUNT, Empty.INSTANCE);
-    stepBothClocksAndFire(Duration.ZERO);
-    fixture.write(setTimer);
-
-    stepBothClocksAndFire(DAY.negated());
-    String errorCode = fixture.tryWrite(setTimer).errorCode();
-    stepBothClocksAndFire(DAY);
-
-    assertThat(readRunCount()).isZero();
-    assertThat(errorCode).isEqualTo(ErrorCodes.UNAVAILABLE);
-  }
-
-  @Test
-  void sendsNoExpiredEntryWhileBothClocksAreBrieflyBehind() {
-    stepBothClocksAndFire(Duration.ZERO);
+  void startsNoAttemptWhileTheStoreIsAheadSinceTheStart() {
     enqueueNotice();
-    fixture.fireDueTimers();
-    advanceBothClocksAndFire(DAY);
-
-    stepBothClocksAndFire(DAY.negated());
-
-    assertThat(attemptCount).isEqualTo(1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {10, -10})
-  void startsNoAttemptWhileTheClocksDisagreeSinceTheStart(int storeHours) {
-    enqueueNotice();
-    fixture.storeClockMillis = fixture.getTime().plus(Duration.ofHours(storeHours)).toEpochMilli();
+    fixture.storeClockMillis = fixture.getTime().plus(Duration.ofHours(10)).toEpochMilli();
 
     fixture.fireDueTimers();
     assertThat(attemptCount).isZero();
@@ -325,9 +271,10 @@ class ClockStepTest {
     assertThat(findNotice().firstAttemptTime()).isEqualTo(fixture.getTime());
   }
 
-  @Test
-  void startsAttemptAtTheTimeOfCommandsWhileTheClocksDifferByUnderAMinute() {
-    Instant storeTime = fixture.getTime().plusSeconds(45);
+  @ParameterizedTest
+  @ValueSource(ints = {45, -36_000})
+  void startsAttemptAtTheTimeOfAStoreThatIsNotOverAMinuteAhead(int storeSeconds) {
+    Instant storeTime = fixture.getTime().plusSeconds(storeSeconds);
     fixture.storeClockMillis = storeTime.toEpochMilli();
     enqueueNotice();
 
@@ -348,18 +295,6 @@ class ClockStepTest {
 
     assertThat(findNotice().isParked()).isFalse();
     assertThat(attemptCount).isEqualTo(2);
-  }
-
-  @Test
-  void parksNoEntryWhileBothClocksAreBrieflyAhead() {
-    stepBothClocksAndFire(Duration.ZERO);
-    enqueueNotice();
-    fixture.fireDueTimers();
-
-    stepBothClocksAndFire(DAY);
-    advanceBothClocksAndFire(Duration.ofSeconds(5));
-
-    assertThat(findNotice().isParked()).isFalse();
   }
 
   private void stepBothClocksAndFire(Duration step) {

@@ -44,7 +44,7 @@ class ExecutionClockTest implements Scheduler {
     startClock();
 
     assertThat(clock.getMillis()).isEqualTo(getTrueMillis());
-    assertThat(getTimerMillis()).isGreaterThanOrEqualTo(getTrueMillis());
+    assertThat(clock.getTimerLimitMillis()).isGreaterThanOrEqualTo(getTrueMillis());
   }
 
   @ParameterizedTest
@@ -53,7 +53,7 @@ class ExecutionClockTest implements Scheduler {
     storeOffsetMillis = offsetMillis;
     startClock();
 
-    assertThat(getTimerMillis()).isEqualTo(getTrueMillis());
+    assertThat(clock.getTimerLimitMillis()).isEqualTo(getTrueMillis());
     assertThat(clock.streamConflictingTimes()).contains(getTrueMillis());
   }
 
@@ -83,8 +83,8 @@ class ExecutionClockTest implements Scheduler {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 61, true", "61, 0, true", "0, 30, false", "30, 0, false"})
-  void disputesTimeIfClocksDifferByOverAMinuteSinceTheStart(
+  @CsvSource({"0, 61, true", "61, 0, false", "0, 30, false", "30, 0, false"})
+  void disputesTimeIfStoreIsOverAMinuteAheadSinceTheStart(
       int wallSeconds, int storeSeconds, boolean isDisputed) {
     wallOffsetMillis = wallSeconds * 1_000L;
     storeOffsetMillis = storeSeconds * 1_000L;
@@ -94,8 +94,9 @@ class ExecutionClockTest implements Scheduler {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 0", "0, 1"})
+  @CsvSource({"1, 0", "-1, 0", "0, 1", "0, -1"})
   void usesClockThatAPeerConfirms(int wallDays, int storeDays) {
+    elapsedMillis = 3 * DAY_MILLIS;
     wallOffsetMillis = wallDays * DAY_MILLIS;
     storeOffsetMillis = storeDays * DAY_MILLIS;
     startClock();
@@ -111,56 +112,21 @@ class ExecutionClockTest implements Scheduler {
 
   @Test
   @ExpectedFailure(message = "time of commands")
-  void ignoresStoreThatIsAheadAtTheStart() {
-    storeOffsetMillis = DAY_MILLIS;
+  void ignoresStoreThatIsBehindByLessThanTheStop() {
+    elapsedMillis = 3 * DAY_MILLIS;
+    storeOffsetMillis = -DAY_MILLIS;
     startClock();
 
     assertThat(clock.getMillis()).as("time of commands").isEqualTo(getTrueMillis());
   }
 
   @Test
-  @ExpectedFailure(message = "time is disputed")
-  void disputesJumpOfBothClocksThatPrecedesTheStart() {
-    jumpClocks(DAY_MILLIS);
-    clock.limitTimersAtStart(() -> START_MILLIS);
+  @ExpectedFailure(message = "time of commands")
+  void ignoresStoreThatIsAheadAtTheStart() {
+    storeOffsetMillis = DAY_MILLIS;
     startClock();
 
-    assertThat(clock.isDisputed(clock.getMillis())).as("time is disputed").isTrue();
-  }
-
-  @Test
-  void limitsTimersToThePartOfAJumpThatHasLasted() {
-    startClock();
-    jumpClocks(600_000);
-    elapsedMillis += 59_000;
-    jumpClocks(DAY_MILLIS);
-    assertThat(getTimerMillis()).isEqualTo(getTrueMillis());
-
-    elapsedMillis += 1_000;
-    assertThat(getTimerMillis()).isEqualTo(getTrueMillis() + 600_000);
-    elapsedMillis += 60_000;
-    assertThat(getTimerMillis()).isEqualTo(getWallMillis());
-  }
-
-  @Test
-  void doesNotAddUpSeparateJumps() {
-    startClock();
-    for (int count = 0; count < 3; count++) {
-      jumpClocks(DAY_MILLIS);
-      elapsedMillis += 40_000;
-      assertThat(getTimerMillis()).isEqualTo(getTrueMillis());
-      jumpClocks(-DAY_MILLIS);
-    }
-  }
-
-  @Test
-  void limitsTimersUntilAMinuteAfterTheStart() {
-    jumpClocks(DAY_MILLIS);
-    clock.limitTimersAtStart(() -> START_MILLIS);
-    assertThat(clock.getStartLimitMillis()).isEqualTo(START_MILLIS);
-
-    poll.run();
-    assertThat(clock.getStartLimitMillis()).isGreaterThan(getWallMillis());
+    assertThat(clock.getMillis()).as("time of commands").isEqualTo(getTrueMillis());
   }
 
   @Test
@@ -198,16 +164,6 @@ class ExecutionClockTest implements Scheduler {
 
   private void startClock() {
     clock.startPolling(() -> START_MILLIS, () -> refreshCount++);
-  }
-
-  private long getTimerMillis() {
-    return clock.getEarliestPossibleMillis(clock.getMillis());
-  }
-
-  private void jumpClocks(long offsetMillis) {
-    wallOffsetMillis += offsetMillis;
-    storeOffsetMillis += offsetMillis;
-    assertThat(clock.getMillis()).isEqualTo(getWallMillis());
   }
 
   private long getTrueMillis() {

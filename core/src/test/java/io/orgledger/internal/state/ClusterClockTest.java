@@ -57,19 +57,6 @@ class ClusterClockTest {
   }
 
   @Test
-  void expectsStepOnlyAfterSeveralUpdates() {
-    long startMillis = fixture.wallMillis;
-    stepClocks(Duration.ofDays(1));
-
-    fixture.runReplicas(Duration.ofMinutes(1));
-    assertThat(fixture.startReplica().getClock().getMaxExpectedMillis())
-        .isEqualTo(startMillis + Duration.ofMinutes(4).toMillis());
-    fixture.runReplicas(Duration.ofMinutes(2));
-    assertThat(fixture.startReplica().getClock().getMaxExpectedMillis())
-        .isGreaterThan(fixture.wallMillis);
-  }
-
-  @Test
   void confirmsTimeOnlyAfterAPeerWithAgreeingClocksHasWritten() {
     List<ClusterClock> clocks = List.of(replica.getClock(), fixture.startReplica().getClock());
     assertThat(clocks).noneMatch(clock -> clock.isConfirmedByPeer(fixture.wallMillis));

@@ -207,11 +207,6 @@ public final class SimulatedProcess implements Scheduler {
   }
 
   @Override
-  public long getSkippedMillis() {
-    return world.getSkippedMillis();
-  }
-
-  @Override
   public RandomGenerator getRandom() {
     return random;
   }

@@ -46,7 +46,6 @@ public final class SimulatedWorld {
   private long maxTaskDelayNanos;
   private long nowNanos;
   private long wallAdvanceMillis;
-  private long skippedMillis;
 
   private long eventCount;
   private int instantEventCount;
@@ -123,18 +122,8 @@ public final class SimulatedWorld {
 
   /** Moves the wall clocks of all processes forward, which skips a wait at no cost in events. */
   public void advanceWallClocks(Duration duration) {
-    skippedMillis += duration.toMillis();
-    jumpWallClocks(duration);
-  }
-
-  /** Moves the wall clocks of all processes and the store as a fault, in which no time passes. */
-  public void jumpWallClocks(Duration duration) {
     traceEvent(() -> "all clocks advance by " + duration);
     wallAdvanceMillis += duration.toMillis();
-  }
-
-  long getSkippedMillis() {
-    return skippedMillis;
   }
 
   public long getEventCount() {

@@ -11,10 +11,11 @@ import io.orgledger.ledger.proto.JobDefinition;
 import io.orgledger.testkit.simulation.cluster.ClusterSettings;
 import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Writes while one of two times, 10 minutes apart, may be right. */
+/** Writes at a replica that starts while its clock and the store's are 10 minutes apart. */
 class StartupClockTest {
   private static final Duration OFFSET = Duration.ofMinutes(10);
 
@@ -32,11 +33,10 @@ class StartupClockTest {
     assertThat(putJob("second", jobId, runMinute)).isEqualTo(Status.STATUS_SAVED);
   }
 
-  @ParameterizedTest
-  @CsvSource({"10, -10", "0, 10"})
-  void refusesOnlyWritesThatReadTheTime(int stopMinutes, int wallOffsetMinutes) {
+  @Test
+  void refusesOnlyWritesThatReadTheTime() {
     assertThat(putJob("first", "existing", 5)).isEqualTo(Status.STATUS_SAVED);
-    restartReplica(Duration.ofMinutes(stopMinutes), Duration.ofMinutes(wallOffsetMinutes));
+    restartReplica(OFFSET, OFFSET.negated());
     var invoice = InvoiceRequest.newBuilder().setId("i").setCurrency("USD").build();
 
     assertThat(putJob("second", "new", 5)).isEqualTo(Status.STATUS_UNAVAILABLE);
@@ -48,15 +48,12 @@ class StartupClockTest {
         .isEqualTo(Status.STATUS_SAVED);
   }
 
-  @ParameterizedTest
-  @CsvSource({"10, 5", "-10, -5"})
-  void refusesJobWithRunWithinJumpOfBothClocksForAMinute(int jumpMinutes, int runMinute) {
-    assertThat(putJob("first", "existing", 60)).isEqualTo(Status.STATUS_SAVED);
-    bucket.world.jumpWallClocks(Duration.ofMinutes(jumpMinutes));
+  @Test
+  void acceptsJobWhileTheWallClockIsAhead() {
+    assertThat(putJob("first", "existing", 5)).isEqualTo(Status.STATUS_SAVED);
+    restartReplica(Duration.ZERO, OFFSET);
 
-    assertThat(putJob("second", "new", runMinute)).isEqualTo(Status.STATUS_UNAVAILABLE);
-    bucket.world.runFor(Duration.ofMinutes(1));
-    assertThat(putJob("second", "new", runMinute)).isEqualTo(Status.STATUS_SAVED);
+    assertThat(putJob("second", "new", 5)).isEqualTo(Status.STATUS_SAVED);
   }
 
   private void restartReplica(Duration stopDuration, Duration wallOffset) {
