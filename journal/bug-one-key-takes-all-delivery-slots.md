@@ -11,6 +11,8 @@ Nine keys that each took their share in turn still filled the slots. So a quarte
 a further one while it has fewer than twice the unreserved free slots. One key still reaches 128; in turn, five take the 192 unreserved slots, and 64 more the rest.
 Reserving half would need twice as many keys, but halve the attempts of one key.
 
+The restore tester, a model, then filled the memory with six keys and 250 KB payloads, so a quarter of that is reserved too.
+
 Cost: one key has at most 128 attempts in flight, and a few busy keys together at most 192. The first slot that is freed goes to a key without one.
 
 No order of grants can pass `deliversAnotherKeyWhileManyKeysGetNoAnswers`. It has 256 attempts in flight before the other key's entry exists, and none ends.

@@ -16,6 +16,7 @@ import io.orgledger.internal.store.ObjectNames;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.security.MessageDigest;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,36 @@ class RestoreProcedureTest extends RestoreFixture {
     waitUntil(() -> !target.requestJson("GET", ORG + "/invoices", "").get("invoices").isEmpty());
     assertThat(target.requestJson("GET", ORG + "/invoices", "").at("/invoices/0/total").asInt())
         .isEqualTo(100);
+  }
+
+  @Test
+  void billsARunThatIsTooOldForAnEventOnce() throws Exception {
+    source.startReplica();
+    source.postEvent("acme", "exported", 0, Instant.now());
+    exportSource();
+    expectJson(0, importBackup());
+    target.startReplica();
+    Instant runTime = Instant.now().minus(Duration.ofDays(40));
+    Instant eventTime = Instant.now().minus(Duration.ofDays(34));
+    String invoice = "{'id':'%s','currency':'USD','usage':{'before':'%s','unit_prices':{'m':1}}}";
+    Instant periodEnd = Instant.now().minus(Duration.ofDays(1));
+
+    target.sendRequest(
+        "PUT",
+        ORG + "/jobs/j",
+        "{'run_at':'%s','action':{'type':'event','meter':'m','quantity':5}}".formatted(runTime));
+    target.postEvent("acme", "run", 5, eventTime);
+    JsonNode recreated =
+        target.requestJson(
+            "POST", ORG + "/invoices", "first", invoice.formatted("first", periodEnd));
+    target.postEvent("acme", "offset", -5, eventTime);
+    expectJson(0, target.runCommand("resume", "--json", "--all"));
+    waitUntil(() -> target.requestJson("GET", ORG + "/jobs/j", "").get("run_count").asInt() == 1);
+    JsonNode next =
+        target.requestJson("POST", ORG + "/invoices", "next", invoice.formatted("next", periodEnd));
+
+    assertThat(recreated.get("total").asInt()).isEqualTo(5);
+    assertThat(next.get("total").asInt()).isZero();
   }
 
   @Test

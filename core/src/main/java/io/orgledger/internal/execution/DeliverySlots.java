@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds the attempts of one outbox, in number and in memory. A key is granted a slot before it
  * loads the message. Keys that get none wait in order. So that unanswered attempts do not delay
- * other keys, a quarter of the slots is reserved for keys that have none, and a key gets only a
- * share of the other slots and of the memory that are free.
+ * other keys, a quarter of the slots and of the memory is reserved for keys that have none, and a
+ * key gets only a share of the other slots and of the memory that are free.
  */
 final class DeliverySlots {
   /** The stored message, its decoded form, and a handler's request body and socket buffer. */
@@ -97,18 +97,31 @@ final class DeliverySlots {
     long heapBytes = toHeapBytes(requireNonNull(messageBytesByWaitingKey.get(key)));
     int keySlotCount = usedCountsByKey.getOrDefault(key, 0);
     MemoryBudget.Reservation memory =
-        hasFreeSlot(keySlotCount) ? account.tryReserve(heapBytes * (keySlotCount + 1)) : null;
+        hasFreeSlot(keySlotCount) ? tryReserveMemory(heapBytes, keySlotCount) : null;
     if (memory == null) {
       return false;
     }
-    // The surplus only showed that as much memory is free as the key uses.
-    var unused = memory.tryResize(heapBytes);
     usedCount++;
     usedCountsByKey.put(key, keySlotCount + 1);
     messageBytesByWaitingKey.remove(key);
     grantsByKey.put(
         key, new Grant(memory, scheduler.schedule(GRANT_TIMEOUT_NANOS, () -> cancelGrant(key))));
     return true;
+  }
+
+  /** A further slot must leave as much as its key uses, and a quarter of the account's capacity. */
+  private MemoryBudget.@Nullable Reservation tryReserveMemory(long heapBytes, int keySlotCount) {
+    if (keySlotCount == 0) {
+      return account.tryReserve(heapBytes);
+    }
+    MemoryBudget.Reservation surplus =
+        account.tryReserve(Math.max(heapBytes * keySlotCount, account.getHeldBytes() / 3));
+    if (surplus == null) {
+      return null;
+    }
+    MemoryBudget.Reservation memory = account.tryReserve(heapBytes);
+    surplus.release();
+    return memory;
   }
 
   /** One key can take two thirds of the unreserved slots, which is half of all. */

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orgledger.internal.base.ManualScheduler;
 import io.orgledger.internal.base.MemoryBudget;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DeliverySlotsTest {
   private static final int MESSAGE_BYTES = 200;
@@ -18,10 +18,10 @@ class DeliverySlotsTest {
           256);
 
   @ParameterizedTest
-  @ValueSource(ints = {9, 63})
-  void grantsSlotAfterOtherKeysTookAllTheyCanGet(int keyCount) {
+  @CsvSource({"9, 200", "63, 200", "9, 262144"})
+  void grantsSlotAfterOtherKeysTookAllTheyCanGet(int keyCount, int messageBytes) {
     for (int index = 0; index < keyCount; index++) {
-      while (slots.requestGrant("key-" + index, MESSAGE_BYTES)) {
+      while (slots.requestGrant("key-" + index, messageBytes)) {
         var unused = slots.takeSlot("key-" + index);
       }
     }
