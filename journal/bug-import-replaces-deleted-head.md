@@ -15,7 +15,8 @@ now a restore into a new location, from a new export of the other keys.
 **Rejected.** Applying the log's records to the export: a checkpoint since the export leaves a gap, and nothing proves that the file has this key's history.
 One search for each run of `import`: it misses a head that is deleted meanwhile. `ListingSearch`: it skips slow and damaged logs, which suits only reads.
 
-**Cost.** Each batch of new keys waits for one LIST and one read of each log. A damaged log blocks the import of all new keys. A key with a lost head can
+**Cost.** Each batch of new keys waits for one LIST and one read of each log. In one run each by the restore tester, a model, 50,000 organizations took 37 s beside 8 replicas, and 104 s
+with the commit stream, against 25 s before. A log that is damaged or not served blocks the import of all new keys, and the error names it. A key with a lost head can
 no longer be replaced in place. The writes that an earlier import has replaced are gone, and must be resent.
 
 **Test.** `DeletedHeadImportTest`, with open and sealed logs, with and without the commit stream. `recoversAllWritesInNewLocation` checks the manual, and

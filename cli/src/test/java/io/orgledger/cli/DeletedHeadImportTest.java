@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.orgledger.api.Replica;
+import io.orgledger.emulator.admin.FaultRule;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.ledger.webhook.WebhookHandler;
 import java.net.URI;
@@ -74,6 +75,23 @@ class DeletedHeadImportTest extends RestoreFixture {
     assertThat(result.exitCode()).isEqualTo(1);
     assertThat(result.err()).contains(rootName);
     assertThat(readObjects()).doesNotContainKey(HEAD_NAME);
+  }
+
+  @Test
+  void namesTheLogThatTheStoreDoesNotServe() throws Exception {
+    source.startReplica();
+    source.postEvent("other", "e", 1, timestamp);
+    source.stopReplica();
+    String logPrefix = findRootName().replace("root", "");
+    source
+        .emulator
+        .createAdminClient()
+        .addFault(FaultRule.of(FaultRule.Action.ERROR).withNamePattern("/root$"));
+
+    CommandResult result = source.importText("{'org':'acme'}", "--timeout=2");
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.err()).contains(logPrefix);
   }
 
   /** A joining replica stores its member object before its first root. */

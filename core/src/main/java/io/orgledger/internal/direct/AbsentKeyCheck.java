@@ -3,11 +3,14 @@ package io.orgledger.internal.direct;
 import io.orgledger.internal.log.ListingSearch;
 import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.log.LogReaderCache;
+import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +24,9 @@ final class AbsentKeyCheck {
   private final StoreClient store;
   private final LogReaderCache logs;
   private final Queue<Long> unreadLogIds = new ArrayDeque<>();
+  private final Set<Long> readingLogIds = new TreeSet<>();
   private List<Check> runningChecks = List.of();
   private List<Check> waitingChecks = new ArrayList<>();
-  private int runningReadCount;
 
   private static final class Check {
     final String key;
@@ -49,6 +52,14 @@ final class AbsentKeyCheck {
     startPass();
   }
 
+  /** Returns a clause that names the logs that are being read, or the empty string. */
+  String describePendingReads() {
+    return readingLogIds.isEmpty()
+        ? ""
+        : "; new keys wait for the reads of "
+            + readingLogIds.stream().map(ObjectNames::getLogPrefix).toList();
+  }
+
   private void startPass() {
     if (!runningChecks.isEmpty() || waitingChecks.isEmpty()) {
       return;
@@ -67,20 +78,21 @@ final class AbsentKeyCheck {
   private void continuePass() {
     runningChecks.forEach(check -> check.onProgress.run());
     waitingChecks.forEach(check -> check.onProgress.run());
-    if (unreadLogIds.isEmpty() && runningReadCount == 0) {
+    if (unreadLogIds.isEmpty() && readingLogIds.isEmpty()) {
       List<Check> finishedChecks = runningChecks;
       runningChecks = List.of();
       finishedChecks.forEach(check -> check.callback.accept(check.problem));
       startPass();
       return;
     }
-    while (runningReadCount < MAX_CONCURRENT_READ_COUNT && !unreadLogIds.isEmpty()) {
-      runningReadCount++;
-      logs.getReader(unreadLogIds.remove()).readRecords(List.of(), this::inspectLog);
+    while (readingLogIds.size() < MAX_CONCURRENT_READ_COUNT && !unreadLogIds.isEmpty()) {
+      long logId = unreadLogIds.remove();
+      readingLogIds.add(logId);
+      logs.getReader(logId).readRecords(List.of(), result -> inspectLog(logId, result));
     }
   }
 
-  private void inspectLog(LogReader.Result result) {
+  private void inspectLog(long logId, LogReader.Result result) {
     for (Check check : runningChecks) {
       if (result instanceof LogReader.Records records
           && records.image().findListing(check.key) != null) {
@@ -91,7 +103,7 @@ final class AbsentKeyCheck {
         check.problem = "it has no head, but a damaged log may have its writes: " + log.reason();
       }
     }
-    runningReadCount--;
+    readingLogIds.remove(logId);
     continuePass();
   }
 }

@@ -175,7 +175,12 @@ final class StoreOperation<T> {
     }
     session.retired = true;
     long timeoutMillis = timeout.toMillis();
-    failAsTimeout("the store gave no usable answer for " + timeoutMillis + " ms", probeSucceeded);
+    failAsTimeout(
+        "the store gave no usable answer for "
+            + timeoutMillis
+            + " ms"
+            + session.absentKeys.describePendingReads(),
+        probeSucceeded);
   }
 
   private void finish(Runnable completion) {
