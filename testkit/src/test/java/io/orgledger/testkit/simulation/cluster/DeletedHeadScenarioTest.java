@@ -304,6 +304,8 @@ class DeletedHeadScenarioTest {
     saveLargeWrites(a, List.of(KEY));
     deleteHead();
     a.getProcess().crash();
+    // A put in flight would otherwise replace a placeholder that this test has damaged.
+    scenario.world.runFor(Duration.ofSeconds(1));
     String runPrefix = ObjectNames.getRunPrefix(a.getLogId());
     scenario
         .store
