@@ -106,9 +106,9 @@ class JobRollbackTest {
 
   private void checkOldHolder(URI url) throws Exception {
     assertThat(createInvoice(url, 4).status()).isEqualTo(409);
-    assertThat(collectInvoice(url).answer().toString()).contains(UNKNOWN_STATUS);
-    assertThat(putJob(url, REVERTED, "UTC").answer().toString()).contains(REFUSAL);
-    assertThat(putJob(url, BILLED, "UTC").answer().toString()).contains(REFUSAL);
+    assertRefused(collectInvoice(url), 409, UNKNOWN_STATUS);
+    assertRefused(putJob(url, REVERTED, "UTC"), 400, REFUSAL);
+    assertRefused(putJob(url, BILLED, "UTC"), 400, REFUSAL);
     assertThat(sendRequest(url, "DELETE", BILLED + JOB, "").status()).isEqualTo(200);
     assertThat(putJob(url, BILLED, "UTC").status()).isEqualTo(400);
 
@@ -116,6 +116,11 @@ class JobRollbackTest {
     waitUntil(() -> getJson(url, PAUSED + JOB).path("last_error").asText().contains(REFUSAL));
     waitUntil(() -> getJson(url, PAUSED + "/deliveries").toString().contains(UNKNOWN_STATUS));
     sendRequest(url, "POST", PAUSED + "/pause", "");
+  }
+
+  private static void assertRefused(Exchange exchange, int expectedStatus, String expectedText) {
+    assertThat(exchange.answer().toString()).contains(expectedText);
+    assertThat(exchange.status()).isEqualTo(expectedStatus);
   }
 
   private void retryRefusedRun(URI url) throws Exception {

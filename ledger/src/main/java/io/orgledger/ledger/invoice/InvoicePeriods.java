@@ -10,6 +10,7 @@ import io.orgledger.ledger.proto.InvoiceOrBuilder;
 import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.ledger.value.Rejections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,11 +36,12 @@ final class InvoicePeriods {
 
   /** Returns the period id for a caller's invoice {@code id}, unless that period is invoiced. */
   static String selectPeriodId(Transaction transaction, String id) {
+    List<String> candidates = JobInvoiceIds.listPeriodIds(transaction, id);
     String periodId =
-        JobInvoiceIds.listPeriodIds(transaction, id).stream()
+        candidates.stream()
             .filter(candidate -> findInvoice(transaction, candidate) == null)
             .findFirst()
-            .orElse(id);
+            .orElse(candidates.isEmpty() ? id : candidates.get(0));
     Invoice other = findInvoice(transaction, periodId);
     if (other != null) {
       throw new RejectedException(
@@ -58,6 +60,21 @@ final class InvoicePeriods {
     if (InvoiceStore.findInvoice(transaction, periodId) == null) {
       // An earlier release then refuses an invoice with that id too.
       transaction.put(EntryNames.ofInvoiceId(periodId), Codec.LONG, number);
+    }
+  }
+
+  /**
+   * Gives {@code periodId} to the invoice {@code id} if that has neither a period id nor a run that
+   * it has replaced. The invoice is not changed, so it keeps its webhook ids.
+   */
+  static void adoptInvoice(Transaction transaction, String id, String periodId) {
+    Invoice invoice = InvoiceStore.findInvoice(transaction, id);
+    if (invoice != null
+        && invoice.getPeriodId().isEmpty()
+        && transaction.getLong(EntryNames.ofMatchedRunCount(invoice.getNumber())) == 0
+        && findInvoice(transaction, periodId) == null
+        && !JobInvoiceIds.isPendingPeriod(transaction, id)) {
+      reservePeriodId(transaction, periodId, invoice.getNumber());
     }
   }
 

@@ -242,6 +242,12 @@ public final class Invoices {
         });
   }
 
+  /** Lets the invoice {@code id} replace the run of {@code periodId}, unless it has another run. */
+  public static void adoptRunInvoice(Transaction transaction, String id, String periodId) {
+    transaction.runInNamespace(
+        NAMESPACE, () -> InvoicePeriods.adoptInvoice(transaction, id, periodId));
+  }
+
   private static String findUnusedId(String id, Predicate<String> isUsed) {
     return isUsed.test(id) ? findUnusedId(id + PERIOD_SUFFIX, isUsed) : id;
   }

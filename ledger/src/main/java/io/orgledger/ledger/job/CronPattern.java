@@ -4,6 +4,7 @@ import static io.orgledger.ledger.job.CronField.DAY_OF_MONTH;
 import static io.orgledger.ledger.job.CronField.DAY_OF_WEEK;
 
 import java.time.DayOfWeek;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
@@ -68,11 +69,30 @@ final class CronPattern {
 
   /** Returns whether {@code other} matches the same local times, however it is spelled. */
   boolean isEquivalent(CronPattern other) {
-    return minutes == other.minutes
-        && hours == other.hours
-        && CYCLE_START
-            .datesUntil(CYCLE_END)
-            .allMatch(date -> matchesDate(date) == other.matchesDate(date));
+    return minutes == other.minutes && hours == other.hours && hasSameDates(other, 0);
+  }
+
+  /**
+   * Returns whether adding {@code shift} to this pattern's matches gives those of {@code other}.
+   */
+  boolean isEquivalent(CronPattern other, Duration shift) {
+    List<LocalDateTime> shifted =
+        listTimesOfDay().stream().map(time -> CYCLE_START.atTime(time).plus(shift)).toList();
+    return shifted.stream()
+            .map(LocalDateTime::toLocalTime)
+            .sorted()
+            .toList()
+            .equals(other.listTimesOfDay())
+        && shifted.stream()
+            .mapToLong(time -> time.toLocalDate().toEpochDay() - CYCLE_START.toEpochDay())
+            .distinct()
+            .allMatch(shiftDays -> hasSameDates(other, shiftDays));
+  }
+
+  private boolean hasSameDates(CronPattern other, long shiftDays) {
+    return CYCLE_START
+        .datesUntil(CYCLE_END)
+        .allMatch(date -> matchesDate(date) == other.matchesDate(date.plusDays(shiftDays)));
   }
 
   boolean hasOneTimeOfDay() {

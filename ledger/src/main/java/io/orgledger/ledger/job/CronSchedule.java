@@ -2,6 +2,7 @@ package io.orgledger.ledger.job;
 
 import io.orgledger.ledger.value.InvalidInputException;
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
@@ -163,6 +164,28 @@ public final class CronSchedule {
             Optional::isPresent,
             run -> run.flatMap(this::findNextRun))
         .map(Optional::orElseThrow);
+  }
+
+  /**
+   * If {@code other} has the instants of this schedule under other local times, returns the
+   * distance from these local times to those. Any day of the year after {@code now} counts, so that
+   * an edit has the same result when a restore repeats it after a transition. Hourly runs have
+   * {@link #mapHourlyRun} instead.
+   */
+  Optional<Duration> findZoneShift(CronSchedule other, Instant now) {
+    if (pattern.matchesEveryHour() || pattern.isEquivalent(other.pattern)) {
+      return Optional.empty();
+    }
+    return Stream.iterate(now, time -> time.plus(1, ChronoUnit.DAYS))
+        .limit(366)
+        .map(time -> Duration.ofSeconds(other.getOffsetSeconds(time) - getOffsetSeconds(time)))
+        .distinct()
+        .filter(shift -> pattern.isEquivalent(other.pattern, shift))
+        .min(Duration::compareTo);
+  }
+
+  private long getOffsetSeconds(Instant time) {
+    return zoneRules.getOffset(time).getTotalSeconds();
   }
 
   boolean isRun(Instant time) {

@@ -6,6 +6,7 @@ import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.proto.JobDefinition;
 import io.orgledger.ledger.proto.WorkStatus;
 import io.orgledger.ledger.value.Rejections;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -57,7 +58,7 @@ final class JobEdit {
       // Otherwise no edit could repair a run that fails.
       job.getEarlierRunsBuilderList().forEach(this::replaceAction);
     }
-    JobPeriods.updateMapping(job, newDefinition);
+    JobPeriods.updateMapping(job, newDefinition, now);
     Rejections.checkLimit(
         "a job with due runs",
         job.getEarlierRunsList().stream().filter(runs -> !runs.hasNominalRunMillis()).count(),
@@ -130,18 +131,43 @@ final class JobEdit {
     if (cron == null) {
       return findOneTimeRun(lastRun);
     }
-    Instant after = getCoveredTime(cron, oldNextRun);
+    Duration shift = findShift(cron, caughtUp.hasLastRunAtMillis()).orElse(null);
+    Instant after = getCoveredTime(cron, oldNextRun, shift);
+    boolean missedWhileCancelled = oldNextRun != null && !oldNextRun.isAfter(now) && cancelled;
+    if (oldNextRun != null && shift != null && !missedWhileCancelled) {
+      return postponeRuns(cron, after, lastRun);
+    }
     if (caughtUp.hasLastRunEpochDay() && cron.getPattern().hasOneTimeOfDay()) {
       LocalDate lastDate = LocalDate.ofEpochDay(caughtUp.getLastRunEpochDay());
       after = getLatest(after, getInstantBefore(cron, lastDate.plusDays(1).atStartOfDay()));
     }
-    boolean missedWhileCancelled = oldNextRun != null && !oldNextRun.isAfter(now) && cancelled;
     if (missedWhileCancelled) {
       after = getLatest(after, now);
-    } else if (oldNextRun != null && hasEquivalentCron()) {
-      return postponeRuns(cron, after, lastRun);
     }
     return cron.findNextRun(getLatest(after, lastRun));
+  }
+
+  /**
+   * If the edit continues with the period of the old next run, returns the distance from the local
+   * time of each old run to that of the run of {@code cron} that replaces it.
+   */
+  private Optional<Duration> findShift(CronSchedule cron, boolean hasLastRun) {
+    CronSchedule oldCron = oldSchedule.getCron();
+    if (hasEquivalentCron()) {
+      return Optional.of(Duration.ZERO);
+    }
+    if (oldCron == null || cancelled) {
+      return Optional.empty();
+    }
+    Optional<Duration> zoneShift = oldCron.findZoneShift(cron, now);
+    CronPattern oldPattern = oldCron.getPattern();
+    if (zoneShift.isPresent() || !hasLastRun || !oldPattern.hasOneTimeOfDay()) {
+      return zoneShift;
+    }
+    return Optional.of(
+            Duration.between(
+                oldPattern.listTimesOfDay().get(0), cron.getPattern().listTimesOfDay().get(0)))
+        .filter(shift -> oldPattern.isEquivalent(cron.getPattern(), shift));
   }
 
   /**
@@ -178,19 +204,20 @@ final class JobEdit {
    * Returns the time up to which the old definition covers the runs of {@code cron}. It is in the
    * past if the old definition's next run has moved to a time that is over.
    */
-  private Instant getCoveredTime(CronSchedule cron, @Nullable Instant oldNextRun) {
+  private Instant getCoveredTime(
+      CronSchedule cron, @Nullable Instant oldNextRun, @Nullable Duration shift) {
     CronSchedule oldCron = oldSchedule.getCron();
     if (oldCron == null || oldNextRun == null) {
       return now;
     }
     LocalDateTime localTime = oldCron.getMatchedTime(oldNextRun);
-    if (hasEquivalentCron()) {
+    if (shift != null) {
       if (cron.getPattern().matchesEveryHour()) {
         return oldCron.mapHourlyRun(oldNextRun, cron).minusMillis(1);
       }
-      return cron.hasRun(oldNextRun, localTime)
+      return cron.hasRun(oldNextRun, localTime.plus(shift))
           ? oldNextRun.minusMillis(1)
-          : getInstantBefore(cron, localTime);
+          : getInstantBefore(cron, localTime.plus(shift));
     }
     if (oldCron.getPattern().hasOneTimeOfDay() && cron.getPattern().hasOneTimeOfDay()) {
       Instant beforeDate = getInstantBefore(cron, localTime.toLocalDate().atStartOfDay());

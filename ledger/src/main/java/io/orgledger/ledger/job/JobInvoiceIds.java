@@ -2,13 +2,18 @@ package io.orgledger.ledger.job;
 
 import static io.orgledger.ledger.storage.LedgerOperations.NAMESPACE;
 
+import io.orgledger.api.Entry;
+import io.orgledger.api.NameRange;
 import io.orgledger.api.StateView;
 import io.orgledger.api.Transaction;
+import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.proto.DueRuns;
 import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.proto.JobDefinition;
 import io.orgledger.ledger.proto.PeriodMapping;
+import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.value.InvalidInputException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
@@ -29,6 +34,11 @@ public final class JobInvoiceIds {
   private static final Pattern INVOICE_ID =
       Pattern.compile(
           "(.+)-([0-9]{4}-[0-9-]{5}T[0-9:.]+Z)(" + PERIOD_SUFFIX + "?)", Pattern.DOTALL);
+
+  /** These bound the work of an edit in {@link #adoptInvoices}. */
+  private static final int MAX_ADOPTION_COUNT = 100;
+
+  private static final Duration MAX_ADOPTION_RANGE = Duration.ofDays(2 * 366);
 
   private record ParsedId(Job job, Instant time, boolean hasPeriodTime) {}
 
@@ -67,7 +77,12 @@ public final class JobInvoiceIds {
             .ifPresent(times::add);
       }
     }
-    findPeriodTime(job.getDefinition(), job.getPeriodMapping(), id.time()).ifPresent(times::add);
+    // An edit can add runs that map to past periods. They get other periods when they run.
+    boolean followsNextRun =
+        job.getEarlierRunsCount() == 0 && id.time().toEpochMilli() > job.getNextRunAtMillis();
+    findPeriodTime(job.getDefinition(), job.getPeriodMapping(), id.time())
+        .filter(time -> !followsNextRun || time.isAfter(nextPeriodTime))
+        .ifPresent(times::add);
     if (transaction.isRestored() && transaction.isPaused()) {
       // A restore repeats all edits first, and then the invoices of each schedule.
       for (var former : job.getFormerSchedulesList()) {
@@ -82,13 +97,39 @@ public final class JobInvoiceIds {
         .toList();
   }
 
+  /**
+   * Records the periods of the invoices that an earlier release has accepted for moved runs of
+   * {@code job}. Only their ids name those runs, so an edit must do this before it moves them.
+   */
+  static void adoptInvoices(Transaction transaction, Job job) {
+    Instant nextRun = JobRuns.findDefinitionRun(job).orElse(null);
+    if (nextRun == null || !job.hasPeriodMapping()) {
+      return;
+    }
+    JobDefinition definition = job.getDefinition();
+    var range =
+        new NameRange(
+            EntryNames.ofInvoiceId(formatId(definition, nextRun)),
+            EntryNames.ofInvoiceId(formatId(definition, nextRun.plus(MAX_ADOPTION_RANGE))));
+    for (Entry entry : transaction.scan(range, MAX_ADOPTION_COUNT)) {
+      String invoiceId = entry.name().substring(EntryNames.ofInvoiceId("").length());
+      parseId(transaction, invoiceId)
+          .filter(id -> invoiceId.equals(formatId(definition, id.time())))
+          .flatMap(id -> findPeriodTime(definition, job.getPeriodMapping(), id.time()))
+          .ifPresent(
+              time -> Invoices.adoptRunInvoice(transaction, invoiceId, formatId(definition, time)));
+    }
+  }
+
   /** Returns whether a run that has not completed has the period {@code periodId}. */
   public static boolean isPendingPeriod(StateView view, String periodId) {
     ParsedId id = parseId(view, periodId).orElse(null);
     if (id == null || id.hasPeriodTime()) {
       return false;
     }
-    Job.Builder job = id.job().toBuilder();
+    // A cancelled job has no next run, but an edit can resume it.
+    Job.Builder job =
+        JobRuns.setDefinitionRun(id.job().toBuilder(), JobRuns.findDefinitionRun(id.job()));
     while (job.hasNextRunAtMillis() && JobPeriods.getNextPeriodTime(job).isBefore(id.time())) {
       JobRuns.completeRun(job);
     }

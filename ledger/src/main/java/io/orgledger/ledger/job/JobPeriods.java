@@ -69,13 +69,13 @@ final class JobPeriods {
   }
 
   /** Gives {@code job}, which still has its old definition, the mapping of {@code edited}. */
-  static void updateMapping(Job.Builder job, JobDefinition edited) {
+  static void updateMapping(Job.Builder job, JobDefinition edited, Instant now) {
     FormerSchedule former =
         FormerSchedule.newBuilder()
             .setDefinition(job.getDefinition().toBuilder().clearId().clearAction())
             .setPeriodMapping(job.getPeriodMapping())
             .build();
-    replaceMapping(job, edited);
+    replaceMapping(job, edited, now);
     if (hasMovedRuns(job) || job.hasPeriodMapping()) {
       List<FormerSchedule> schedules =
           Stream.concat(Stream.of(former), job.getFormerSchedulesList().stream())
@@ -86,7 +86,7 @@ final class JobPeriods {
     }
   }
 
-  private static void replaceMapping(Job.Builder job, JobDefinition edited) {
+  private static void replaceMapping(Job.Builder job, JobDefinition edited, Instant now) {
     PeriodMapping oldMapping = job.getPeriodMapping();
     String timezone =
         job.hasPeriodMapping() ? oldMapping.getTimezone() : job.getDefinition().getTimezone();
@@ -98,13 +98,18 @@ final class JobPeriods {
     }
     List<LocalTime> oldTimes = oldCron.getPattern().listTimesOfDay();
     List<LocalTime> newTimes = newCron.getPattern().listTimesOfDay();
+    Duration zoneShift = oldCron.findZoneShift(newCron, now).orElse(null);
     List<Long> offsets = new ArrayList<>();
     for (int index = 0; index < newTimes.size(); index++) {
       LocalTime time = newTimes.get(index);
-      Duration offset =
-          oldTimes.size() == newTimes.size()
-              ? Duration.between(time, oldTimes.get(index)).plus(getOffset(oldMapping, index))
-              : getOffset(oldMapping, oldTimes.indexOf(time));
+      Duration offset;
+      if (zoneShift != null) {
+        offset = getOffset(oldMapping, oldTimes.indexOf(time.minus(zoneShift))).minus(zoneShift);
+      } else if (oldTimes.size() == newTimes.size()) {
+        offset = Duration.between(time, oldTimes.get(index)).plus(getOffset(oldMapping, index));
+      } else {
+        offset = getOffset(oldMapping, oldTimes.indexOf(time));
+      }
       offsets.add(offset.toMinutes());
     }
     if (offsets.stream().anyMatch(offset -> offset != 0)) {

@@ -137,6 +137,7 @@ public final class Jobs {
     if (timer != null) {
       alignTimers(transaction, timer, previous);
     }
+    JobInvoiceIds.adoptInvoices(transaction, previous);
     return storeJob(transaction, new JobEdit(previous, definition, now).apply(failed));
   }
 

@@ -4,12 +4,15 @@ import static io.orgledger.ledger.job.JobFixture.parseTime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.orgledger.api.RejectedException;
 import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.WorkStatus;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The invoices of a job with moved runs, across restores and holders of commit 0ae465f. */
 class JobInvoiceTest {
@@ -74,6 +77,62 @@ class JobInvoiceTest {
 
     assertThat(state.getJob().getNextRunAtMillis())
         .isEqualTo(parseTime("02-01T01:00").toEpochMilli());
+  }
+
+  @Test
+  void billsEachDateWhenOneEditChangesZoneAndTimeOfDay() {
+    state.putJob("0 18 * * *", "America/Los_Angeles", 1);
+    state.fireUntil(1);
+    state.putJob("0 0 * * *", "UTC", 1);
+    state.time = parseTime("02-02T01:00");
+    state.fireDueRuns();
+
+    assertThat(state.listInvoices()).as("January 31 to February 2").hasSize(3);
+  }
+
+  @Test
+  void refusesSecondInvoiceForPeriodOfMovedRun() {
+    state.createInvoice(formatId("09:00"), 1);
+    state.putJob(CRON, EASTERN_ZONE, 1);
+
+    assertThatThrownBy(() -> state.createInvoice(formatId("08:00"), 1))
+        .hasMessageContaining("already has the invoice");
+  }
+
+  @Test
+  void acceptsInvoiceOfRunThatEditAddedAfterBilledPeriods() {
+    state.fireUntil(3);
+    state.putJob("0 15-17 * * *", "UTC", 1);
+    state.createInvoice(formatId("16:00"), 2);
+    state.fireUntil(6);
+
+    assertThat(state.listInvoices())
+        .extracting(Invoice::getTotal)
+        .containsExactly(1L, 1L, 1L, 2L, 1L, 1L);
+  }
+
+  /** The restore procedure creates the invoice of an omitted run whose new time is still ahead. */
+  @Test
+  void billsNewAmountAfterRestoreBetweenOldAndNewTime() {
+    restored.time = parseTime("02-01T09:30");
+    restored.putJob(CRON, "America/Los_Angeles", 2);
+    restored.createInvoice(formatId("17:00"), 2);
+    restored.fireUntil(3);
+
+    assertThat(restored.listInvoices()).extracting(Invoice::getTotal).containsExactly(2L, 2L, 2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTC", WESTERN_ZONE, "Asia/Tokyo"})
+  void movesInvoiceThatOldHolderCreatedWithItsRun(String zone) {
+    state.putJob(CRON, EASTERN_ZONE, 1);
+    state.createInvoiceOnOldHolder(formatId("08:00"), 2);
+    state.collectOnOldHolder(1);
+    state.putJob(CRON, zone, 1);
+    state.fireUntil(3);
+
+    assertThat(state.listInvoices()).extracting(Invoice::getTotal).containsExactly(2L, 1L, 1L);
+    assertThat(state.collectInvoices()).doesNotHaveDuplicates();
   }
 
   @Test
@@ -149,7 +208,16 @@ class JobInvoiceTest {
     state.createInvoice(formatId("09:00"), 1);
     state.fireUntil(3);
 
-    restoreState("12:00", EASTERN_ZONE);
+    restored.time = parseTime("02-01T12:00");
+    restored.putJob(CRON, EASTERN_ZONE, 1);
+    for (Invoice invoice : state.listInvoices()) {
+      try {
+        restored.createInvoice(invoice.getId(), 1);
+      } catch (RejectedException e) {
+        // The restore procedure uses another id if the period has an invoice.
+        restored.createInvoice("recreated-" + invoice.getId(), 1);
+      }
+    }
     restored.fireUntil(3);
 
     assertThat(restored.listInvoices()).as("the invoices of three periods").hasSize(3);

@@ -11,8 +11,10 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -95,6 +97,92 @@ class JobPeriodPropertyTest {
                 .getMatchedTime(Instant.ofEpochMilli(job.getNextRunAtMillis())))
         .as("local time of the next run with seed %d", seed)
         .isEqualTo(expectedTime);
+  }
+
+  /** Each list has one schedule in several zones, in which its runs fall on other local dates. */
+  @Test
+  void keepsTimeAndPeriodOfNextRunWhenEditKeepsItsInstant() {
+    List<List<String>> spellings =
+        List.of(
+            List.of("0 23 * * *@UTC", "0 0 * * *@Africa/Lagos", "30 4 * * *@Asia/Kolkata"),
+            List.of("0 0 1 * *@UTC", "0 17 L * *@America/Phoenix", "0 9 1 * *@Asia/Tokyo"),
+            List.of("0 22 L * *@UTC", "0 7 1 * *@Asia/Tokyo", "0 12 L * *@Pacific/Honolulu"),
+            List.of("0 2 * * 1@UTC", "0 19 * * 0@America/Phoenix"),
+            List.of("0 11,23 * * *@UTC", "0 0,12 * * *@Africa/Lagos", "0 8,20 * * *@Asia/Tokyo"));
+    for (int seed = 0; seed < 200; seed++) {
+      var random = new SplittableRandom(seed);
+      List<String> schedules = spellings.get(seed % spellings.size());
+      checkPeriods(random, () -> selectItem(schedules, random), /* keepsInstants= */ true);
+    }
+  }
+
+  @Test
+  void continuesWithPeriodOfReplacedRunWhenEditChangesZoneAndTimeOfDay() {
+    for (int seed = 0; seed < 300; seed++) {
+      var random = new SplittableRandom(seed);
+      String days = selectItem(List.of("*", "*", "1", "L"), random);
+      checkPeriods(
+          random,
+          () ->
+              "0 %s %s * *@%s"
+                  .formatted(
+                      selectItem(List.of("0", "1", "6", "18", "23"), random),
+                      days,
+                      selectItem(ZONES, random)),
+          /* keepsInstants= */ false);
+    }
+  }
+
+  @Test
+  void keepsPeriodsOfMonthEndsAcrossDaylightSaving() {
+    List<String> schedules =
+        List.of("0 0 1 * *@UTC", "0 19 L * *@America/New_York", "0 20 L * *@America/New_York");
+    for (int seed = 0; seed < 100; seed++) {
+      var random = new SplittableRandom(seed);
+      checkPeriods(random, () -> selectItem(schedules, random), /* keepsInstants= */ false);
+    }
+  }
+
+  /**
+   * Edits a job that has run to random {@code schedules}, each {@code CRON@ZONE}. Its periods must
+   * be the runs of the first one, whether or not runs are due at an edit.
+   */
+  private static void checkPeriods(
+      SplittableRandom random, Supplier<String> schedules, boolean keepsInstants) {
+    List<String> history = new ArrayList<>(List.of(schedules.get()));
+    JobDefinition first = parseDefinition(history.get(0));
+    var original = new JobSchedule(first);
+    Instant expectedPeriod = original.getFirstRun(selectStartTime(random));
+    Instant now = expectedPeriod;
+    Job.Builder job =
+        JobRuns.setDefinitionRun(Job.newBuilder().setDefinition(first), Optional.of(now));
+    for (int step = 0; step < 12; step++) {
+      boolean paused = step > 0 && random.nextInt(3) == 0;
+      while (!paused && job.getNextRunAtMillis() <= now.toEpochMilli()) {
+        assertThat(JobPeriods.getNextPeriodTime(job)).as("%s", history).isEqualTo(expectedPeriod);
+        JobRuns.completeRun(job);
+        expectedPeriod = original.findNextRun(expectedPeriod).orElseThrow();
+      }
+      String schedule = schedules.get();
+      history.add(now + " " + schedule);
+      job = new JobEdit(job.build(), parseDefinition(schedule), now).apply(false);
+      assertThat(JobPeriods.getNextPeriodTime(job)).as("%s", history).isEqualTo(expectedPeriod);
+      if (keepsInstants) {
+        assertThat(job.getNextRunAtMillis())
+            .as("%s", history)
+            .isEqualTo(expectedPeriod.toEpochMilli());
+      }
+      Instant nearRun = expectedPeriod.plus(Duration.ofMinutes(random.nextInt(-1_500, 1_500)));
+      now = nearRun.isAfter(now) ? nearRun : now;
+    }
+  }
+
+  private static JobDefinition parseDefinition(String schedule) {
+    int separatorIndex = schedule.indexOf('@');
+    return JobDefinition.newBuilder()
+        .setCron(schedule.substring(0, separatorIndex))
+        .setTimezone(schedule.substring(separatorIndex + 1))
+        .build();
   }
 
   @Test

@@ -32,6 +32,8 @@ class JobRestoreTest {
           """
       0 0 1 * *    | 0 0 1 * *    | Europe/Berlin    | true  | 02-01T12:00
       0 0 1 * *    | 0 0 1 * *    | America/New_York | false | 02-01T12:00
+      0 0 1 * *    | 0 19 L * *   | America/New_York | true  | 02-01T12:00
+      0 23 * * *   | 0 0 * * *    | Europe/Berlin    | true  | 02-01T12:00
       0 0 1 * *    | 0 6 1 * *    | UTC              | true  | 02-01T12:00
       0 */12 * * * | 0 */12 * * * | Asia/Kolkata     | true  | 02-01T14:00
       0 0,12 * * * | 0 1,13 * * * | UTC              | true  | 02-01T14:00

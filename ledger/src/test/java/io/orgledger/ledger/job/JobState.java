@@ -2,6 +2,8 @@ package io.orgledger.ledger.job;
 
 import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
+import io.orgledger.api.Entry;
+import io.orgledger.api.NameRange;
 import io.orgledger.api.RejectedException;
 import io.orgledger.api.Timer;
 import io.orgledger.api.Transaction;
@@ -22,6 +24,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 
 /**
@@ -196,6 +199,14 @@ final class JobState {
         .addLines(InvoiceLine.newBuilder().setDescription("fee").setAmount(amount));
   }
 
+  private List<Entry> scanEntries(NameRange range, int limit) {
+    return new TreeMap<>(entries)
+        .subMap(range.from(), range.to()).entrySet().stream()
+            .limit(limit)
+            .map(entry -> new Entry(entry.getKey(), entry.getValue()))
+            .toList();
+  }
+
   private Object invokeMethod(Object proxy, Method method, Object[] arguments) throws Throwable {
     if (method.isDefault()) {
       return InvocationHandler.invokeDefault(proxy, method, arguments);
@@ -208,6 +219,7 @@ final class JobState {
       case "get" -> entries.get((String) arguments[0]);
       case "put" -> entries.put((String) arguments[0], (byte[]) arguments[1]);
       case "delete" -> entries.remove((String) arguments[0]);
+      case "scan" -> scanEntries((NameRange) arguments[0], (int) arguments[1]);
       case "findTimer" -> timer;
       case "getFiredTimer" -> firing ? timer : null;
       case "listTimers" -> List.of();
