@@ -6,11 +6,11 @@ Found by the membership tester, a model.
 
 **Cause.** The [probe of a prefix](bug-prefix-fault-keeps-keys.md) sends `If-Match` for an absent object, which MinIO accepts.
 
-**Fix.** The put also has a wrong `Content-MD5`. MinIO 2025-01-20 answers `400 BadDigest` and stores nothing, and the probe counts that as a rejection.
+**Fix.** A probe that stores or finds the object deletes it. The object remains if the last response is lost or the last delete fails.
 
-**Failed attempts.** The first fix deleted the object, which remained after a lost response, a failed delete or a crash. On an absent object, that MinIO also accepts
-`If-Match: *`, and `If-Match` together with `If-None-Match` or `If-Unmodified-Since`.
+**Failed attempts.** On an absent object, MinIO 2025-01-20 also accepts `If-Match: *`, and `If-Match` together with `If-None-Match` or `If-Unmodified-Since`.
+A wrong `Content-MD5` made it answer `400 BadDigest` and store nothing, but [hid prefix faults](bug-probe-digest-hides-faults.md), and was reverted.
 
-**Cost.** None. No release sent such probes, so `fsck` needs no rule for their objects.
+**Cost.** Up to two deletes for each such probe on MinIO.
 
-**Test.** `S3ResponseTest.probeStoresNothingIfStoreIgnoresIfMatchForAbsentObject`, which replaces `ShardProbeTest`.
+**Test.** `ShardProbeTest`

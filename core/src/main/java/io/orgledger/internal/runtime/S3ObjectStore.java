@@ -205,10 +205,6 @@ final class S3ObjectStore implements ObjectStore {
           } else if (condition.ifAbsent()) {
             builder.putHeader("If-None-Match", "*");
           }
-          if (condition.equals(PutCondition.UNSATISFIABLE)) {
-            // MinIO ignores If-Match for an absent object, but rejects the digest of another body.
-            builder.putHeader("Content-MD5", Md5Utils.md5AsBase64(new byte[body.size() + 1]));
-          }
           return builder;
         },
         body,

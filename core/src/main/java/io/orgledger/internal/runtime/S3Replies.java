@@ -62,9 +62,7 @@ final class S3Replies {
       return new Accepted(reply.etag());
     }
     boolean isRejected =
-        reply.status() == 412
-            || (condition.ifMatch() != null && isNoSuchKey(reply))
-            || (condition.equals(PutCondition.UNSATISFIABLE) && hasError(reply, 400, "BadDigest"));
+        reply.status() == 412 || (condition.ifMatch() != null && isNoSuchKey(reply));
     return isRejected ? new Rejected() : null;
   }
 
@@ -96,12 +94,8 @@ final class S3Replies {
    * A missing bucket, or a proxy, also answers 404, and neither shows that the object is absent.
    */
   private static boolean isNoSuchKey(Reply reply) {
-    return hasError(reply, 404, "NoSuchKey");
-  }
-
-  private static boolean hasError(Reply reply, int status, String code) {
-    return reply.status() == status
-        && S3Xml.parseDocument(reply.body()).getText("Code").equals(code);
+    return reply.status() == 404
+        && S3Xml.parseDocument(reply.body()).getText("Code").equals("NoSuchKey");
   }
 
   static Failed describeReply(Reply reply) {

@@ -58,10 +58,6 @@ public interface ObjectStore {
     public static final PutCondition NONE = new PutCondition(null, false);
     public static final PutCondition IF_ABSENT = new PutCondition(null, true);
 
-    /** Tests the access to a name. The put is rejected, whether or not the object exists. */
-    public static final PutCondition UNSATISFIABLE =
-        new PutCondition("\"" + "0".repeat(32) + "\"", false);
-
     /** Returns the condition for replacing {@code etag}, where null stands for no object. */
     public static PutCondition replacing(@Nullable String etag) {
       return etag == null ? IF_ABSENT : new PutCondition(etag, false);

@@ -1,9 +1,12 @@
 package io.orgledger.internal.store;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.store.ObjectStore.Accepted;
 import io.orgledger.internal.store.ObjectStore.Failed;
+import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.PutCondition;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * A put and a concurrent get of one byte on one shard, whose cost depends on no tenant's data.
  *
  * <p>Access policies and proxies treat prefixes differently, so a probe can also extend the name of
- * a failing object. The store always rejects that put, so it leaves no object.
+ * a failing object. That put has an {@code If-Match} that no object satisfies. MinIO accepts it for
+ * an absent object, so a probe that stores or finds the object deletes it.
  */
 public final class ShardProbe {
   /** Spreads a fleet's probes, since a store limits the overwrites of one object. */
@@ -20,6 +24,8 @@ public final class ShardProbe {
   private static final ByteString BODY = ByteString.copyFromUtf8("0");
 
   private static final String SUFFIX = ".probe";
+  private static final PutCondition UNSATISFIABLE =
+      PutCondition.replacing("\"" + "0".repeat(32) + "\"");
 
   private final ObjectStore store;
   private final String name;
@@ -47,7 +53,7 @@ public final class ShardProbe {
             ? ShardPlacement.findProbeName(
                 shardIndex, store.getShardCount(), random.nextInt(OBJECT_COUNT))
             : objectName + SUFFIX;
-    condition = objectName.isEmpty() ? PutCondition.NONE : PutCondition.UNSATISFIABLE;
+    condition = objectName.isEmpty() ? PutCondition.NONE : UNSATISFIABLE;
   }
 
   /** Sends one get, whose result matters only to the {@link StoreMonitor}. */
@@ -80,6 +86,10 @@ public final class ShardProbe {
   }
 
   private void recordResult(Object result, boolean isPut) {
+    if (condition.equals(UNSATISFIABLE)
+        && (result instanceof Accepted || result instanceof Found)) {
+      store.delete(List.of(name), deleteResult -> {});
+    }
     if (result instanceof Failed failure) {
       lastFailure = failure.reason();
     } else if (!hasSucceeded()) {

@@ -22,11 +22,9 @@ import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.ObjectStore.ListResult;
 import io.orgledger.internal.store.ObjectStore.PutCondition;
 import io.orgledger.internal.store.ObjectStore.PutResult;
-import io.orgledger.internal.store.ShardProbe;
 import io.orgledger.internal.store.StoreClient;
 import io.vertx.core.Handler;
 import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.NetSocket;
@@ -46,9 +44,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -61,7 +57,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
-import software.amazon.awssdk.utils.Md5Utils;
 
 /** Tests the S3 adapter against scripted responses that the emulator does not produce. */
 @Timeout(60)
@@ -93,33 +88,6 @@ class S3ResponseTest {
     setResponse(404, NO_SUCH_KEY);
     assertThat(getObject(store)).isEqualTo(new Absent());
     assertThat(replaceObject(store)).isEqualTo(new ObjectStore.Rejected());
-  }
-
-  /** The server decides as MinIO 2025-01-20 does, and executes no delete. */
-  @Test
-  void probeStoresNothingIfStoreIgnoresIfMatchForAbsentObject() throws Exception {
-    ObjectStore store =
-        createStore(newLocation("http://127.0.0.1:" + startServer(new HttpServerOptions())));
-    List<String> storedPaths = new CopyOnWriteArrayList<>();
-    handler =
-        request -> {
-          String digest = request.getHeader("Content-MD5");
-          if (!request.method().equals(HttpMethod.PUT)) {
-            request.response().setStatusCode(404).end(NO_SUCH_KEY);
-          } else if (digest == null || digest.equals(Md5Utils.md5AsBase64("0".getBytes(UTF_8)))) {
-            storedPaths.add(request.path());
-            request.response().putHeader("ETag", "1").end();
-          } else {
-            request.response().setStatusCode(400).end("<Error><Code>BadDigest</Code></Error>");
-          }
-        };
-    CompletableFuture<Boolean> success = new CompletableFuture<>();
-
-    new ShardProbe(store, 0, "heads/key", new SplittableRandom(1), () -> success.complete(true))
-        .sendAttempt();
-
-    success.get();
-    assertThat(storedPaths).isEmpty();
   }
 
   @ParameterizedTest

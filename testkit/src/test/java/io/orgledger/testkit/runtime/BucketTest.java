@@ -33,11 +33,13 @@ import io.orgledger.internal.store.ObjectStore.NotModified;
 import io.orgledger.internal.store.ObjectStore.PutCondition;
 import io.orgledger.internal.store.ObjectStore.PutResult;
 import io.orgledger.internal.store.ObjectStore.Rejected;
+import io.orgledger.internal.store.ShardProbe;
 import io.orgledger.internal.store.StoreClient;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -125,6 +127,29 @@ class BucketTest {
       assertThat(admin.getStats().getRequestCount(RequestType.PUT)).isEqualTo(putCount + 1);
     }
     assertThat(listNames(store, "")).containsExactly("DROP_RESPONSE", "cluster");
+  }
+
+  @Test
+  void failsHealthProbeOnlyWhilePutsUnderItsPrefixFail() throws Exception {
+    ObjectStore store = openBucket("a").getStore();
+    admin.addFault(
+        FaultRule.of(Action.ERROR).withMethod(RequestType.PUT).withNamePattern("heads/"));
+
+    assertThat(runHeadProbe(store)).as("probe success during the fault").isFalse();
+
+    admin.clearFaults();
+    assertThat(runHeadProbe(store)).as("probe success after the fault").isTrue();
+  }
+
+  /** Returns whether the first attempt of a new probe succeeds. */
+  private boolean runHeadProbe(ObjectStore store) throws Exception {
+    var probe = new ShardProbe(store, 0, "heads/key", new SplittableRandom(1), () -> {});
+    loop.execute(probe::sendAttempt);
+    while (!this.<Boolean>awaitCallback(
+        done -> done.accept(probe.hasSucceeded() || probe.getLastFailure() != null))) {
+      Thread.sleep(10);
+    }
+    return probe.hasSucceeded();
   }
 
   @Test
