@@ -336,6 +336,12 @@ public final class LogEngine implements Engine {
       uploads.setLog(null);
       closed.writer().close();
       closed.keys().close();
+      // Pending timers and store requests still reach both. The current event may use their data.
+      scheduler.execute(
+          () -> {
+            closed.keys().discardStates();
+            closed.mover().discardTransfers();
+          });
     }
   }
 

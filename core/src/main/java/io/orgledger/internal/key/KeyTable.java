@@ -245,9 +245,12 @@ public final class KeyTable {
   /** Ends all rounds, after the log has been closed. */
   public void close() {
     getKeys().forEach(this::endRound);
-    // Pending timers and store requests still reach the keys. The current event may use a state.
-    scheduler.execute(() -> getKeys().forEach(held -> held.getListing().discardState()));
     evictor.close();
+  }
+
+  /** Frees the states after {@link #close}, in a later event. */
+  public void discardStates() {
+    getKeys().forEach(held -> held.getListing().discardState());
   }
 
   private void endRound(HeldKey held) {

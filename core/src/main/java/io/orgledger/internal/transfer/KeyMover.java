@@ -157,6 +157,14 @@ public final class KeyMover implements LocalKeys {
     sender.startDrain(timeoutNanos);
   }
 
+  /** Frees the takeovers and recoveries after the log's close, which ended their reservations. */
+  public void discardTransfers() {
+    takeovers.discardTakeovers();
+    transfers.discardTasks();
+    recoverer.discardRecoveries();
+    logReaders.clear();
+  }
+
   /** Returns whether another log lists every key that this one had, or no other log can. */
   public boolean isDrained() {
     return (keys.getKeys().isEmpty() && custody.getKeyCount() == 0 && !takeovers.isWritingAnyHead())

@@ -10,6 +10,7 @@ import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.MemoryBudget.Reservation;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Text;
+import io.orgledger.internal.head.ReadReservation;
 import io.orgledger.internal.key.CorruptionReporter;
 import io.orgledger.internal.log.LogImage;
 import io.orgledger.internal.log.LogImage.KeyListing;
@@ -71,6 +72,7 @@ final class LogRecovery {
   private final CorruptionReporter corruption;
   private final int maxOfferBytes;
   private final Reservation memory;
+  private final Reservation batchMemory;
   private final long startNanos;
   private final Runnable onStepDone;
 
@@ -152,6 +154,7 @@ final class LogRecovery {
     this.corruption = corruption;
     this.maxOfferBytes = maxOfferBytes;
     this.memory = memory;
+    batchMemory = memory.getAccount().getLargeItemAccount().createReservation();
     startNanos = scheduler.getNanos();
     this.onStepDone = onStepDone;
   }
@@ -170,6 +173,7 @@ final class LogRecovery {
   void close() {
     closed = true;
     memory.release();
+    batchMemory.release();
   }
 
   int getOutstandingCount() {
@@ -181,6 +185,9 @@ final class LogRecovery {
    * are offered even beyond {@code freeCount}.
    */
   int proceed(int freeCount) {
+    if (phase != Phase.BUSY) {
+      batchMemory.release();
+    }
     if (phase == Phase.UNLISTED) {
       readLog(List.of(), records -> listKeys(records.image()));
     } else if (phase == Phase.OFFERING && entriesByKey.isEmpty()) {
@@ -304,13 +311,30 @@ final class LogRecovery {
   private List<Entry> selectBatch(int freeCount) {
     List<Entry> batch = new ArrayList<>();
     long batchBytes = 0;
+    long readBytes = 0;
     for (Entry entry : waitingEntries) {
       if (batchBytes < MAX_BATCH_BYTES && (batch.size() < freeCount || isUrgent(entry))) {
+        readBytes += offersRecords(entry) ? entry.runBytes : 0;
+        if (!tryReserveBatch(readBytes, batch.isEmpty())) {
+          break;
+        }
         batch.add(entry);
         batchBytes += entry.runBytes;
       }
     }
     return batch;
+  }
+
+  /** A batch of few bytes or of one key is never refused, so a recovery needs no free memory. */
+  private boolean tryReserveBatch(long readBytes, boolean isFirstKey) {
+    if (readBytes <= ReadReservation.MAX_UNRESERVED_BYTES) {
+      return true;
+    }
+    long heapBytes = ReadReservation.estimateHeapBytes(readBytes);
+    if (isFirstKey) {
+      batchMemory.resize(heapBytes);
+    }
+    return batchMemory.tryResize(heapBytes);
   }
 
   private int offerBatch(List<Entry> batch) {

@@ -75,6 +75,10 @@ final class Recoverer {
             || recoveries.values().stream().noneMatch(LogRecovery::hasWaitingKeys));
   }
 
+  void discardRecoveries() {
+    recoveries.clear();
+  }
+
   void onAcquired(Acquired acquired) {
     LogRecovery recovery = recoveries.get(acquired.getOfferedLogId());
     if (recovery != null) {

@@ -107,6 +107,11 @@ final class TakeoverTable implements Takeover.Host {
     return takeovers.isEmpty();
   }
 
+  /** After the log's close. A takeover then lasts only as long as its own timers and requests. */
+  void discardTakeovers() {
+    takeovers.clear();
+  }
+
   boolean isWritingAnyHead() {
     return takeovers.values().stream().anyMatch(Takeover::isWritingHead);
   }

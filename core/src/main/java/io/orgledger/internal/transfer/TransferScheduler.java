@@ -92,6 +92,11 @@ final class TransferScheduler {
     this.isRecovering = isRecovering;
   }
 
+  void discardTasks() {
+    requestTasks.clear();
+    deadlineTasks.clear();
+  }
+
   void beginSlowStart() {
     pacer.beginSlowStart();
   }
