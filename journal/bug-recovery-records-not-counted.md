@@ -19,4 +19,4 @@ does, in `large_recoveries`. Its first key is counted but never refused, so a re
 **Not covered.** The reservation is three times the records. A ranged read also includes gaps of up to 64 KB between two records, which can exceed that. A read that is abandoned
 because its log is failing keeps retrying without a reservation. Both were found by reading the code, and neither was reproduced.
 
-**Tests.** `RecoveryMemoryTest`; both tests failed without the fix.
+**Tests.** `RecoveryMemoryTest`; both tests failed without the fix. The tester's script then passed with four seeds, and at most 55 MB remained after a full collection, against 78 MB before.

@@ -312,6 +312,11 @@ public final class KeyTable {
     return evictor.admitsKey(isUrgent);
   }
 
+  /** Returns whether the idle {@code key} fits after {@code arrivingCount} running takeovers. */
+  public boolean admitsIdleKey(String key, int arrivingCount) {
+    return evictor.admitsIdleKey(key, arrivingCount);
+  }
+
   /** Returns why a request may not start a round here, or null if it may. */
   public @Nullable Response findRoundRefusal(boolean hadHolder) {
     return evictor.findRoundRefusal(hadHolder);

@@ -91,6 +91,12 @@ final class StateEvictor {
         < memory.getLimitBytes() * (isUrgent ? MAX_KEY_FRACTION : MAX_IDLE_KEY_FRACTION);
   }
 
+  /** Counts each of {@code arrivingCount} keys, which are not held yet, like {@code key}. */
+  boolean admitsIdleKey(String key, int arrivingCount) {
+    return heldKeyBytes + arrivingCount * computeKeyBytes(key)
+        < memory.getLimitBytes() * MAX_IDLE_KEY_FRACTION;
+  }
+
   void addKey(HeldKey held) {
     heldKeyBytes += computeKeyBytes(held.getKey());
     onStateLoaded(held);

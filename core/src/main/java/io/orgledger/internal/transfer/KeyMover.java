@@ -103,6 +103,7 @@ public final class KeyMover implements LocalKeys {
     takeovers =
         new TakeoverTable(
             scheduler,
+            transfers,
             placement,
             keys,
             custody,

@@ -44,6 +44,7 @@ final class TakeoverTable implements Takeover.Host {
   }
 
   private final Scheduler scheduler;
+  private final TransferScheduler transfers;
   private final LocalPlacement placement;
   private final KeyTable keys;
   private final Custody custody;
@@ -67,6 +68,7 @@ final class TakeoverTable implements Takeover.Host {
 
   TakeoverTable(
       Scheduler scheduler,
+      TransferScheduler transfers,
       LocalPlacement placement,
       KeyTable keys,
       Custody custody,
@@ -77,6 +79,7 @@ final class TakeoverTable implements Takeover.Host {
       Consumer<HeldKey> onKeyAdded,
       Metrics metrics) {
     this.scheduler = scheduler;
+    this.transfers = transfers;
     this.placement = placement;
     this.keys = keys;
     this.custody = custody;
@@ -179,7 +182,9 @@ final class TakeoverTable implements Takeover.Host {
           isUrgent ? 0 : computeIdleDelayNanos(offer),
           () ->
               !placement.isDraining()
-                  && keys.admitsKey(isUrgent)
+                  && (isUrgent
+                      ? keys.admitsKey(/* isUrgent= */ true)
+                      : keys.admitsIdleKey(key, transfers.getUsedSlotCount()))
                   && (isUrgent || placement.isTarget(key)));
     }
   }

@@ -106,6 +106,10 @@ final class TransferScheduler {
     usedSlotCount++;
   }
 
+  int getUsedSlotCount() {
+    return usedSlotCount;
+  }
+
   void releaseSlot() {
     usedSlotCount--;
     scheduleDispatch();
