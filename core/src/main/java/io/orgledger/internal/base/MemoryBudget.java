@@ -202,6 +202,7 @@ public final class MemoryBudget {
 
     private volatile int generation;
     private volatile @Nullable Account largeItems;
+    private volatile @Nullable Account smallItems;
 
     private Account(String name, Priority priority) {
       this.name = name;
@@ -222,6 +223,7 @@ public final class MemoryBudget {
       if (account == null) {
         account =
             getAccount("large_" + name, priority == Priority.REQUEST ? Priority.LOAD : priority);
+        account.smallItems = this;
         largeItems = account;
       }
       return account;
@@ -312,11 +314,16 @@ public final class MemoryBudget {
       }
     }
 
-    /** Two oversized loads, such as a takeover and a store read of one key, never run at once. */
+    /**
+     * Two oversized loads, such as a takeover and a store read of one key, never run at once. The
+     * small items of the same work do not count, since the waiter itself may hold them.
+     */
     private boolean isFirstLoadGranted(long itemBytes) {
+      Account small = smallItems;
+      long otherBytes = reservedBytes.get() - (small == null ? 0 : small.getHeldBytes());
       return priority == Priority.LOAD
           && heldBytes.get() == 0
-          && (itemBytes <= workLimitBytes || reservedBytes.get() <= workLimitBytes);
+          && (itemBytes <= workLimitBytes || otherBytes <= workLimitBytes);
     }
 
     /** Adds {@code addedBytes} for an item whose whole size is {@code itemBytes}. */

@@ -39,6 +39,23 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void grantsOversizedLoadWhoseOwnSmallItemsExceedTheLimit() {
+    Account takeovers = budget.getAccount("takeovers", Priority.LOAD);
+    Account largeTakeovers = takeovers.getLargeItemAccount();
+    long oversizedBytes = budget.getWorkLimitBytes() + 1;
+    takeovers.createReservation().resize(oversizedBytes);
+    List<Reservation> grants = new ArrayList<>();
+
+    largeTakeovers.reserveAsync(oversizedBytes, Runnable::run, grants::add);
+    budget
+        .getAccount("reads", Priority.LOAD)
+        .getLargeItemAccount()
+        .reserveAsync(oversizedBytes, Runnable::run, grants::add);
+
+    assertThat(grants).hasSize(1);
+  }
+
+  @Test
   void grantsOneReclaimReservationWhenMemoryIsExhausted() {
     requests.createReservation().resize(budget.getLimitBytes());
 
