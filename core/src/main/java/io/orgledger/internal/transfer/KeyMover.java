@@ -130,9 +130,10 @@ public final class KeyMover implements LocalKeys {
             placement,
             recoveryMemory,
             budget.getWorkLimitBytes() / 4,
-            logId ->
+            (logId, isInherited) ->
                 new LogRecovery(
                     logId,
+                    isInherited,
                     scheduler,
                     placement,
                     logReaders.getReader(logId),

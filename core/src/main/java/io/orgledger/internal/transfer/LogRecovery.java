@@ -45,6 +45,9 @@ final class LogRecovery {
   /** An offer with this many repeats is past its deadline, and no longer delays other offers. */
   private static final int OVERDUE_REPEAT_COUNT = 7;
 
+  /** An inherited log is trimmed once none of its keys has been acquired for this long. */
+  private static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
   private static final long FAILURE_PAUSE_NANOS = SECONDS.toNanos(5);
 
   /** Each batch costs a packet for every successor, so it is as large as its records allow. */
@@ -63,6 +66,10 @@ final class LogRecovery {
   private static final long LISTING_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
   private final long logId;
+
+  /** Whether the age of the seal is unknown, so that the offers may be overdue already. */
+  private final boolean isInherited;
+
   private final Scheduler scheduler;
   private final LocalPlacement placement;
   private final LogReader reader;
@@ -89,6 +96,7 @@ final class LogRecovery {
   private boolean closed;
   private View offeredView = View.EMPTY;
   private int overdueCount;
+  private long lastProgressNanos;
   private int trimmedKeyCount = Integer.MAX_VALUE;
 
   private enum Phase {
@@ -134,6 +142,7 @@ final class LogRecovery {
 
   LogRecovery(
       long logId,
+      boolean isInherited,
       Scheduler scheduler,
       LocalPlacement placement,
       LogReader reader,
@@ -145,6 +154,7 @@ final class LogRecovery {
       Reservation memory,
       Runnable onStepDone) {
     this.logId = logId;
+    this.isInherited = isInherited;
     this.scheduler = scheduler;
     this.placement = placement;
     this.reader = reader;
@@ -156,6 +166,7 @@ final class LogRecovery {
     this.memory = memory;
     batchMemory = memory.getAccount().getLargeItemAccount().createReservation();
     startNanos = scheduler.getNanos();
+    lastProgressNanos = startNanos;
     this.onStepDone = onStepDone;
   }
 
@@ -204,6 +215,7 @@ final class LogRecovery {
   void onAcquired(String key, long round) {
     Entry entry = entriesByKey.get(ByteString.copyFromUtf8(key));
     if (entry != null && round > entry.round) {
+      lastProgressNanos = scheduler.getNanos();
       entriesByKey.remove(entry.encodedKey);
       waitingEntries.remove(entry);
     }
@@ -406,9 +418,14 @@ final class LogRecovery {
 
   /** Keys that nobody can take over must not keep the other keys' erased records in the log. */
   private boolean isTrimDue() {
-    return overdueCount == entriesByKey.size()
-        && overdueCount < trimmedKeyCount
+    return entriesByKey.size() < trimmedKeyCount
+        && (overdueCount == entriesByKey.size() || (isInherited && isStalled()))
         && requireNonNull(image).getRoot().getState() == LogState.LOG_STATE_SEALED;
+  }
+
+  private boolean isStalled() {
+    return scheduler.getNanos() - lastProgressNanos >= STALL_TIMEOUT_NANOS
+        && entriesByKey.values().stream().allMatch(entry -> entry.repeatCount > 0);
   }
 
   private void trimLog() {

@@ -3,11 +3,12 @@ package io.orgledger.internal.transfer;
 import static java.util.Objects.requireNonNull;
 
 import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.Acquired;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongFunction;
 
 /**
  * Recovers the sealed logs whose id this replica wins by rendezvous hashing. If it fails or becomes
@@ -27,14 +28,19 @@ final class Recoverer {
   /** The heap of the running recoveries at which further ones wait. */
   private final long maxMemoryBytes;
 
-  private final LongFunction<LogRecovery> recoveryFactory;
+  private final RecoveryFactory recoveryFactory;
   private final Map<Long, LogRecovery> recoveries = new LinkedHashMap<>();
+  private View previousView = View.EMPTY;
+
+  interface RecoveryFactory {
+    LogRecovery createRecovery(long logId, boolean isInherited);
+  }
 
   Recoverer(
       LocalPlacement placement,
       MemoryBudget.Account memory,
       long maxMemoryBytes,
-      LongFunction<LogRecovery> recoveryFactory) {
+      RecoveryFactory recoveryFactory) {
     this.placement = placement;
     this.memory = memory;
     this.maxMemoryBytes = maxMemoryBytes;
@@ -57,15 +63,22 @@ final class Recoverer {
     }
     for (long logId : logIds) {
       if (!recoveries.containsKey(logId) && mayStartRecovery()) {
-        recoveries.put(logId, recoveryFactory.apply(logId));
+        recoveries.put(logId, recoveryFactory.createRecovery(logId, !hasObservedSeal(logId)));
       }
     }
+    previousView = placement.getView();
     int freeCount =
         MAX_OUTSTANDING_KEY_COUNT
             - recoveries.values().stream().mapToInt(LogRecovery::getOutstandingCount).sum();
     for (LogRecovery recovery : recoveries.values()) {
       freeCount -= recovery.proceed(freeCount);
     }
+  }
+
+  /** Until it has joined, a replica may list a log as live that was sealed long ago. */
+  private boolean hasObservedSeal(long logId) {
+    Member self = previousView.findMember(placement.getLogId());
+    return self != null && self.state() == Member.State.JOINED && previousView.isLive(logId);
   }
 
   /** A recovery that has offered all its keys delays no other, since one of them may be damaged. */

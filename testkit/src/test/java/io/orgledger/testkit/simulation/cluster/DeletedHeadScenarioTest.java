@@ -27,6 +27,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A head is deleted from outside while a log lists its key. */
 class DeletedHeadScenarioTest {
@@ -80,6 +82,38 @@ class DeletedHeadScenarioTest {
         Duration.ofSeconds(20));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {15, 55})
+  void completesErasureWhileRecovererIsReplacedRepeatedly(int intervalSeconds) {
+    crashWithDeletedHead();
+    SimulatedReplica recoverer = scenario.startReplica("b");
+    scenario.saveWrite(recoverer, cluster.createWrite(OTHER_KEY, Action.Kind.ERASE, 0, 0, false));
+
+    for (int index = 0; index < 110 / intervalSeconds; index++) {
+      scenario.world.runFor(Duration.ofSeconds(intervalSeconds - 1));
+      SimulatedReplica replacement = scenario.startReplica("replacement-" + index);
+      recoverer.drain(Scenario.TIMEOUT);
+      recoverer = replacement;
+    }
+    scenario.world.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.getErasures().findPendingErasure(List.of(OTHER_KEY)))
+        .as("pending erasure")
+        .isNull();
+  }
+
+  @Test
+  void trimsOnlyAfterOffersAreOverdueIfRecovererObservedSeal() {
+    scenario.startReplica("b");
+    SimulatedReplica a = crashWithDeletedHead();
+
+    scenario.world.runFor(Duration.ofSeconds(65));
+    assertThat(listTrimRuns(a)).isEmpty();
+
+    scenario.world.runFor(Duration.ofSeconds(15));
+    assertThat(listTrimRuns(a)).hasSize(1);
+  }
+
   @Test
   void trimsOnlyAfterEveryLiveMemberConfirmsSupport() {
     SimulatedReplica a = scenario.startReplica("a");
@@ -109,7 +143,7 @@ class DeletedHeadScenarioTest {
     deleteHead();
     a.getProcess().crash();
     SimulatedReplica b = scenario.startReplica("b");
-    scenario.world.runFor(Duration.ofSeconds(40));
+    runUntilShortlyBeforeTrim(a);
     Map<String, Found> runs = new TreeMap<>(scenario.store.getObjects());
     runs.keySet().removeIf(name -> !name.startsWith(ObjectNames.getRunPrefix(a.getLogId())));
     scenario.store.getObjects().keySet().removeAll(runs.keySet());
@@ -217,8 +251,7 @@ class DeletedHeadScenarioTest {
   void trimsWhileOtherWorkHoldsMostMemory() {
     SimulatedReplica a = crashWithDeletedHead();
     MemoryBudget budget = scenario.startReplica("b").getMemoryBudget();
-    scenario.world.runFor(Duration.ofSeconds(65));
-    assertThat(listTrimRuns(a)).isEmpty();
+    runUntilShortlyBeforeTrim(a);
     budget
         .getAccount("other", MemoryBudget.Priority.LOAD)
         .createReservation()
@@ -325,6 +358,12 @@ class DeletedHeadScenarioTest {
     deleteHead();
     a.getProcess().crash();
     return a;
+  }
+
+  private void runUntilShortlyBeforeTrim(SimulatedReplica holder) {
+    scenario.waitForLogState(holder.getLogId(), LogState.LOG_STATE_SEALED);
+    scenario.world.runFor(Duration.ofSeconds(3));
+    assertThat(listTrimRuns(holder)).isEmpty();
   }
 
   /** Trims as a second recoverer would that has only {@code keptKey} left. */
