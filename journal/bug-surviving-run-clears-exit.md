@@ -1,4 +1,4 @@
-# A surviving run cleared the exit of another input
+# A surviving run clears the exit of another input (open)
 
 **Found by** a tester of the quarantine fixes, a model. 0ae465f has it too.
 
@@ -6,10 +6,7 @@
 
 **Cause.** The provisional entry of each run replaced that of the earlier exit, and was removed when the run survived. So every exit counted as the first.
 
-**Fix.** An entry replaces only one with the same input hash.
+**Failed attempt.** An entry replaced only one with the same input hash, so one exit counted for a day. Each later large run of a correct command was then stored as
+confirmed, and a deploy or any second kill quarantined it for 27 s, as a tester, a model, showed. Kills are common and heap-filling commands are not, so this was undone.
 
-**Cost.** If a killed request is not retried, its exit counts for a day, and a second kill in that time quarantines the operation for 30 s.
-
-**Limit.** One input, or the timers of one operation, that alternately survives such a run and fills the heap still clears its own exits. Keeping those would let any two kills in a day quarantine a correct operation.
-
-**Test.** `QuarantineTest.survivingRunClearsOnlyTheExitOfItsOwnInput`.
+**Test.** `QuarantineTest.survivingRunClearsOnlyTheExitOfItsOwnInput`, an expected failure. `killThatSurvivingRunFollowsConfirmsNoLaterKill` fails with that attempt.

@@ -281,6 +281,17 @@ class QuarantineTest {
   }
 
   @Test
+  void killThatSurvivingRunFollowsConfirmsNoLaterKill() {
+    addProvisionalEntry(/* processId= */ 2, /* amount= */ 7);
+    recordSurvivingRun(/* processId= */ 4, /* amount= */ 8);
+
+    addProvisionalEntry(/* processId= */ 4, /* amount= */ 9);
+
+    assertThat(cluster.getQuarantine().listItems()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(message = "code after two exits with one input")
   void survivingRunClearsOnlyTheExitOfItsOwnInput() {
     addProvisionalEntry(/* processId= */ 2, /* amount= */ 7);
     recordSurvivingRun(/* processId= */ 4, /* amount= */ 7);
@@ -290,7 +301,9 @@ class QuarantineTest {
 
     addProvisionalEntry(/* processId= */ 6, /* amount= */ 7);
 
-    assertThat(submitAdd(addReplica(), 7).errorCode()).isEqualTo(ErrorCodes.QUARANTINED);
+    assertThat(submitAdd(addReplica(), 7).errorCode())
+        .as("code after two exits with one input")
+        .isEqualTo(ErrorCodes.QUARANTINED);
   }
 
   private void recordSurvivingRun(long processId, long amount) {

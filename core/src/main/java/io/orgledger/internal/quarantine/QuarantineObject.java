@@ -99,7 +99,7 @@ public final class QuarantineObject {
   /**
    * An earlier exit confirms {@code entry}: for its input if that exit had the same, otherwise for
    * all inputs. A run that survives removes its entry, which must therefore replace neither a trial
-   * nor the entry of another input.
+   * nor the confirmed entry of another input.
    *
    * @param sameEntries those of {@code entries} with the key and operation of {@code entry}
    */
@@ -113,7 +113,7 @@ public final class QuarantineObject {
         continue;
       }
       boolean isSameInput = other.getInputHash() == entry.getInputHash();
-      if (isSameInput || (other.getConfirmed() && other.getInputHash() == 0)) {
+      if (!other.getConfirmed() || isSameInput || other.getInputHash() == 0) {
         if (other.getTrialCount() > 0) {
           return;
         }
