@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -108,7 +109,13 @@ final class JobPeriods {
       } else if (oldTimes.size() == newTimes.size()) {
         offset = Duration.between(time, oldTimes.get(index)).plus(getOffset(oldMapping, index));
       } else {
-        offset = getOffset(oldMapping, oldTimes.indexOf(time));
+        // With no offset, an added time could have the periods of a moved one.
+        offset =
+            newTimes.stream()
+                .filter(oldTimes::contains)
+                .min(Comparator.comparing(kept -> Duration.between(kept, time).abs()))
+                .map(kept -> getOffset(oldMapping, oldTimes.indexOf(kept)))
+                .orElse(Duration.ZERO);
       }
       offsets.add(offset.toMinutes());
     }

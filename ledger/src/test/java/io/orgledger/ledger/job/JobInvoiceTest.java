@@ -91,6 +91,35 @@ class JobInvoiceTest {
   }
 
   @Test
+  void givesAddedTimeOfDayItsOwnPeriodsBesideMovedOne() {
+    for (String cron : List.of("0 9 * * *", "0 11 * * *", "0 9,11 * * *")) {
+      state.putJob(cron, "UTC", 1);
+    }
+    state.createInvoice("j-" + parseTime("02-02T09:00"), 1);
+    state.createInvoice("j-" + parseTime("02-02T11:00"), 1);
+    state.time = parseTime("02-02T12:00");
+    state.fireDueRuns();
+
+    assertThat(state.listInvoices()).as("two runs on each of two days").hasSize(4);
+  }
+
+  @Test
+  @ExpectedFailure(message = "invoices of February 2 to 4")
+  void keepsRunsAcrossEditsThatEndAtOriginalDefinition() {
+    state.putJob("0 0 * * *", "UTC", 1);
+    state.time = parseTime("02-02T15:00");
+    state.fireDueRuns();
+    int earlierCount = state.listInvoices().size() - 1;
+    state.putJob("0 19 * * *", "America/New_York", 1);
+    state.putJob("0 0 * * *", "America/New_York", 1);
+    state.putJob("0 0 * * *", "UTC", 1);
+    state.time = parseTime("02-04T15:00");
+    state.fireDueRuns();
+
+    assertThat(state.listInvoices()).as("invoices of February 2 to 4").hasSize(earlierCount + 3);
+  }
+
+  @Test
   void refusesSecondInvoiceForPeriodOfMovedRun() {
     state.createInvoice(formatId("09:00"), 1);
     state.putJob(CRON, EASTERN_ZONE, 1);
