@@ -192,6 +192,7 @@ class EngineFaultTest {
     assertThat(unservedStepCount).as("steps without a ready replica").isLessThanOrEqualTo(2);
     String seals = "seals_total{reason=\"partition\"}";
     assertThat(smallerSide).allMatch(replica -> replica.getMetric(seals) == 1);
+    assertThat(largerSide).allMatch(replica -> replica.getMetric("fences_total") == 0);
     assertThat(largerSide).allMatch(replica -> replica.getMetric(seals) == 0);
     assertThat(smallerSide).noneMatch(SimulatedReplica::isReady);
     loaded.assertEveryWriteSucceeds(largerSide);
