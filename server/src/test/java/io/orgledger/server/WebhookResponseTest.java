@@ -104,6 +104,20 @@ class WebhookResponseTest {
   }
 
   @Test
+  void ignoresOtherMembersBeyondDefaultLimitsOfParser() throws Exception {
+    String level = "{\"]\\\"}\\\\\":[";
+    String members =
+        "\"text\":\"%s\",\"tree\":%s%s,\"%s\":%s,\"amount\":7"
+            .formatted(
+                "[".repeat(200),
+                level.repeat(100_000),
+                "]}".repeat(100_000),
+                "x".repeat(100_000),
+                "9".repeat(100_000));
+    assertThat(exchangeOnce(formatResponse("", members))).isEqualTo(7);
+  }
+
+  @Test
   void namesTheLimitOfABody() {
     String response = formatResponse("", "\"receipt\":\"" + "x".repeat(10 << 20) + "\"");
     assertThatThrownBy(() -> exchangeOnce(response)).hasMessageContaining("exceeds 10485760 bytes");

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import io.orgledger.json.InvoiceJson;
 import io.orgledger.json.JsonFields;
 import io.orgledger.json.JsonSyntax;
@@ -26,6 +27,16 @@ final class AnswerReader {
 
   private static final int SMALL_BODY_BYTES = 64 << 10;
   private static final Set<String> MEMBER_NAMES = Set.of("status", "amount", "currency");
+
+  /** Far below the members that are read, and within the parser's limit. */
+  private static final int MAX_PARSED_DEPTH = 100;
+
+  /** Numbers are not converted here, so their length costs only linear time. */
+  private static final StreamReadConstraints READ_CONSTRAINTS =
+      StreamReadConstraints.builder()
+          .maxNumberLength(MAX_BODY_BYTES)
+          .maxNameLength(MAX_BODY_BYTES)
+          .build();
 
   private long bufferedBytes;
 
@@ -55,9 +66,9 @@ final class AnswerReader {
   /** Skips the members that are not ours, so that the limits of requests do not apply to them. */
   static CollectionAnswer parseBody(Buffer body) {
     // A shared factory would retain the member names of all answers.
-    var factory = new JsonFactory();
+    var factory = JsonFactory.builder().streamReadConstraints(READ_CONSTRAINTS).build();
     var members = new ByteArrayOutputStream();
-    try (JsonParser parser = factory.createParser(body.getBytes());
+    try (JsonParser parser = factory.createParser(blankDeepValues(body.getBytes()));
         JsonGenerator generator = factory.createGenerator(members)) {
       boolean isObject = parser.nextToken() == JsonToken.START_OBJECT;
       generator.writeStartObject();
@@ -83,5 +94,33 @@ final class AnswerReader {
       throw JsonSyntax.toInputError(e);
     }
     return InvoiceJson.parseCollectionAnswer(JsonFields.parseObject(members.toByteArray()));
+  }
+
+  /**
+   * Overwrites the content of the arrays and objects at {@link #MAX_PARSED_DEPTH} with spaces. The
+   * parser allocates an object per level even to skip it, over 50 times the size of its bracket.
+   */
+  private static byte[] blankDeepValues(byte[] json) {
+    int depth = 0;
+    boolean isInString = false;
+    boolean isEscaped = false;
+    for (int index = 0; index < json.length; index++) {
+      byte character = json[index];
+      int previousDepth = depth;
+      if (isInString) {
+        isInString = isEscaped || character != '"';
+        isEscaped = !isEscaped && character == '\\';
+      } else if (character == '"') {
+        isInString = true;
+      } else if (character == '[' || character == '{') {
+        depth++;
+      } else if (character == ']' || character == '}') {
+        depth--;
+      }
+      if (Math.min(previousDepth, depth) >= MAX_PARSED_DEPTH) {
+        json[index] = ' ';
+      }
+    }
+    return json;
   }
 }
