@@ -6,8 +6,10 @@ Found by a tester of the job edits, a model, on real processes.
 
 **Cause.** The moved time kept the period 00:00, and the added one got no offset, so it had that period too.
 
-**Fix.** An added time takes the offset of the nearest remaining one, which also keeps the periods in the order of the runs.
+**Fix.** The offset of an added time is interpolated between those of its remaining neighbors.
+
+**Failed attempt.** It took the offset of the nearest one. After `0 9,10`, `0 1,20` and `0 1,2,20`, the runs at 02:00 and 20:00 still shared a period, and the search [blocked the protocol thread](bug-job-edit-blocks-protocol-thread.md).
 
 **Cost.** None.
 
-**Test.** `JobInvoiceTest.givesAddedTimeOfDayItsOwnPeriodsBesideMovedOne`
+**Test.** `JobInvoiceTest.givesAddedTimeOfDayItsOwnPeriodsBesideMovedOne` and `givesAddedTimeOfDayPeriodBetweenThoseOfItsNeighbors`

@@ -169,11 +169,10 @@ public final class CronSchedule {
   /**
    * If {@code other} has the instants of this schedule under other local times, returns the
    * distance from these local times to those. Any day of the year after {@code now} counts, so that
-   * an edit has the same result when a restore repeats it after a transition. Hourly runs have
-   * {@link #mapHourlyRun} instead.
+   * an edit has the same result when a restore repeats it after a transition.
    */
   Optional<Duration> findZoneShift(CronSchedule other, Instant now) {
-    if (pattern.matchesEveryHour() || pattern.isEquivalent(other.pattern)) {
+    if (pattern.isEquivalent(other.pattern)) {
       return Optional.empty();
     }
     return Stream.iterate(now, time -> time.plus(1, ChronoUnit.DAYS))
@@ -184,7 +183,7 @@ public final class CronSchedule {
         .min(Duration::compareTo);
   }
 
-  private long getOffsetSeconds(Instant time) {
+  long getOffsetSeconds(Instant time) {
     return zoneRules.getOffset(time).getTotalSeconds();
   }
 

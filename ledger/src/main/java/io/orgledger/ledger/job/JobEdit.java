@@ -29,6 +29,7 @@ final class JobEdit {
   private final JobSchedule oldSchedule;
   private final JobDefinition newDefinition;
   private final JobSchedule newSchedule;
+  private final ScheduleHistory history;
   private final Instant now;
   private final boolean cancelled;
 
@@ -38,6 +39,7 @@ final class JobEdit {
     oldSchedule = new JobSchedule(oldDefinition);
     newDefinition = definition;
     newSchedule = new JobSchedule(definition);
+    history = new ScheduleHistory(previous, definition);
     this.now = now;
     cancelled = previous.getStatus() == WorkStatus.WORK_STATUS_CANCELLED;
   }
@@ -58,13 +60,21 @@ final class JobEdit {
       // Otherwise no edit could repair a run that fails.
       job.getEarlierRunsBuilderList().forEach(this::replaceAction);
     }
-    JobPeriods.updateMapping(job, newDefinition, now);
     Rejections.checkLimit(
         "a job with due runs",
         job.getEarlierRunsList().stream().filter(runs -> !runs.hasNominalRunMillis()).count(),
         MAX_EARLIER_DEFINITION_COUNT,
         "earlier definitions");
-    Optional<Instant> firstRun = findFirstRun(oldNextRun);
+    Job.Builder caughtUp = JobRuns.skipEarlierRuns(job);
+    Optional<Duration> scheduleShift = history.findRevertingShift().or(this::findZoneShift);
+    // The periods depend only on the sequence of edits, which a restore repeats at other times.
+    Duration periodShift = scheduleShift.or(this::findTimeOfDayShift).orElse(null);
+    Duration runShift =
+        caughtUp.hasLastRunAtMillis() && !cancelled ? periodShift : scheduleShift.orElse(null);
+    JobPeriods.updateMapping(job, newDefinition, periodShift, now);
+    job.clearScheduleHistory()
+        .addAllScheduleHistory(history.listRecords(periodShift, getLastRun(caughtUp), oldNextRun));
+    Optional<Instant> firstRun = findFirstRun(caughtUp, oldNextRun, runShift);
     job.setDefinition(newDefinition).setUpdatedAtMillis(now.toEpochMilli());
     return JobRuns.setDefinitionRun(job, firstRun);
   }
@@ -121,23 +131,32 @@ final class JobEdit {
                 : replaced.setRunAtMillis(earlier.getRunAtMillis()));
   }
 
-  private Optional<Instant> findFirstRun(@Nullable Instant oldNextRun) {
-    Job.Builder caughtUp = JobRuns.skipEarlierRuns(job);
-    Instant lastRun =
-        caughtUp.hasLastRunAtMillis()
-            ? Instant.ofEpochMilli(caughtUp.getLastRunAtMillis())
-            : Instant.MIN;
+  private static Instant getLastRun(Job.Builder job) {
+    return job.hasLastRunAtMillis() ? Instant.ofEpochMilli(job.getLastRunAtMillis()) : Instant.MIN;
+  }
+
+  /**
+   * If the edit continues with the period of {@code oldNextRun}, {@code shift} is the distance from
+   * the local time of each old run to that of the run that replaces it.
+   */
+  private Optional<Instant> findFirstRun(
+      Job.Builder caughtUp, @Nullable Instant oldNextRun, @Nullable Duration shift) {
+    Instant lastRun = getLastRun(caughtUp);
     CronSchedule cron = newSchedule.getCron();
     if (cron == null) {
       return findOneTimeRun(lastRun);
     }
-    Duration shift = findShift(cron, caughtUp.hasLastRunAtMillis()).orElse(null);
+    Optional<Instant> replacedRun =
+        history.findReplacedRun(lastRun).filter(run -> run.isAfter(now) && cron.isRun(run));
+    if (replacedRun.isPresent()) {
+      return replacedRun;
+    }
     Instant after = getCoveredTime(cron, oldNextRun, shift);
     boolean missedWhileCancelled = oldNextRun != null && !oldNextRun.isAfter(now) && cancelled;
     if (oldNextRun != null && shift != null && !missedWhileCancelled) {
       return postponeRuns(cron, after, lastRun);
     }
-    if (caughtUp.hasLastRunEpochDay() && cron.getPattern().hasOneTimeOfDay()) {
+    if (shift == null && caughtUp.hasLastRunEpochDay() && cron.getPattern().hasOneTimeOfDay()) {
       LocalDate lastDate = LocalDate.ofEpochDay(caughtUp.getLastRunEpochDay());
       after = getLatest(after, getInstantBefore(cron, lastDate.plusDays(1).atStartOfDay()));
     }
@@ -147,27 +166,29 @@ final class JobEdit {
     return cron.findNextRun(getLatest(after, lastRun));
   }
 
-  /**
-   * If the edit continues with the period of the old next run, returns the distance from the local
-   * time of each old run to that of the run of {@code cron} that replaces it.
-   */
-  private Optional<Duration> findShift(CronSchedule cron, boolean hasLastRun) {
+  /** Returns the shift of an edit that keeps the local times or the instants of the runs. */
+  private Optional<Duration> findZoneShift() {
     CronSchedule oldCron = oldSchedule.getCron();
-    if (hasEquivalentCron()) {
-      return Optional.of(Duration.ZERO);
-    }
-    if (oldCron == null || cancelled) {
+    CronSchedule newCron = newSchedule.getCron();
+    if (oldCron == null || newCron == null) {
       return Optional.empty();
     }
-    Optional<Duration> zoneShift = oldCron.findZoneShift(cron, now);
-    CronPattern oldPattern = oldCron.getPattern();
-    if (zoneShift.isPresent() || !hasLastRun || !oldPattern.hasOneTimeOfDay()) {
-      return zoneShift;
+    return hasEquivalentCron() ? Optional.of(Duration.ZERO) : oldCron.findZoneShift(newCron, now);
+  }
+
+  /** Returns the shift of an edit that keeps the local dates of a schedule with one time of day. */
+  private Optional<Duration> findTimeOfDayShift() {
+    CronSchedule oldCron = oldSchedule.getCron();
+    CronSchedule newCron = newSchedule.getCron();
+    if (oldCron == null || newCron == null || !oldCron.getPattern().hasOneTimeOfDay()) {
+      return Optional.empty();
     }
+    CronPattern oldPattern = oldCron.getPattern();
+    CronPattern newPattern = newCron.getPattern();
     return Optional.of(
             Duration.between(
-                oldPattern.listTimesOfDay().get(0), cron.getPattern().listTimesOfDay().get(0)))
-        .filter(shift -> oldPattern.isEquivalent(cron.getPattern(), shift));
+                oldPattern.listTimesOfDay().get(0), newPattern.listTimesOfDay().get(0)))
+        .filter(shift -> oldPattern.isEquivalent(newPattern, shift));
   }
 
   /**

@@ -130,10 +130,7 @@ public final class JobInvoiceIds {
     // A cancelled job has no next run, but an edit can resume it.
     Job.Builder job =
         JobRuns.setDefinitionRun(id.job().toBuilder(), JobRuns.findDefinitionRun(id.job()));
-    while (job.hasNextRunAtMillis() && JobPeriods.getNextPeriodTime(job).isBefore(id.time())) {
-      JobRuns.completeRun(job);
-    }
-    return job.hasNextRunAtMillis() && JobPeriods.getNextPeriodTime(job).equals(id.time());
+    return JobPeriods.hasPendingRun(job, id.time());
   }
 
   /** The time of a postponed run exists only if the edit was made between two particular runs. */

@@ -8,12 +8,10 @@ import io.orgledger.ledger.proto.JobOrBuilder;
 import io.orgledger.ledger.proto.PeriodMapping;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.LocalDateTime;
-import java.time.LocalTime;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The period time of a run, which identifies it in webhook ids: the time that it would have without
@@ -22,7 +20,12 @@ import java.util.stream.Stream;
  */
 final class JobPeriods {
   /** Every run rewrites them. */
-  private static final int MAX_FORMER_SCHEDULE_COUNT = 20;
+  static final int MAX_FORMER_SCHEDULE_COUNT = 20;
+
+  /**
+   * How far after a period time its run is searched. One edit moves a run by about a day at most.
+   */
+  private static final Duration MAX_RUN_DELAY = Duration.ofDays(366);
 
   private JobPeriods() {}
 
@@ -50,33 +53,62 @@ final class JobPeriods {
   }
 
   static Instant getPeriodTime(JobDefinition definition, PeriodMapping mapping, Instant run) {
-    if (mapping.getTimezone().isEmpty()) {
-      return run;
-    }
-    CronSchedule cron = CronSchedule.parse(definition.getCron(), definition.getTimezone());
-    CronSchedule original = CronSchedule.parse(definition.getCron(), mapping.getTimezone());
-    LocalDateTime localTime = cron.getMatchedTime(run);
-    Duration offset =
-        getOffset(mapping, cron.getPattern().listTimesOfDay().indexOf(localTime.toLocalTime()));
-    return cron.getPattern().matchesEveryHour()
-        ? cron.mapHourlyRun(run, original).plus(offset)
-        : original.toFirstInstant(localTime.plus(offset));
+    return PeriodMappings.newPeriodFunction(definition, mapping).apply(run);
   }
 
-  private static Duration getOffset(PeriodMapping mapping, int index) {
-    return index < 0 || mapping.getOffsetMinutesCount() == 0
-        ? Duration.ZERO
-        : Duration.ofMinutes(mapping.getOffsetMinutes(index));
+  /** Returns whether the next run of {@code job}, or a later one, has {@code periodTime}. */
+  static boolean hasPendingRun(JobOrBuilder job, Instant periodTime) {
+    if (!job.hasNextRunAtMillis()) {
+      return false;
+    }
+    Instant nextPeriodTime = getNextPeriodTime(job);
+    if (!periodTime.isAfter(nextPeriodTime)) {
+      return periodTime.equals(nextPeriodTime);
+    }
+    return job.getEarlierRunsList().stream()
+            .anyMatch(
+                runs ->
+                    hasRun(
+                        runs.getDefinition(),
+                        runs.getPeriodMapping(),
+                        JobRuns.getNominalTime(runs),
+                        JobRuns.getLastNominalTime(runs),
+                        periodTime))
+        || JobRuns.findDefinitionRun(job)
+            .filter(
+                first ->
+                    hasRun(
+                        job.getDefinition(),
+                        job.getPeriodMapping(),
+                        first,
+                        periodTime.plus(MAX_RUN_DELAY),
+                        periodTime))
+            .isPresent();
+  }
+
+  private static boolean hasRun(
+      JobDefinition definition,
+      PeriodMapping mapping,
+      Instant firstRun,
+      Instant endTime,
+      Instant periodTime) {
+    UnaryOperator<Instant> toPeriodTime = PeriodMappings.newPeriodFunction(definition, mapping);
+    Instant latestRun =
+        new JobSchedule(definition)
+            .getLatestRun(firstRun, endTime, run -> !toPeriodTime.apply(run).isAfter(periodTime));
+    return toPeriodTime.apply(latestRun).equals(periodTime);
   }
 
   /** Gives {@code job}, which still has its old definition, the mapping of {@code edited}. */
-  static void updateMapping(Job.Builder job, JobDefinition edited, Instant now) {
+  static void updateMapping(
+      Job.Builder job, JobDefinition edited, @Nullable Duration shift, Instant now) {
     FormerSchedule former =
         FormerSchedule.newBuilder()
             .setDefinition(job.getDefinition().toBuilder().clearId().clearAction())
             .setPeriodMapping(job.getPeriodMapping())
             .build();
-    replaceMapping(job, edited, now);
+    PeriodMappings.deriveMapping(job, edited, shift, now)
+        .ifPresentOrElse(job::setPeriodMapping, job::clearPeriodMapping);
     if (hasMovedRuns(job) || job.hasPeriodMapping()) {
       List<FormerSchedule> schedules =
           Stream.concat(Stream.of(former), job.getFormerSchedulesList().stream())
@@ -84,45 +116,6 @@ final class JobPeriods {
               .limit(MAX_FORMER_SCHEDULE_COUNT)
               .toList();
       job.clearFormerSchedules().addAllFormerSchedules(schedules);
-    }
-  }
-
-  private static void replaceMapping(Job.Builder job, JobDefinition edited, Instant now) {
-    PeriodMapping oldMapping = job.getPeriodMapping();
-    String timezone =
-        job.hasPeriodMapping() ? oldMapping.getTimezone() : job.getDefinition().getTimezone();
-    job.clearPeriodMapping();
-    CronSchedule oldCron = new JobSchedule(job.getDefinition()).getCron();
-    CronSchedule newCron = new JobSchedule(edited).getCron();
-    if (oldCron == null || newCron == null || edited.hasEvent()) {
-      return;
-    }
-    List<LocalTime> oldTimes = oldCron.getPattern().listTimesOfDay();
-    List<LocalTime> newTimes = newCron.getPattern().listTimesOfDay();
-    Duration zoneShift = oldCron.findZoneShift(newCron, now).orElse(null);
-    List<Long> offsets = new ArrayList<>();
-    for (int index = 0; index < newTimes.size(); index++) {
-      LocalTime time = newTimes.get(index);
-      Duration offset;
-      if (zoneShift != null) {
-        offset = getOffset(oldMapping, oldTimes.indexOf(time.minus(zoneShift))).minus(zoneShift);
-      } else if (oldTimes.size() == newTimes.size()) {
-        offset = Duration.between(time, oldTimes.get(index)).plus(getOffset(oldMapping, index));
-      } else {
-        // With no offset, an added time could have the periods of a moved one.
-        offset =
-            newTimes.stream()
-                .filter(oldTimes::contains)
-                .min(Comparator.comparing(kept -> Duration.between(kept, time).abs()))
-                .map(kept -> getOffset(oldMapping, oldTimes.indexOf(kept)))
-                .orElse(Duration.ZERO);
-      }
-      offsets.add(offset.toMinutes());
-    }
-    if (offsets.stream().anyMatch(offset -> offset != 0)) {
-      job.getPeriodMappingBuilder().setTimezone(timezone).addAllOffsetMinutes(offsets);
-    } else if (!newCron.hasRulesOf(timezone)) {
-      job.getPeriodMappingBuilder().setTimezone(timezone);
     }
   }
 }

@@ -99,6 +99,19 @@ final class JobRuns {
         runs.hasNominalRunMillis() ? runs.getNominalRunMillis() : runs.getFirstRunMillis());
   }
 
+  /** Returns the time of the last of {@code runs} in their definition's schedule. */
+  static Instant getLastNominalTime(DueRuns runs) {
+    if (!runs.hasNominalRunMillis()) {
+      return Instant.ofEpochMilli(runs.getLastRunMillis());
+    }
+    var schedule = new JobSchedule(runs.getDefinition());
+    Instant time = getNominalTime(runs);
+    for (long millis = runs.getFirstRunMillis(); millis < runs.getLastRunMillis(); millis++) {
+      time = schedule.findNextRun(time).orElse(time);
+    }
+    return time;
+  }
+
   private static void setLastRun(Job.Builder job, DueRunsOrBuilder runs, Instant run) {
     if (runs.hasNominalRunMillis()) {
       // The edit that postponed these runs has set their date.
@@ -127,6 +140,7 @@ final class JobRuns {
             .clearLastRunEpochDay()
             .clearPeriodMapping()
             .clearFormerSchedules()
+            .clearScheduleHistory()
             .clearLastPeriodMillis();
     int count = job.getEarlierRunsCount();
     if (count > 0 && job.hasNextRunAtMillis()) {

@@ -5,6 +5,7 @@ import io.orgledger.ledger.value.InvalidInputException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** When a definition runs: at the times of a cron expression, or once. */
@@ -46,12 +47,17 @@ final class JobSchedule {
 
   /** Returns the latest run from {@code firstRun} to {@code time}, by bisection. */
   Instant getLatestRun(Instant firstRun, Instant time) {
+    return getLatestRun(firstRun, time, run -> true);
+  }
+
+  /** Considers only the runs that satisfy {@code filter}, which must precede all others. */
+  Instant getLatestRun(Instant firstRun, Instant time, Predicate<Instant> filter) {
     long lowMillis = firstRun.toEpochMilli();
     long highMillis = time.toEpochMilli();
     while (lowMillis < highMillis) {
       long middleMillis = lowMillis + (highMillis - lowMillis) / 2;
       Optional<Instant> run = findNextRun(Instant.ofEpochMilli(middleMillis));
-      if (run.isPresent() && !run.get().isAfter(time)) {
+      if (run.isPresent() && !run.get().isAfter(time) && filter.test(run.get())) {
         lowMillis = run.get().toEpochMilli();
       } else {
         highMillis = middleMillis;

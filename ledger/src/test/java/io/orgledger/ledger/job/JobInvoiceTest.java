@@ -11,6 +11,8 @@ import io.orgledger.ledger.proto.WorkStatus;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.Timeout.ThreadMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -104,7 +106,6 @@ class JobInvoiceTest {
   }
 
   @Test
-  @ExpectedFailure(message = "invoices of February 2 to 4")
   void keepsRunsAcrossEditsThatEndAtOriginalDefinition() {
     state.putJob("0 0 * * *", "UTC", 1);
     state.time = parseTime("02-02T15:00");
@@ -117,6 +118,57 @@ class JobInvoiceTest {
     state.fireDueRuns();
 
     assertThat(state.listInvoices()).as("invoices of February 2 to 4").hasSize(earlierCount + 3);
+  }
+
+  @Test
+  @ExpectedFailure(message = "the next run after one combined edit")
+  void givesTwoEditsTheEffectOfOneCombinedEdit() {
+    state.putJob("0 0 * * *", "UTC", 1);
+    state.fireUntil(1);
+    JobState combined = state.exportState();
+    state.putJob("0 19 * * *", "America/New_York", 1);
+    state.putJob("0 18 * * *", "America/New_York", 1);
+    combined.putJob("0 18 * * *", "America/New_York", 1);
+
+    assertThat(state.getJob().getNextRunAtMillis())
+        .as("the next run after one combined edit")
+        .isEqualTo(combined.getJob().getNextRunAtMillis());
+  }
+
+  @Test
+  void givesAddedTimeOfDayPeriodBetweenThoseOfItsNeighbors() {
+    for (String cron : List.of("0 9,10 * * *", "0 1,20 * * *", "0 1,2,20 * * *")) {
+      state.putJob(cron, "UTC", 1);
+    }
+    List.of("01:00", "02:00", "20:00").forEach(time -> state.createInvoice(formatId(time), 2));
+    state.fireUntil(4);
+
+    assertThat(state.listInvoices()).extracting(Invoice::getTotal).containsExactly(2L, 2L, 2L, 1L);
+  }
+
+  @Test
+  @Timeout(value = 20, threadMode = ThreadMode.SEPARATE_THREAD)
+  void editsJobWithoutVisitingEachRunBeforeFutureInvoice() {
+    state.putJob("*/4 * * * *", "UTC", 1);
+    state.createInvoice("j-2100-12-01T10:02:00Z", 1);
+    state.createInvoice("j-2100-12-01T10:06:00Z", 1);
+    state.putJob("*/4 * * * *", "Asia/Kolkata", 1);
+    state.putJob("*/4 * * * *", "UTC", 1);
+
+    assertThatThrownBy(() -> state.createInvoice("j-2100-12-01T10:00:00Z", 1))
+        .hasMessageContaining("already has the invoice");
+  }
+
+  @Test
+  @Timeout(value = 20, threadMode = ThreadMode.SEPARATE_THREAD)
+  void addsTimesToDenseScheduleWithoutComparingAllTriples() {
+    for (int index = 0; index < 20; index++) {
+      state.putJob("1-59 * * * *", "UTC", 1);
+      state.putJob("* * * * *", "UTC", 1);
+    }
+    state.fireUntil(1);
+
+    assertThat(state.listInvoices()).extracting(Invoice::getId).containsExactly(formatId("00:01"));
   }
 
   @Test

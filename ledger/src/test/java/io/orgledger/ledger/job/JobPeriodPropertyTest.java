@@ -3,9 +3,11 @@ package io.orgledger.ledger.job;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.api.RejectedException;
+import io.orgledger.ledger.proto.EventAction;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.proto.JobDefinition;
+import io.orgledger.ledger.proto.WorkStatus;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -141,6 +143,149 @@ class JobPeriodPropertyTest {
       var random = new SplittableRandom(seed);
       checkPeriods(random, () -> selectItem(schedules, random), /* keepsInstants= */ false);
     }
+  }
+
+  @Test
+  void keepsTimesAndPeriodsWhenEditKeepsInstantsOfHourlyJob() {
+    List<List<String>> spellings =
+        List.of(
+            List.of(
+                "0,40 * * * *@UTC", "10,30 * * * *@Asia/Kolkata", "25,45 * * * *@Asia/Kathmandu"),
+            List.of("0 * * * *@Europe/Berlin", "30 * * * *@America/St_Johns", "0 * * * *@UTC"));
+    for (int seed = 0; seed < 40; seed++) {
+      var random = new SplittableRandom(seed);
+      List<String> schedules = spellings.get(seed % spellings.size());
+      checkPeriods(random, () -> selectItem(schedules, random), /* keepsInstants= */ true);
+    }
+  }
+
+  /** Edits that keep instants alternate with edits that keep local dates, with or without runs. */
+  @Test
+  void hasRunsAndPeriodsOfUneditedJobAfterCycleOfEdits() {
+    for (int seed = 0; seed < 400; seed++) {
+      var random = new SplittableRandom(seed);
+      boolean isEventJob = random.nextBoolean();
+      List<JobDefinition> definitions =
+          Stream.generate(() -> selectDailyDefinition(random, isEventJob))
+              .limit(random.nextInt(2, 10))
+              .toList();
+      Instant now = new JobSchedule(definitions.get(0)).getFirstRun(selectStartTime(random));
+      Job.Builder unedited = createJob(definitions.get(0), now.minusMillis(1));
+      Job.Builder job = unedited.clone();
+      List<Instant> periods = new ArrayList<>();
+      for (int step = 1; step <= definitions.size(); step++) {
+        now = now.plus(Duration.ofMinutes(random.nextBoolean() ? 0 : random.nextInt(3_000)));
+        if (random.nextBoolean()) {
+          periods.addAll(completeRuns(job, now));
+        }
+        job =
+            new JobEdit(job.build(), definitions.get(step % definitions.size()), now).apply(false);
+      }
+      Instant endTime = now.plus(Duration.ofDays(7));
+      periods.addAll(completeRuns(job, endTime));
+      List<Instant> expectedPeriods = completeRuns(unedited, endTime);
+
+      assertThat(periods).as("runs with seed %d", seed).hasSameSizeAs(expectedPeriods);
+      if (!isEventJob) {
+        assertThat(periods).as("periods with seed %d", seed).isEqualTo(expectedPeriods);
+      }
+    }
+  }
+
+  @Test
+  void keepsNextRunAcrossAnyCycleOfEditsWithoutRun() {
+    List<String> expressions =
+        List.of(
+            "0 0 * * *", "0 18 * * *", "0 9,17 * * *", "0 9,18 * * *", "0 0 1 * *", "0 * * * *");
+    int checkedCount = 0;
+    for (int seed = 0; seed < 300; seed++) {
+      var random = new SplittableRandom(seed);
+      List<JobDefinition> definitions =
+          Stream.generate(() -> selectItem(expressions, random) + "@" + selectItem(ZONES, random))
+              .limit(random.nextInt(2, 5))
+              .map(JobPeriodPropertyTest::parseDefinition)
+              .toList();
+      Instant now = selectStartTime(random).plus(Duration.ofMinutes(random.nextInt(1_440)));
+      Job.Builder job = createJob(definitions.get(0), now);
+      long expectedMillis = job.getNextRunAtMillis();
+      boolean hasDueRun = false;
+      for (int step = 1; step <= definitions.size(); step++) {
+        hasDueRun |= job.getNextRunAtMillis() <= now.toEpochMilli();
+        job =
+            new JobEdit(job.build(), definitions.get(step % definitions.size()), now).apply(false);
+      }
+      if (!hasDueRun) {
+        assertThat(job.getNextRunAtMillis()).as("seed %d", seed).isEqualTo(expectedMillis);
+        checkedCount++;
+      }
+    }
+    assertThat(checkedCount).isGreaterThan(200);
+  }
+
+  /** Each edit keeps the instants, so only the runs during a cancellation may be missing. */
+  @Test
+  void resumesCancelledJobWithNextInstantInAnotherZone() {
+    List<String> schedules =
+        List.of("0 0 * * *@UTC", "0 17 * * *@America/Phoenix", "0 9 * * *@Asia/Tokyo");
+    for (int seed = 0; seed < 100; seed++) {
+      var random = new SplittableRandom(seed);
+      Instant now = selectStartTime(random);
+      Job.Builder job = createJob(parseDefinition(selectItem(schedules, random)), now);
+      for (int step = 0; step < 5; step++) {
+        now = now.plus(Duration.ofMinutes(random.nextInt(1_500)));
+        completeRuns(job, now);
+        job.setStatus(WorkStatus.WORK_STATUS_CANCELLED)
+            .setUpdatedAtMillis(now.toEpochMilli())
+            .clearNextRunAtMillis();
+        now = now.plus(Duration.ofMinutes(random.nextInt(1_500)));
+        JobDefinition edited = parseDefinition(selectItem(schedules, random));
+        job = new JobEdit(job.build(), edited, now).apply(false);
+
+        assertThat(Instant.ofEpochMilli(job.getNextRunAtMillis()))
+            .as("seed %d", seed)
+            .isEqualTo(new JobSchedule(edited).getFirstRun(now));
+      }
+    }
+  }
+
+  private static JobDefinition selectDailyDefinition(SplittableRandom random, boolean isEventJob) {
+    JobDefinition definition =
+        parseDefinition(
+            "0 %s * * *@%s"
+                .formatted(
+                    selectItem(List.of("0", "1", "18", "19", "23"), random),
+                    selectItem(List.of("UTC", "America/New_York", "Europe/Berlin"), random)));
+    return isEventJob
+        ? definition.toBuilder().setEvent(EventAction.getDefaultInstance()).build()
+        : definition;
+  }
+
+  private static Job.Builder createJob(JobDefinition definition, Instant now) {
+    return JobRuns.setDefinitionRun(
+        Job.newBuilder().setDefinition(definition), new JobSchedule(definition).findNextRun(now));
+  }
+
+  /** Completes the runs up to {@code time}, and returns their period times. */
+  private static List<Instant> completeRuns(Job.Builder job, Instant time) {
+    List<Instant> periods = new ArrayList<>();
+    Job initial = job.build();
+    while (job.getNextRunAtMillis() <= time.toEpochMilli()) {
+      assertThat(job.getNextRunAtMillis()).isGreaterThan(job.getLastRunAtMillis());
+      periods.add(JobPeriods.getNextPeriodTime(job));
+      JobRuns.completeRun(job);
+    }
+    if (job.getDefinition().hasEvent()) {
+      // An event job has no period mapping.
+      return periods;
+    }
+    for (Instant period : periods) {
+      assertThat(JobPeriods.hasPendingRun(initial, period))
+          .as("%s of %s", period, initial)
+          .isTrue();
+      assertThat(JobPeriods.hasPendingRun(initial, period.plusSeconds(60))).isFalse();
+      assertThat(JobPeriods.hasPendingRun(job, period)).isFalse();
+    }
+    return periods;
   }
 
   /**
