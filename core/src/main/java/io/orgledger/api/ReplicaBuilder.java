@@ -61,7 +61,8 @@ public final class ReplicaBuilder {
   private OwnershipSettings ownershipSettings =
       OwnershipSettings.forHeap(Runtime.getRuntime().maxMemory());
   private long pageCacheBytes = Runtime.getRuntime().maxMemory() / PAGE_CACHE_HEAP_DIVISOR;
-  private long memoryBudgetBytes = MemoryBudget.getLimitForHeap(Runtime.getRuntime().maxMemory());
+  private long memoryBudgetBytes =
+      MemoryBudget.getReplicaLimitForHeap(Runtime.getRuntime().maxMemory());
 
   ReplicaBuilder() {}
 
@@ -257,7 +258,8 @@ public final class ReplicaBuilder {
   /**
    * Sets the heap for all that grows with input or state: requests, results, connections' queues,
    * key states and cached pages. Requests that do not fit are refused as overloaded. Lower it if
-   * the application needs much of the heap. Default: five eighths of the maximum heap.
+   * the application needs much of the heap. Default: five eighths of the maximum heap, and less
+   * below 128 MB.
    */
   public ReplicaBuilder setMemoryBudgetBytes(long memoryBudgetBytes) {
     this.memoryBudgetBytes = Arguments.checkPositive("memoryBudgetBytes", memoryBudgetBytes);

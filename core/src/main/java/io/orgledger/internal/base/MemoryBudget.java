@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The heap that one replica may use for everything that grows with input or state. Work in progress
  * reserves its bytes in an {@link Account} before it allocates them, and may use five eighths of
- * the budget. Key states and cached pages use whatever is not reserved. Thread-safe, and
- * deterministic on one thread. journal/memory-budget.md has the alternatives.
+ * the budget, or what the {@link #setResidentBytes resident bytes} leave. Key states and cached
+ * pages use the rest. Thread-safe, and deterministic on one thread. journal/memory-budget.md has
+ * the alternatives.
  *
  * <p>A reservation is granted if it leaves enough free. It must leave more the larger it is, so
  * that large items cannot crowd out small ones, and the more its account already holds, so that no
@@ -24,6 +25,12 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryBudget {
   /** A reservation must leave this multiple of its size free, up to 30% of the work limit. */
   private static final int HEADROOM_PER_BYTE = 256;
+
+  /** The part of the budget that work may use however much is resident. */
+  public static final double MIN_WORK_FRACTION = 0.25;
+
+  /** The heap of a replica without keys or work, with the regions that G1 cannot fill. */
+  private static final int FIXED_BYTES = 21 << 20;
 
   /** G1's region in heaps of up to 2 GB. */
   private static final int REGION_BYTES = 1 << 20;
@@ -61,6 +68,7 @@ public final class MemoryBudget {
   private volatile boolean hasWaiters;
 
   // Written by the protocol thread.
+  private volatile long residentBytes;
   private volatile long stateBytes;
   private volatile long cachedBytes;
   private volatile Runnable evictionTrigger = () -> {};
@@ -73,6 +81,12 @@ public final class MemoryBudget {
   /** Returns the budget for a heap. With more live data, G1 cannot avoid full collections. */
   public static long getLimitForHeap(long heapBytes) {
     return heapBytes / 8 * 5;
+  }
+
+  /** Like {@link #getLimitForHeap}, but less below 128 MB, where a replica's fixed heap matters. */
+  public static long getReplicaLimitForHeap(long heapBytes) {
+    return Math.min(
+        getLimitForHeap(heapBytes), Math.max(heapBytes / 4, (heapBytes - FIXED_BYTES) / 4 * 3));
   }
 
   /** Returns the heap that an array occupies, including the unusable rest of its G1 regions. */
@@ -136,12 +150,27 @@ public final class MemoryBudget {
 
   /** Returns what the key states and the page cache may use together. */
   public long getUnreservedBytes() {
-    return Math.max(0, limitBytes - reservedBytes.get());
+    return Math.max(0, limitBytes - residentBytes - reservedBytes.get());
   }
 
   /** Returns what the reservations and the key states leave for the page cache. */
   public long getCacheLimitBytes() {
     return Math.max(0, getUnreservedBytes() - stateBytes);
+  }
+
+  /** Sets the heap that no eviction or end of work frees: held keys, and those of sealed logs. */
+  public void setResidentBytes(long byteCount) {
+    boolean hasShrunk = byteCount < residentBytes;
+    residentBytes = byteCount;
+    if (hasShrunk && hasWaiters) {
+      grantWaiters();
+    }
+  }
+
+  private long getAvailableWorkBytes() {
+    return Math.min(
+        workLimitBytes,
+        Math.max(limitBytes - residentBytes, (long) (limitBytes * MIN_WORK_FRACTION)));
   }
 
   public void setStateBytes(long byteCount) {
@@ -334,13 +363,14 @@ public final class MemoryBudget {
         addBytes(addedBytes);
         return true;
       }
+      long availableBytes = getAvailableWorkBytes();
       long minFreeBytes =
           Math.max(
-              getHeadroomBytes(itemBytes, workLimitBytes),
+              getHeadroomBytes(itemBytes, availableBytes),
               (long) (otherBytes * priority.freeBytesPerHeldByte));
       // An item counts as at most half of the work limit, so that any item can run alone.
-      long excessBytes = Math.max(0, itemBytes - workLimitBytes / 2);
-      long maxReservedBytes = workLimitBytes + excessBytes - minFreeBytes - addedBytes;
+      long excessBytes = Math.max(0, itemBytes - availableBytes / 2);
+      long maxReservedBytes = availableBytes + excessBytes - minFreeBytes - addedBytes;
       long current;
       do {
         current = reservedBytes.get();

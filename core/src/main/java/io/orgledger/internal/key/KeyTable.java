@@ -312,9 +312,19 @@ public final class KeyTable {
     return evictor.admitsKey(isUrgent);
   }
 
-  /** Returns whether the idle {@code key} fits after {@code arrivingCount} running takeovers. */
-  public boolean admitsIdleKey(String key, int arrivingCount) {
-    return evictor.admitsIdleKey(key, arrivingCount);
+  /** Returns whether {@code key} fits after {@code arrivingCount} other takeovers. */
+  public boolean admitsKey(boolean isUrgent, String key, int arrivingCount) {
+    return evictor.admitsKey(isUrgent, key, arrivingCount);
+  }
+
+  /** Returns whether the heap fits recoveries of {@code totalBytes} beside the held keys. */
+  public boolean admitsRecoveries(long totalBytes) {
+    return evictor.admitsRecoveries(totalBytes);
+  }
+
+  /** Counts the heap of the recoveries, and of other logs' indexes that takeovers have read. */
+  public void setRecoveryBytes(long recoveryBytes, long cachedIndexBytes) {
+    evictor.setRecoveryBytes(recoveryBytes, cachedIndexBytes);
   }
 
   /** Returns why a request may not start a round here, or null if it may. */

@@ -22,6 +22,10 @@ final class StateEvictor {
 
   private static final double MAX_IDLE_KEY_FRACTION = 0.6;
 
+  /** The part of the budget that recoveries may use before they leave less for held keys. */
+  private static final double RECOVERY_FRACTION =
+      1 - MAX_KEY_FRACTION - MemoryBudget.MIN_WORK_FRACTION;
+
   /** The states' part of the memory that is not reserved. The page cache gets the rest. */
   private static final double STATE_FRACTION = 0.55;
 
@@ -31,6 +35,8 @@ final class StateEvictor {
   private final LogBacklog backlog;
   private long memoryBytes;
   private long heldKeyBytes;
+  private long recoveryBytes;
+  private long cachedIndexBytes;
   private long excessBytesAfterScan;
 
   /** Creates an evictor for {@code keys}, which is a live view of the held keys. */
@@ -46,6 +52,7 @@ final class StateEvictor {
     this.memory = memory;
     this.backlog = backlog;
     metrics.setGauge("state_memory_bytes", () -> memoryBytes);
+    metrics.setGauge("recovery_memory_bytes", () -> recoveryBytes + cachedIndexBytes);
   }
 
   /** Returns whether a request may not load a state, because unloading has fallen behind. */
@@ -73,9 +80,15 @@ final class StateEvictor {
     memoryBytes += byteCount;
   }
 
-  /** Tells the memory budget how much the page cache must leave to the states. */
+  void setRecoveryBytes(long recoveryBytes, long cachedIndexBytes) {
+    this.recoveryBytes = recoveryBytes;
+    this.cachedIndexBytes = cachedIndexBytes;
+  }
+
+  /** Tells the memory budget how much it must leave to the keys and their states. */
   void publishStateBytes() {
-    memory.setStateBytes(Math.max(0, memoryBytes - backlog.getDueBytes()) + heldKeyBytes);
+    memory.setResidentBytes(heldKeyBytes + recoveryBytes + cachedIndexBytes);
+    memory.setStateBytes(Math.max(0, memoryBytes - backlog.getDueBytes()));
   }
 
   /** Returns why a request may not start a round here, or null if it may. */
@@ -87,14 +100,23 @@ final class StateEvictor {
   }
 
   boolean admitsKey(boolean isUrgent) {
-    return heldKeyBytes
-        < memory.getLimitBytes() * (isUrgent ? MAX_KEY_FRACTION : MAX_IDLE_KEY_FRACTION);
+    return fitsBudget(heldKeyBytes, recoveryBytes, isUrgent);
   }
 
   /** Counts each of {@code arrivingCount} keys, which are not held yet, like {@code key}. */
-  boolean admitsIdleKey(String key, int arrivingCount) {
-    return heldKeyBytes + arrivingCount * computeKeyBytes(key)
-        < memory.getLimitBytes() * MAX_IDLE_KEY_FRACTION;
+  boolean admitsKey(boolean isUrgent, String key, int arrivingCount) {
+    return fitsBudget(heldKeyBytes + arrivingCount * computeKeyBytes(key), recoveryBytes, isUrgent);
+  }
+
+  boolean admitsRecoveries(long totalBytes) {
+    return fitsBudget(heldKeyBytes, totalBytes, /* isUrgent= */ false)
+        || totalBytes < memory.getLimitBytes() * RECOVERY_FRACTION;
+  }
+
+  private boolean fitsBudget(long keyBytes, long recoveryBytes, boolean isUrgent) {
+    long limitBytes = memory.getLimitBytes();
+    return keyBytes + Math.max(0, recoveryBytes - limitBytes * RECOVERY_FRACTION)
+        < limitBytes * (isUrgent ? MAX_KEY_FRACTION : MAX_IDLE_KEY_FRACTION);
   }
 
   void addKey(HeldKey held) {
@@ -108,6 +130,7 @@ final class StateEvictor {
 
   /** Returns the memory of the keys and states to the budget, after the log has been closed. */
   void close() {
+    memory.setResidentBytes(0);
     memory.setStateBytes(0);
   }
 
@@ -144,8 +167,8 @@ final class StateEvictor {
   }
 
   private long getMemoryLimit() {
-    long availableBytes = Math.max(0, memory.getUnreservedBytes() - heldKeyBytes);
-    return Math.min(settings.maxMemoryBytes(), (long) (availableBytes * STATE_FRACTION));
+    return Math.min(
+        settings.maxMemoryBytes(), (long) (memory.getUnreservedBytes() * STATE_FRACTION));
   }
 
   /** The name is kept as a string, and in UTF-8. */

@@ -4,6 +4,8 @@ import io.orgledger.internal.store.StoreClient;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The readers of the most recently used logs, so that many keys share one read of the indexes. */
 public final class LogReaderCache {
@@ -11,15 +13,18 @@ public final class LogReaderCache {
   private final long maxBytes;
   private final Map<Long, LogReader> readers = new LinkedHashMap<>(16, 0.75f, true);
 
+  /** The readers that recoveries retain. An eviction would only cause a second copy. */
+  private final Map<Long, LogReader> pinnedReaders = new LinkedHashMap<>();
+
   public LogReaderCache(StoreClient store, long maxBytes) {
     this.store = store;
     this.maxBytes = maxBytes;
   }
 
   public LogReader getReader(long logId) {
-    LogReader reader = readers.get(logId);
+    LogReader reader = findReader(logId);
     if (reader == null) {
-      long totalBytes = readers.values().stream().mapToLong(LogReader::getMemoryBytes).sum();
+      long totalBytes = getUnpinnedBytes();
       for (Iterator<LogReader> oldest = readers.values().iterator(); totalBytes > maxBytes; ) {
         totalBytes -= oldest.next().getMemoryBytes();
         oldest.remove();
@@ -30,20 +35,44 @@ public final class LogReaderCache {
     return reader;
   }
 
+  /** Returns a reader that is kept, and does not count, until {@link #removeReader}. */
+  public LogReader pinReader(long logId) {
+    LogReader reader = getReader(logId);
+    readers.remove(logId);
+    pinnedReaders.put(logId, reader);
+    return reader;
+  }
+
+  public void removeReader(long logId) {
+    pinnedReaders.remove(logId);
+  }
+
+  public long getUnpinnedBytes() {
+    return readers.values().stream().mapToLong(LogReader::getMemoryBytes).sum();
+  }
+
+  private @Nullable LogReader findReader(long logId) {
+    LogReader pinned = pinnedReaders.get(logId);
+    return pinned != null ? pinned : readers.get(logId);
+  }
+
   public boolean hasImage(long logId) {
-    LogReader reader = readers.get(logId);
+    LogReader reader = findReader(logId);
     return reader != null && reader.hasImage();
   }
 
   public int countOtherLogs(long logId) {
-    return readers.size() - (readers.containsKey(logId) ? 1 : 0);
+    return readers.size() + pinnedReaders.size() - (findReader(logId) != null ? 1 : 0);
   }
 
   public long countLoadingLogs() {
-    return readers.values().stream().filter(LogReader::isRefreshing).count();
+    return Stream.concat(readers.values().stream(), pinnedReaders.values().stream())
+        .filter(LogReader::isRefreshing)
+        .count();
   }
 
   public void clear() {
     readers.clear();
+    pinnedReaders.clear();
   }
 }

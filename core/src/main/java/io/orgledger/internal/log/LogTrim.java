@@ -1,5 +1,6 @@
 package io.orgledger.internal.log;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies some keys' records of a sealed log to new runs, one at a time, and then swaps the root to
@@ -41,6 +43,14 @@ public final class LogTrim {
   private static final int GENERATION_SHIFT = 44;
   private static final long TARGET_RUN_BYTES = 4 << 20;
 
+  /** A batch's listings need heap, so more keys than this are divided among several runs. */
+  private static final int RUN_KEY_COUNT = 2048;
+
+  /**
+   * Each lookup searches all runs, so the number of keys alone never causes more than this many.
+   */
+  private static final int MAX_RUN_COUNT = 32;
+
   /** The records as they are read, parsed, encoded and sent. */
   private static final int RECORD_COPY_COUNT = 4;
 
@@ -49,7 +59,7 @@ public final class LogTrim {
   private final Scheduler scheduler;
   private final StoreClient store;
   private final MemoryBudget.Account memory;
-  private final LogImage sealed;
+  private final StoredRoot sealedRoot;
   private final BooleanSupplier isAllowed;
   private final Consumer<Boolean> callback;
   private final long logId;
@@ -59,9 +69,13 @@ public final class LogTrim {
 
   private final StoreClient copyStore;
   private final Uploader uploader;
-  private final Queue<KeyListing> remainingListings = new ArrayDeque<>();
+  private final Queue<ByteString> remainingKeys = new ArrayDeque<>();
   private final List<RunReference> runs = new ArrayList<>();
   private MemoryBudget.Reservation reservation;
+  private int maxBatchKeyCount;
+
+  /** Null after the copy, since timers and hedges keep this object reachable. */
+  private @Nullable LogImage sealed;
 
   /**
    * The root is swapped only if {@code isAllowed} holds after the last upload. {@code callback}
@@ -78,6 +92,7 @@ public final class LogTrim {
     this.store = store;
     this.memory = memory;
     this.sealed = sealed;
+    sealedRoot = new StoredRoot(sealed.getRoot(), sealed.getEtag());
     this.isAllowed = isAllowed;
     this.callback = callback;
     reservation = memory.createReservation();
@@ -113,9 +128,19 @@ public final class LogTrim {
 
   /** Keeps only {@code keys}, of which the log must list at least one. */
   public void start(List<String> keys) {
-    sealed.getListings(keys).stream()
-        .sorted(Comparator.comparingLong(listing -> Text.computeHash(listing.key())))
-        .forEach(remainingListings::add);
+    startInHashOrder(
+        keys.stream()
+            .sorted(Comparator.comparingLong(Text::computeHash))
+            .map(ByteString::copyFromUtf8)
+            .toList());
+  }
+
+  /**
+   * Like {@link #start}, for UTF-8 keys that are sorted by hash. It decodes one batch at a time.
+   */
+  public void startInHashOrder(List<ByteString> encodedKeys) {
+    remainingKeys.addAll(encodedKeys);
+    maxBatchKeyCount = Math.max(RUN_KEY_COUNT, encodedKeys.size() / MAX_RUN_COUNT + 1);
     scheduleFailureCheck();
     copyRemainingKeys();
   }
@@ -148,20 +173,24 @@ public final class LogTrim {
       abandonCopy();
       return;
     }
-    if (remainingListings.isEmpty()) {
+    if (remainingKeys.isEmpty()) {
       copying.close();
+      sealed = null;
       new RootRegister(store)
           .trimRoot(
-              new StoredRoot(sealed.getRoot(), sealed.getEtag()),
-              runs,
-              result -> callback.accept(result instanceof StoreClient.Swapped));
+              sealedRoot, runs, result -> callback.accept(result instanceof StoreClient.Swapped));
       return;
     }
     List<KeyListing> batch = new ArrayList<>();
     long batchBytes = 0;
-    while (!remainingListings.isEmpty() && batchBytes < TARGET_RUN_BYTES) {
-      batchBytes += remainingListings.element().runBytes();
-      batch.add(remainingListings.remove());
+    while (!remainingKeys.isEmpty()
+        && batchBytes < TARGET_RUN_BYTES
+        && batch.size() < maxBatchKeyCount) {
+      ByteString key = remainingKeys.remove();
+      for (KeyListing listing : requireNonNull(sealed).getListings(List.of(key.toStringUtf8()))) {
+        batchBytes += listing.runBytes() + key.size();
+        batch.add(listing);
+      }
     }
     memory.reserveAsync(
         RECORD_COPY_COUNT * batchBytes,
@@ -180,10 +209,11 @@ public final class LogTrim {
     RecordReads reads = new RecordReads(logId, copyStore);
     for (KeyListing listing : batch) {
       reads.addQuery(
-          new RecordQuery(listing.key(), listing.round(), 0), sealed.getFragments(listing.key()));
+          new RecordQuery(listing.key(), listing.round(), 0),
+          requireNonNull(sealed).getFragments(listing.key()));
     }
     reads.start(
-        deltasByKey -> uploadRun(batch, new LogReader.Records(sealed, deltasByKey)),
+        deltasByKey -> uploadRun(batch, new LogReader.Records(requireNonNull(sealed), deltasByKey)),
         missingRunName -> abandonCopy(),
         damage -> abandonCopy());
   }
@@ -197,19 +227,23 @@ public final class LogTrim {
               .setKey(listing.key())
               .setRound(listing.round())
               .setListing(listing.listing());
+      boolean hasLastVersion = false;
       for (Delta delta : records.getDeltas(listing.key())) {
         if (delta.getLastVersion() > delta.getAfterVersion()) {
           ByteString frame = ObjectFormat.RUN_RECORD.encode(record.setDelta(delta).build());
           frames.add(frame);
           addEntry(index, listing, delta.getLastVersion(), frame.size());
+          hasLastVersion |= delta.getLastVersion() == listing.lastVersion();
         }
       }
-      addEntry(index, listing, listing.lastVersion(), 0);
+      if (!hasLastVersion) {
+        addEntry(index, listing, listing.lastVersion(), 0);
+      }
     }
     ByteString indexFrame = ObjectFormat.RUN_INDEX.encode(index.build());
     // Several recoverers may trim the same root.
     long runId =
-        ((getLatestGeneration(sealed.getRoot().getRunsList()) + 1) << GENERATION_SHIFT)
+        ((getLatestGeneration(sealedRoot.root().getRunsList()) + 1) << GENERATION_SHIFT)
             + scheduler.getRandom().nextLong(1L << GENERATION_SHIFT);
     runs.add(RunReference.newBuilder().setRunId(runId).setIndexLength(indexFrame.size()).build());
     uploader.uploadObject(
@@ -246,6 +280,6 @@ public final class LogTrim {
         GetRequest.of(ObjectNames.getRootName(logId)),
         result ->
             onConfirmed.accept(
-                result instanceof Found root && root.etag().equals(sealed.getEtag())));
+                result instanceof Found root && root.etag().equals(sealedRoot.etag())));
   }
 }

@@ -21,13 +21,21 @@ final class RunBuilder {
   private static final int SLICE_KEYS = 1024;
   private static final int TYPICAL_KEY_BYTES = 16;
 
+  /** A key's part of the inputs, of the segment, and of the columns and their encoding. */
+  private static final int KEY_HEAP_BYTES = 128;
+
   private final RunInputs inputs;
   private final boolean oldest;
   private final Segment segment;
-  private final RunIndex.Builder index = RunIndex.newBuilder();
-  private final WireBuffer keys;
+
+  // The index before, in and after its keys, which a full heap may not fit as one array.
+  private final RunIndex.Builder hashes = RunIndex.newBuilder();
+  private final List<ByteString> keySlices = new ArrayList<>();
+  private final RunIndex.Builder columns = RunIndex.newBuilder();
+
   private final List<ByteString> slices = new ArrayList<>();
   private final List<DeferredWrites> deferredWrites = new ArrayList<>();
+  private final WireBuffer keys;
   private int position;
   private int previousSliceBytes;
 
@@ -48,12 +56,15 @@ final class RunBuilder {
     this.oldest = oldest;
     int keyCount = inputs.getKeys().getKeyCount();
     segment = new Segment(keyCount);
-    keys = new WireBuffer(keyCount * TYPICAL_KEY_BYTES);
+    keys = new WireBuffer(Math.min(keyCount, SLICE_KEYS) * TYPICAL_KEY_BYTES);
   }
 
-  /** Returns the encoded bytes, without those of large writes, which have their own reservation. */
+  /**
+   * Returns the heap of the run, without that of large writes, which have their own reservation.
+   */
   long getUnreservedBytes() {
-    long totalBytes = 0;
+    long totalBytes =
+        (long) KEY_HEAP_BYTES * position + keySlices.stream().mapToLong(ByteString::size).sum();
     for (ByteString slice : slices) {
       totalBytes += Math.min(slice.size(), 2 * SLICE_BYTES);
     }
@@ -93,6 +104,8 @@ final class RunBuilder {
     }
     previousSliceBytes = slice.getLength();
     slices.add(slice.toByteString());
+    keySlices.add(ByteString.copyFrom(keys.getArray(), 0, keys.getLength()));
+    keys.truncate(0);
   }
 
   private void touchGroup() {
@@ -163,8 +176,8 @@ final class RunBuilder {
     }
     byte[] keyBytes = key.getKeyBytes();
     keys.writeBytes(keyBytes, 0, keyBytes.length);
-    index
-        .addKeyHashes(key.getKeyHash())
+    hashes.addKeyHashes(key.getKeyHash());
+    columns
         .addKeyLengths(keyBytes.length)
         .addRounds(key.getRound())
         .addListings(listing.getNumber())
@@ -175,8 +188,20 @@ final class RunBuilder {
   }
 
   Output build() {
+    ByteString allKeys = ByteString.copyFrom(keySlices);
+    WireBuffer keysPrefix = new WireBuffer(Long.BYTES);
+    if (!allKeys.isEmpty()) {
+      keysPrefix.writeDelimitedTag(RunIndex.KEYS_FIELD_NUMBER);
+      keysPrefix.writeVarint(allKeys.size());
+    }
     ByteString indexFrame =
-        ObjectFormat.RUN_INDEX.encode(index.setKeys(keys.toByteString()).build());
+        ObjectFormat.RUN_INDEX.wrapPayload(
+            ByteString.copyFrom(
+                List.of(
+                    hashes.build().toByteString(),
+                    keysPrefix.toByteString(),
+                    allKeys,
+                    columns.build().toByteString())));
     return new Output(
         indexFrame.concat(ByteString.copyFrom(slices)), indexFrame.size(), segment, deferredWrites);
   }

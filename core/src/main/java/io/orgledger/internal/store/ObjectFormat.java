@@ -65,12 +65,7 @@ public enum ObjectFormat {
   private ByteString encode(MessageLite message, int version) {
     int payloadBytes = message.getSerializedSize();
     if (isShared(payloadBytes)) {
-      ByteString frame =
-          ByteString.copyFrom(new byte[] {0, 0, 0, 0, (byte) version, type})
-              .concat(SharedEncoding.encodeMessage((Message) message));
-      return ByteString.copyFrom(
-              ByteBuffer.allocate(Integer.BYTES).putInt(0, computeChecksum(frame)))
-          .concat(frame.substring(VERSION_OFFSET));
+      return wrapPayload(SharedEncoding.encodeMessage((Message) message), version);
     }
     WireBuffer frame = new WireBuffer(HEADER_BYTES + payloadBytes);
     beginFrame(frame);
@@ -83,6 +78,18 @@ public enum ObjectFormat {
     }
     endFrame(frame, 0);
     return frame.toByteString();
+  }
+
+  /** Returns a frame that shares the arrays of {@code payload}, which is an encoded message. */
+  public ByteString wrapPayload(ByteString payload) {
+    return wrapPayload(payload, FORMAT_VERSION);
+  }
+
+  private ByteString wrapPayload(ByteString payload, int version) {
+    ByteString frame =
+        ByteString.copyFrom(new byte[] {0, 0, 0, 0, (byte) version, type}).concat(payload);
+    return ByteString.copyFrom(ByteBuffer.allocate(Integer.BYTES).putInt(0, computeChecksum(frame)))
+        .concat(frame.substring(VERSION_OFFSET));
   }
 
   /** A head with carried writes shares its arrays with its frame: the heap may not fit a copy. */

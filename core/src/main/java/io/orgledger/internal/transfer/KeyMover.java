@@ -128,21 +128,23 @@ public final class KeyMover implements LocalKeys {
     recoverer =
         new Recoverer(
             placement,
-            recoveryMemory,
+            keys,
+            logReaders,
             budget.getWorkLimitBytes() / 4,
-            (logId, isInherited) ->
+            (logId, isInherited, logReader, admission) ->
                 new LogRecovery(
                     logId,
                     isInherited,
                     scheduler,
                     placement,
-                    logReaders.getReader(logId),
+                    logReader,
                     retirer,
                     trimSupport,
                     outbox,
                     corruption,
                     settings.maxOfferBytes(),
-                    recoveryMemory.createReservation(),
+                    recoveryMemory.getLargeItemAccount().createReservation(),
+                    admission,
                     this::onRecoveryStepDone));
     metrics.setGauge("custody_keys", custody::getKeyCount);
   }
@@ -186,6 +188,7 @@ public final class KeyMover implements LocalKeys {
 
   private void runTick() {
     takeovers.runTick();
+    keys.setRecoveryBytes(recoverer.getMemoryBytes(), logReaders.getUnpinnedBytes());
     keys.runTick();
     if (takeovers.isEmpty() && placement.getView().getSealedLogIds().isEmpty()) {
       logReaders.clear();

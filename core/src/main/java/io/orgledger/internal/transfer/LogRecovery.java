@@ -2,6 +2,7 @@ package io.orgledger.internal.transfer;
 
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +51,9 @@ final class LogRecovery {
   private static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
   private static final long FAILURE_PAUSE_NANOS = SECONDS.toNanos(5);
+
+  /** A trim copies all remaining keys, so each takeover must not cause another one at once. */
+  private static final long TRIM_PAUSE_NANOS_PER_KEY = MILLISECONDS.toNanos(2);
 
   /** Each batch costs a packet for every successor, so it is as large as its records allow. */
   private static final long MAX_BATCH_BYTES = 8 << 20;
@@ -78,10 +83,12 @@ final class LogRecovery {
   private final PeerOutbox outbox;
   private final CorruptionReporter corruption;
   private final int maxOfferBytes;
-  private final Reservation memory;
   private final Reservation batchMemory;
   private final long startNanos;
   private final Runnable onStepDone;
+
+  /** Tests the heap that this recovery needs. It closes the recovery if that does not fit. */
+  private final LongPredicate admission;
 
   /** The keys to offer, in the order of the runs, so that a batch is one range of each run. */
   private final TreeSet<Entry> waitingEntries =
@@ -93,10 +100,14 @@ final class LogRecovery {
 
   private Phase phase = Phase.UNLISTED;
   private @Nullable LogImage image;
+  private long imageBytes;
+  private int unlistedKeyCount;
   private boolean closed;
   private View offeredView = View.EMPTY;
   private int overdueCount;
+  private int initialRepeatCount;
   private long lastProgressNanos;
+  private long nextTrimNanos;
   private int trimmedKeyCount = Integer.MAX_VALUE;
 
   private enum Phase {
@@ -151,7 +162,8 @@ final class LogRecovery {
       PeerOutbox outbox,
       CorruptionReporter corruption,
       int maxOfferBytes,
-      Reservation memory,
+      Reservation batchMemory,
+      LongPredicate admission,
       Runnable onStepDone) {
     this.logId = logId;
     this.isInherited = isInherited;
@@ -163,10 +175,11 @@ final class LogRecovery {
     this.outbox = outbox;
     this.corruption = corruption;
     this.maxOfferBytes = maxOfferBytes;
-    this.memory = memory;
-    batchMemory = memory.getAccount().getLargeItemAccount().createReservation();
+    this.batchMemory = batchMemory;
     startNanos = scheduler.getNanos();
     lastProgressNanos = startNanos;
+    nextTrimNanos = startNanos;
+    this.admission = admission;
     this.onStepDone = onStepDone;
   }
 
@@ -181,9 +194,18 @@ final class LogRecovery {
     return !waitingEntries.isEmpty();
   }
 
+  /** Returns the heap of the log's indexes and of the remaining keys, or 0 before they are read. */
+  long getMemoryBytes() {
+    return imageBytes + getEntryBytes();
+  }
+
+  /** Returns the heap of the entries of the keys that no other log lists yet. */
+  long getEntryBytes() {
+    return (long) ENTRY_HEAP_BYTES * (entriesByKey.size() + unlistedKeyCount);
+  }
+
   void close() {
     closed = true;
-    memory.release();
     batchMemory.release();
   }
 
@@ -272,15 +294,25 @@ final class LogRecovery {
     if (closed) {
       return;
     }
-    image = sealed;
     List<ByteString> encodedKeys = sealed.getEncodedKeys();
-    memory.resize(sealed.getMemoryBytes() + (long) ENTRY_HEAP_BYTES * encodedKeys.size());
+    if (!admission.test(sealed.getMemoryBytes() + (long) ENTRY_HEAP_BYTES * encodedKeys.size())) {
+      return;
+    }
+    setImage(sealed);
+    unlistedKeyCount = encodedKeys.size();
     finishStepInSlices(encodedKeys, slice -> slice.forEach(key -> listKey(sealed, key)));
   }
 
+  private void setImage(LogImage sealed) {
+    image = sealed;
+    imageBytes = sealed.getMemoryBytes();
+  }
+
   private void listKey(LogImage sealed, ByteString encodedKey) {
+    unlistedKeyCount--;
     for (KeyListing listing : sealed.getListings(List.of(encodedKey.toStringUtf8()))) {
       Entry entry = new Entry(encodedKey, listing);
+      entry.repeatCount = initialRepeatCount;
       entriesByKey.put(encodedKey, entry);
       waitingEntries.add(entry);
     }
@@ -419,6 +451,7 @@ final class LogRecovery {
   /** Keys that nobody can take over must not keep the other keys' erased records in the log. */
   private boolean isTrimDue() {
     return entriesByKey.size() < trimmedKeyCount
+        && scheduler.getNanos() - nextTrimNanos >= 0
         && (overdueCount == entriesByKey.size() || (isInherited && isStalled()))
         && requireNonNull(image).getRoot().getState() == LogState.LOG_STATE_SEALED;
   }
@@ -433,8 +466,11 @@ final class LogRecovery {
     trimmedKeyCount = entriesByKey.size();
     retirer.trimLog(
         requireNonNull(image),
-        entriesByKey.values().stream().map(Entry::getKey).toList(),
-        memory.getAccount().getLargeItemAccount(),
+        entriesByKey.values().stream()
+            .sorted(Comparator.comparingLong(entry -> entry.keyHash))
+            .map(entry -> entry.encodedKey)
+            .toList(),
+        batchMemory.getAccount(),
         // A member may have joined meanwhile.
         () -> !closed && trimSupport.pollMembers(),
         isTrimmed -> {
@@ -444,6 +480,8 @@ final class LogRecovery {
           // Without the store, a reload would stop the offers.
           if (reader.isFailing()) {
             phase = Phase.OFFERING;
+          } else if (isTrimmed) {
+            restartListing();
           } else {
             reloadImage();
           }
@@ -456,7 +494,7 @@ final class LogRecovery {
     readLog(
         List.of(),
         records -> {
-          image = records.image();
+          setImage(records.image());
           // Another recoverer has dropped these keys, so other logs list them.
           entriesByKey
               .values()
@@ -464,5 +502,22 @@ final class LogRecovery {
           waitingEntries.removeIf(entry -> !entriesByKey.containsKey(entry.encodedKey));
           phase = Phase.OFFERING;
         });
+  }
+
+  /**
+   * Lists the keys anew after a trim. The entries share the bytes of the previous indexes, and the
+   * heap may not fit those beside the new ones.
+   */
+  private void restartListing() {
+    initialRepeatCount =
+        entriesByKey.values().stream().mapToInt(entry -> entry.repeatCount).min().orElse(0);
+    unlistedKeyCount = entriesByKey.size();
+    nextTrimNanos = scheduler.getNanos() + TRIM_PAUSE_NANOS_PER_KEY * unlistedKeyCount;
+    entriesByKey.clear();
+    waitingEntries.clear();
+    overdueCount = 0;
+    image = null;
+    reader.discardImage();
+    phase = Phase.UNLISTED;
   }
 }

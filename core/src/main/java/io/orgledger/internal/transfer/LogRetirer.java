@@ -2,6 +2,7 @@ package io.orgledger.internal.transfer;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
@@ -78,14 +79,17 @@ final class LogRetirer {
             });
   }
 
-  /** Leaves only the records of {@code keys} in a sealed log, and reports whether it has. */
+  /**
+   * Leaves only the records of {@code keys}, which are sorted by hash, in a sealed log, and reports
+   * whether it has.
+   */
   void trimLog(
       LogImage sealed,
-      List<String> keys,
+      List<ByteString> keys,
       MemoryBudget.Account memory,
       BooleanSupplier isAllowed,
       Consumer<Boolean> callback) {
-    new LogTrim(scheduler, store, memory, sealed, isAllowed, callback).start(keys);
+    new LogTrim(scheduler, store, memory, sealed, isAllowed, callback).startInHashOrder(keys);
   }
 
   private static boolean hasState(long logId, @Nullable Found root, LogState state) {

@@ -149,6 +149,11 @@ final class RoundStarter {
     }
   }
 
+  /** Returns whether the heap fits a further key that a request waits for. */
+  boolean admitsRequestedKey() {
+    return keys.admitsKey(/* isUrgent= */ true);
+  }
+
   /** Returns why a request may not start the round after {@code ended}, or null if it may. */
   @Nullable Response findRefusal(EndedRound ended, KeyState finalState) {
     // An import always leaves an entry, so a head without one is from the holder of a vacant key.
@@ -212,7 +217,7 @@ final class RoundStarter {
             .setKey(key)
             .setRound(round)
             .setTimeMillis(scheduler.getWallMillis())
-            .setCause(attempt.cause.name().toLowerCase(Locale.ROOT))
+            .setCause(attempt.cause.name().toLowerCase(Locale.ROOT).intern())
             .setPreviousHolder(previousHolder == null ? "" : previousHolder.name())
             .setDurationNanos(scheduler.getNanos() - attempt.takeoverStartNanos)
             .build();

@@ -538,6 +538,12 @@ final class Takeover {
         && logId != placement.getLogId()
         && isLive) {
       forwardCalls(logId);
+    } else if (offers.isEmpty()
+        && unresolvedRound == 0
+        && !starter.admitsRequestedKey()
+        && placement.getView().getSealedLogIds().contains(logId)) {
+      // The refusal in putHead would come after a read of the log's indexes.
+      finish(null, call -> router.refuseCall(call, Refusals.TOO_MANY_KEYS));
     } else if (isPrefetch ? reader.mayPrefetchLog(logId) : mayReadLog(logId, offer != null)) {
       readLog(stored, isLive, ReadReservation.MAX_UNRESERVED_BYTES);
     } else if (isPrefetch) {

@@ -176,15 +176,16 @@ final class TakeoverTable implements Takeover.Host {
       return;
     }
     boolean isUrgent = offer.getUrgent();
-    Takeover takeover = isUrgent ? getOrCreateTakeover(key) : tryGetOrCreateTakeover(key);
+    Takeover takeover =
+        isUrgent && keys.admitsKey(isUrgent, key, takeovers.size())
+            ? getOrCreateTakeover(key)
+            : tryGetOrCreateTakeover(key);
     if (takeover != null && takeover.addOffer(offer)) {
       takeover.deferStart(
           isUrgent ? 0 : computeIdleDelayNanos(offer),
           () ->
               !placement.isDraining()
-                  && (isUrgent
-                      ? keys.admitsKey(/* isUrgent= */ true)
-                      : keys.admitsIdleKey(key, transfers.getUsedSlotCount()))
+                  && keys.admitsKey(isUrgent, key, transfers.getUsedSlotCount())
                   && (isUrgent || placement.isTarget(key)));
     }
   }

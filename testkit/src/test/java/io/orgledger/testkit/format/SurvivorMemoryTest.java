@@ -1,0 +1,157 @@
+package io.orgledger.testkit.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.api.Application;
+import io.orgledger.api.Codec;
+import io.orgledger.api.Command;
+import io.orgledger.api.RequestId;
+import io.orgledger.api.Write;
+import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.execution.Messages;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.proto.Response.Status;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.testkit.simulation.StoreFault;
+import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A replica survives the failure of others whose keys exceed its memory budget. */
+class SurvivorMemoryTest {
+  private static final int SURVIVOR_BYTES = 8 << 20;
+  private static final int DEFAULT_BYTES = 320 << 20;
+  private static final int KEYS_PER_HOLDER = 2000;
+
+  /** A lower bound of the heap of one held key of this test. */
+  private static final long KEY_BYTES = 1300;
+
+  private final GoldenBucket bucket = new GoldenBucket(1);
+  private boolean hasTimerFired;
+  private int requestCount;
+
+  private final Command<Long, Long> add =
+      Command.of(
+          "add", 1, Codec.LONG, Codec.LONG, (transaction, input) -> transaction.add("n", input));
+  private final Command<Long, Long> fire =
+      Command.of(
+          "fire",
+          1,
+          Codec.LONG,
+          Codec.LONG,
+          (transaction, input) -> {
+            hasTimerFired = true;
+            return 0L;
+          });
+  private final Command<Long, Long> setTimer =
+      Command.of(
+          "set_timer",
+          1,
+          Codec.LONG,
+          Codec.LONG,
+          (transaction, input) -> {
+            transaction.setTimerAfter("timer", Duration.ofSeconds(1), fire, input);
+            return 0L;
+          });
+  private final Application application =
+      Application.newBuilder().addCommand(add).addCommand(fire).addCommand(setTimer).build();
+
+  @Test
+  void firesTimersWhileKeysWaitAndRecoversThemAfterAJoin() {
+    List<String> keys = writeKeysAndCrash(4);
+    SimulatedReplica survivor = bucket.startReplica("survivor", SURVIVOR_BYTES, application);
+
+    for (int step = 0; step < 40; step++) {
+      hasTimerFired = false;
+      assertThat(bucket.submitRequest(survivor, createWrite("timers", setTimer)).getStatus())
+          .isEqualTo(Status.STATUS_SAVED);
+      bucket.world.runFor(Duration.ofSeconds(5));
+      assertThat(hasTimerFired).as("timer of step %d", step).isTrue();
+    }
+
+    assertThat(survivor.getHeldKeyCount()).isLessThan(keys.size() / 2);
+    SimulatedReplica joiner = bucket.startReplica("joiner", DEFAULT_BYTES, application);
+    SimulatedReplica other = bucket.startReplica("other", DEFAULT_BYTES, application);
+    bucket.world.waitUntil(
+        () ->
+            survivor.getHeldKeyCount() + joiner.getHeldKeyCount() + other.getHeldKeyCount()
+                == keys.size() + 1,
+        Duration.ofMinutes(5));
+  }
+
+  @Test
+  void keepsKeysRecoveriesAndWorkWithinTheBudget() {
+    writeKeysAndCrash(4);
+    SimulatedReplica survivor = bucket.startReplica("survivor", SURVIVOR_BYTES, application);
+    bucket.world.runFor(Duration.ofSeconds(200));
+    MemoryBudget.Account work =
+        survivor.getMemoryBudget().getAccount("other_work", MemoryBudget.Priority.REQUEST);
+
+    long workBytes = 0;
+    while (work.tryReserve(1000) != null) {
+      workBytes += 1000;
+    }
+
+    long keyBytes = KEY_BYTES * survivor.getHeldKeyCount();
+    long recoveryBytes = (long) survivor.getMetric("recovery_memory_bytes");
+    assertThat(workBytes).isGreaterThan(SURVIVOR_BYTES / 5);
+    assertThat(recoveryBytes).isPositive();
+    assertThat(keyBytes + recoveryBytes + workBytes).isLessThan(SURVIVOR_BYTES);
+  }
+
+  @Test
+  void refusesAKeyThatDoesNotFitWithoutReadingItsLog() {
+    List<String> keys = writeKeysAndCrash(3);
+    SimulatedReplica survivor = bucket.startReplica("survivor", SURVIVOR_BYTES, application);
+    writeKeys(survivor, keys);
+    String key = keys.stream().filter(name -> !survivor.holdsKey(name)).findFirst().orElseThrow();
+    bucket
+        .world
+        .getStore()
+        .addRule(
+            request ->
+                request.isGet(ObjectNames.LOG_PREFIX)
+                    && ObjectNames.parseRunId(request.name()).isPresent(),
+            StoreFault.FAIL,
+            Duration.ZERO);
+
+    assertThat(bucket.submitRequest(survivor, createWrite(key, add)).getErrorCode())
+        .isEqualTo("too_many_keys");
+  }
+
+  private List<String> writeKeysAndCrash(int holderCount) {
+    List<SimulatedReplica> holders =
+        IntStream.range(0, holderCount)
+            .mapToObj(index -> bucket.startReplica("holder-" + index, DEFAULT_BYTES, application))
+            .toList();
+    bucket.world.runFor(Duration.ofSeconds(10));
+    List<String> keys =
+        IntStream.range(0, holderCount * KEYS_PER_HOLDER)
+            .mapToObj(index -> "€" + "k".repeat(245) + index)
+            .toList();
+    assertThat(writeKeys(holders.get(0), keys))
+        .filteredOn(response -> response.getStatus() == Status.STATUS_SAVED)
+        .hasSameSizeAs(keys);
+    holders.forEach(holder -> holder.getProcess().crash());
+    return keys;
+  }
+
+  private List<Response> writeKeys(SimulatedReplica replica, List<String> keys) {
+    List<Response> responses = new ArrayList<>();
+    for (String key : keys) {
+      GoldenBucket.startRequest(
+          replica, createWrite(key, add), GoldenBucket.TIMEOUT, responses::add);
+      bucket.world.runFor(Duration.ofMillis(4));
+    }
+    bucket.world.runFor(Duration.ofSeconds(2));
+    return responses;
+  }
+
+  private Request createWrite(String key, Command<Long, Long> command) {
+    return Messages.encodeWrite(Write.of(key, RequestId.of("id-" + requestCount++), command, 1L));
+  }
+}
