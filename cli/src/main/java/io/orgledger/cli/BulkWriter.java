@@ -54,13 +54,17 @@ final class BulkWriter implements AutoCloseable {
                 && problem.code.equals(Rejections.CONFIRMATION_REQUIRED)) {
               unconfirmedCount.incrementAndGet();
             } else {
-              failureCount.incrementAndGet();
-              err.println("POST " + path + ": " + e.getMessage());
+              reportFailure("POST " + path, e);
             }
           } finally {
             permits.release();
           }
         });
+  }
+
+  void reportFailure(String request, Exception cause) {
+    failureCount.incrementAndGet();
+    err.println(request + ": " + cause.getMessage());
   }
 
   /** Waits for all submitted commands. */

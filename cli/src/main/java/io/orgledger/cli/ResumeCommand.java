@@ -126,7 +126,14 @@ final class ResumeCommand implements Callable<Integer> {
       }
       for (String name : orgs) {
         // A write would create an organization whose name is misspelled.
-        JsonNode org = api.getJson(ReplicaApi.formatOrgPath(name));
+        String path = ReplicaApi.formatOrgPath(name);
+        JsonNode org;
+        try {
+          org = api.getJson(path);
+        } catch (IOException e) {
+          writer.reportFailure("GET " + path, e);
+          continue;
+        }
         if (!org.path("paused").asBoolean()) {
           spec.commandLine().getErr().println(TextOutput.escapeText(name) + " is not paused");
         }

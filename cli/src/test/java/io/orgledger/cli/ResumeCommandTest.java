@@ -88,6 +88,19 @@ class ResumeCommandTest extends RestoreFixture {
     assertThat(listPausedOrgs()).containsExactly("acme");
   }
 
+  @Test
+  void resumesTheOthersThroughHttpIfANamedOrganizationIsDamaged() throws Exception {
+    GoldenFleetTest.putObjects(
+        target, Map.of(ObjectNames.getHeadName("damaged"), ByteString.copyFromUtf8("not a head")));
+    target.startReplica();
+
+    CommandResult result = target.runCommand("resume", "--json", "acme", "damaged", "globex");
+
+    assertThat(listPausedOrgs()).isEmpty();
+    assertThat(expectJson(1, result).path("failed_orgs").asInt()).isEqualTo(1);
+    assertThat(result.err()).contains("/v1/orgs/damaged");
+  }
+
   private List<String> listPausedOrgs() {
     try (StoreReader reader = StoreReader.open(target.getLocation())) {
       return Pauses.selectPaused(reader, List.of("acme", "globex"));
