@@ -20,9 +20,10 @@ public record Write<R>(
     byte[] input,
     long requestHash,
     boolean storesResult) {
-  /** Validates {@code key}. */
+  /** Validates {@code key}, and copies {@code input}, whose array a caller or codec may reuse. */
   public Write {
     Text.checkIdentifier("key", key, Limits.MAX_KEY_BYTES);
+    input = input.clone();
   }
 
   /** Creates a write whose result is stored. */

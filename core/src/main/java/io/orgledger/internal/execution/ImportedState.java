@@ -174,7 +174,7 @@ public final class ImportedState extends StateTransaction implements ImportTrans
             request.requestHash(),
             id.timestampMillis() == null ? StoredRequest.NO_TIMESTAMP : id.timestampMillis(),
             request.version(),
-            Messages.wrapBytes(request.result()),
+            ByteString.copyFrom(request.result()),
             request.rejected());
     maxRequestVersion = Math.max(maxRequestVersion, request.version());
     requestCount++;

@@ -38,7 +38,7 @@ public final class Messages {
   public static Request encodeSubmission(Write<?> write, long submissionId) {
     RequestId requestId = write.requestId();
     Request.Builder request =
-        newRequest(write.key(), write.command(), write.input())
+        newRequest(write.key(), write.command(), wrapBytes(write.input()))
             .setIdHigh(requestId.fingerprintHigh())
             .setIdLow(requestId.fingerprintLow())
             .setRequestHash(toStoredHash(write.requestHash(), write.storesResult()))
@@ -56,7 +56,8 @@ public final class Messages {
   }
 
   public static <I> Request encodeQuery(String key, Query<I, ?> query, I input) {
-    return newRequest(checkKey(key), query, query.getInputCodec().encode(input))
+    return newRequest(
+            checkKey(key), query, ByteString.copyFrom(query.getInputCodec().encode(input)))
         .setKind(Request.Kind.KIND_QUERY)
         .build();
   }
@@ -192,11 +193,12 @@ public final class Messages {
     return bytes.length == 0 ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(bytes);
   }
 
-  private static Request.Builder newRequest(String key, Operation<?, ?> operation, byte[] input) {
+  private static Request.Builder newRequest(
+      String key, Operation<?, ?> operation, ByteString input) {
     return Request.newBuilder()
         .setKey(key)
         .setOperation(operation.getName())
         .setOperationVersion(operation.getVersion())
-        .setInput(wrapBytes(input));
+        .setInput(input);
   }
 }
