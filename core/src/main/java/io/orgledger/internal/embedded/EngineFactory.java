@@ -74,6 +74,7 @@ public final class EngineFactory {
             execution);
     var engine = new LogEngine(scheduler, store, membership, runner, metrics, settings, memory);
     runner.setSubmitter(engine::submit);
+    engine.getClusterClock().setCommandClock(clock::getMillis);
     return engine;
   }
 }

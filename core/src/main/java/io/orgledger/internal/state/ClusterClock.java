@@ -14,6 +14,7 @@ import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreClient.Superseded;
 import io.orgledger.internal.store.StoreClient.Swapped;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,7 @@ public final class ClusterClock {
   private final Scheduler scheduler;
   private final StoreClient store;
   private long pollIntervalNanos;
+  private LongSupplier commandClock;
   private @Nullable Reading latest;
 
   /** The reading before {@link #latest}, if another replica has written that. */
@@ -49,6 +51,16 @@ public final class ClusterClock {
   ClusterClock(Scheduler scheduler, StoreClient store) {
     this.scheduler = scheduler;
     this.store = store;
+    commandClock = scheduler::getWallMillis;
+  }
+
+  /** {@code commandClock} returns the epoch time that commands get. */
+  public void setCommandClock(LongSupplier commandClock) {
+    this.commandClock = commandClock;
+  }
+
+  long getCommandMillis() {
+    return commandClock.getAsLong();
   }
 
   /** Reads and advances the object while the store client is active. Until then no id expires. */

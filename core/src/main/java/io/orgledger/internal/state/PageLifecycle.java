@@ -101,7 +101,9 @@ final class PageLifecycle {
             collected -> {
               ErasureMark.Builder completed = erasure.getCompleted().toBuilder();
               if (collected) {
-                completed.setVersion(erasedVersion).setTimeMillis(scheduler.getWallMillis());
+                completed
+                    .setVersion(erasedVersion)
+                    .setTimeMillis(pages.getClock().getCommandMillis());
               } else {
                 erasure.setPurgedVersion(0);
               }

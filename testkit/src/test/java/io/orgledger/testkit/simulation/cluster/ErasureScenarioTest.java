@@ -350,4 +350,18 @@ class ErasureScenarioTest {
         .isGreaterThan(firstVersion);
     assertErasedInTime();
   }
+
+  @Test
+  void datesCompletionCorrectlyWhileWallClockIsWrong() {
+    spreadContent(ClusterSettings.TINY);
+    a.getProcess().jumpClock(Duration.ofHours(-2));
+
+    erase(a);
+    assertErasedInTime();
+
+    var snapshot = scenario.getHead().getSnapshot();
+    long startMillis = snapshot.getBuffer().getErasure().getTimeMillis();
+    assertThat(snapshot.getCompletedErasure().getTimeMillis() - startMillis)
+        .isBetween(0L, STATED_TIME.toMillis());
+  }
 }
