@@ -28,6 +28,9 @@ Only runs that two samples find are charged. Otherwise 2,048 cheap writes to a b
 The run is then interrupted, which frees a holder that sleeps or waits. Its outcome is discarded, since code that catches the interrupt may return a
 partial result, or a rejection that would be saved for good.
 
+A review once saw an invoice job over 10,000 meters quarantined on a busy machine. That did not repeat: with up to 100 unbilled events for each meter, a new JVM and
+a machine that ran other tests, 8 invoices and 30 job runs completed, and the longest run took 351 ms.
+
 ## Crashes
 
 An invariant violation and `System.exit` leave time to store the entry. `-XX:+ExitOnOutOfMemoryError` leaves none, so a run that has allocated an eighth of the heap

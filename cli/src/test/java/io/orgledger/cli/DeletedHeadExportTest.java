@@ -4,6 +4,7 @@ import static io.orgledger.cli.TestDeployment.expectJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.store.ObjectNames;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -54,5 +55,14 @@ class DeletedHeadExportTest {
   @Test
   void storeReadReportsError() {
     assertThat(deployment.runCommand("get", "acme").exitCode()).as("exit code of get").isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedFailure(message = "output of orgs")
+  void listingNamesOrganization() {
+    CommandResult result = deployment.runCommand("orgs");
+
+    assertThat(result.out()).contains("other");
+    assertThat(result.out() + result.err()).as("output of orgs").contains("acme");
   }
 }

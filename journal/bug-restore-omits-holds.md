@@ -1,0 +1,10 @@
+# The restore procedure charged invoices that the operator had stopped
+
+**Found by** the tools tester, a model, who followed the manual word for word. Three collections were charged: one of an organization that was created and paused
+after the export, one that was settled as `declined` after it, and one whose outbox was quarantined.
+
+**Cause.** Step 4 listed no pause, settlement as `declined` or abandoned webhook, and nothing said that an export has no quarantine items.
+
+**Fix.** The procedure repeats all four. The tester's control, which repeats the first three, charges nobody.
+
+**Test.** None in the project, since only the manual changed.
