@@ -1,6 +1,7 @@
 package io.orgledger.internal.transfer;
 
 import static io.orgledger.internal.base.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Scheduler;
@@ -33,6 +34,9 @@ final class Custody {
   private static final class Entry {
     final ListedKey listing;
     long offeredNanos;
+
+    /** The last successor that was sent the state. A second copy would queue behind the first. */
+    long suppliedLogId;
 
     Entry(ListedKey listing, long offeredNanos) {
       this.listing = listing;
@@ -90,7 +94,8 @@ final class Custody {
   }
 
   /** Returns the first offer of a released key. If its state is small, it has the final head. */
-  Offer createPlannedOffer(HeldKey held) {
+  Offer createPlannedOffer(HeldKey held, long successorLogId) {
+    requireNonNull(entries.get(held.getKey())).suppliedLogId = successorLogId;
     Offer.Builder builder = createOffer(held.getListing()).setUrgent(true).setPlanned(true);
     KeyState state = held.getListing().getState();
     if (state == null) {
@@ -130,18 +135,22 @@ final class Custody {
     for (Entry entry : entries.values()) {
       if (nowNanos - entry.offeredNanos >= OFFER_INTERVAL_NANOS) {
         entry.offeredNanos = nowNanos;
-        offerAgain(entry.listing);
+        offerAgain(entry);
       }
     }
   }
 
-  private void offerAgain(ListedKey listing) {
+  private void offerAgain(Entry entry) {
+    ListedKey listing = entry.listing;
     long successorLogId = placement.findTargetLogId(listing.getKeyHash());
     if (successorLogId == 0) {
       return;
     }
     Offer.Builder builder = createOffer(listing).setUrgent(true);
-    addRecords(listing, builder);
+    if (successorLogId != entry.suppliedLogId) {
+      entry.suppliedLogId = successorLogId;
+      addRecords(listing, builder);
+    }
     Offer offer = builder.build();
     outbox.getMessage(successorLogId, offer.getSerializedSize()).addOffers(offer);
   }

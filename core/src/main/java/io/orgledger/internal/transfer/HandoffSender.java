@@ -277,7 +277,7 @@ final class HandoffSender {
   private void sendKey(HeldKey held, long successorLogId) {
     custody.addKey(held.getListing());
     releaseCount.increment();
-    Offer offer = custody.createPlannedOffer(held);
+    Offer offer = custody.createPlannedOffer(held, successorLogId);
     outbox.getMessage(successorLogId, offer.getSerializedSize()).addOffers(offer);
   }
 }

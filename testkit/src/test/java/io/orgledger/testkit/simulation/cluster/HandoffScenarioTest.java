@@ -6,6 +6,7 @@ import static io.orgledger.testkit.simulation.cluster.Scenario.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.internal.proto.LogState;
+import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.testkit.simulation.StoreFault;
@@ -76,6 +77,30 @@ class HandoffScenarioTest {
     saveWriteToEachKey(b, keys);
 
     assertThat(headReadCount[0]).isZero();
+  }
+
+  @Test
+  void repeatsOfferToOneSuccessorWithoutItsState() {
+    SimulatedReplica a = scenario.startReplica("a");
+    SimulatedReplica b = scenario.startReplica("b");
+    scenario.saveWrites(a, 3);
+    List<Offer> offers = new ArrayList<>();
+    scenario
+        .world
+        .getNetwork()
+        .setDropFilter(
+            (source, target, message) ->
+                offers.addAll(message.getOwnership().getOffersList()) && offers.size() < 3);
+
+    a.drain(Duration.ofSeconds(20));
+    scenario.waitUntil(() -> b.holdsKey(KEY));
+
+    assertThat(offers)
+        .hasSizeGreaterThan(1)
+        .filteredOn(offer -> offer.hasHead() || offer.getHasRecords())
+        .hasSize(1);
+    assertThat(scenario.saveWrite(b, scenario.createWrite(KEY)).getResponse().getVersion())
+        .isEqualTo(4);
   }
 
   @Test
