@@ -191,7 +191,8 @@ class LedgerTest {
         .importKey(
             ORG,
             transaction -> {
-              Invoices.createRunInvoice(transaction, request, "i", /* isPostponed= */ false);
+              Invoices.createRunInvoice(
+                  transaction, request, "i", List.of(), /* isPostponed= */ false);
               assertThat(transaction.scan(NameRange.ALL, 10)).isEmpty();
               assertThat(Invoices.hasInvoice(transaction, "i")).isTrue();
             })

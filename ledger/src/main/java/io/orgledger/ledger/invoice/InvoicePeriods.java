@@ -80,17 +80,25 @@ final class InvoicePeriods {
 
   /**
    * Lets a caller's invoice replace a run: that of the run's period, or else the one with the run's
-   * {@code id}, unless a later run has its period. Returns false if there is none.
+   * {@code id} or of a former period, unless a later run has its period. Returns false if there is
+   * none.
    */
-  static boolean replaceRun(Transaction transaction, String id, String periodId) {
+  static boolean replaceRun(
+      Transaction transaction, String id, String periodId, List<String> formerPeriodIds) {
     Invoice samePeriod = findInvoice(transaction, periodId);
     if (samePeriod != null && recordMatch(transaction, samePeriod)) {
       return true;
     }
-    Invoice sameId = InvoiceStore.findInvoice(transaction, id);
-    return sameId != null
-        && !JobInvoiceIds.isPendingPeriod(transaction, getPeriodId(sameId))
-        && recordMatch(transaction, sameId);
+    return matchUnlessPending(transaction, InvoiceStore.findInvoice(transaction, id))
+        || formerPeriodIds.stream()
+            .anyMatch(
+                formerId -> matchUnlessPending(transaction, findInvoice(transaction, formerId)));
+  }
+
+  private static boolean matchUnlessPending(Transaction transaction, @Nullable Invoice invoice) {
+    return invoice != null
+        && !JobInvoiceIds.isPendingPeriod(transaction, getPeriodId(invoice))
+        && recordMatch(transaction, invoice);
   }
 
   /** Returns false if {@code invoice} has replaced another run. */

@@ -28,6 +28,7 @@ import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.storage.PagedScan;
 import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.ledger.value.Rejections;
+import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 
@@ -222,11 +223,15 @@ public final class Invoices {
    * after {@code periodId} if the run is postponed, or if the id of {@code request} is taken.
    */
   public static void createRunInvoice(
-      Transaction transaction, InvoiceRequest request, String periodId, boolean isPostponed) {
+      Transaction transaction,
+      InvoiceRequest request,
+      String periodId,
+      List<String> formerPeriodIds,
+      boolean isPostponed) {
     transaction.runInNamespace(
         NAMESPACE,
         () -> {
-          if (InvoicePeriods.replaceRun(transaction, request.getId(), periodId)) {
+          if (InvoicePeriods.replaceRun(transaction, request.getId(), periodId, formerPeriodIds)) {
             return;
           }
           InvoiceDraft.checkRequest(request);

@@ -56,6 +56,7 @@ final class JobActions {
           transaction,
           toInvoiceRequest(job, scheduledTime),
           JobInvoiceIds.formatId(job, periodTime),
+          RunMoves.listFormerPeriodIds(state),
           JobRuns.isNextRunPostponed(state));
     } else {
       enqueueWebhook(transaction, job, scheduledTime, periodTime);

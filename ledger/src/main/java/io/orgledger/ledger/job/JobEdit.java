@@ -65,6 +65,9 @@ final class JobEdit {
         job.getEarlierRunsList().stream().filter(runs -> !runs.hasNominalRunMillis()).count(),
         MAX_EARLIER_DEFINITION_COUNT,
         "earlier definitions");
+    if (oldNextRun != null) {
+      recordMove(oldNextRun.toEpochMilli());
+    }
     Job.Builder caughtUp = JobRuns.skipEarlierRuns(job);
     Optional<Duration> scheduleShift = history.findRevertingShift().or(this::findZoneShift);
     // The periods depend only on the sequence of edits, which a restore repeats at other times.
@@ -89,6 +92,7 @@ final class JobEdit {
       int lastIndex = job.getEarlierRunsCount() - 1;
       if (moved && lastIndex >= 0 && !job.getEarlierRuns(lastIndex).getDefinition().hasCron()) {
         // An edit of its action has made it the last of the earlier runs.
+        recordMove(job.getEarlierRuns(lastIndex).getFirstRunMillis());
         job.removeEarlierRuns(lastIndex);
       }
       // Format 1 keeps no run of a cancelled job.
@@ -101,6 +105,12 @@ final class JobEdit {
     Instant lastRun = oldSchedule.getLatestRun(nextRun, dueTime);
     addEarlierRuns(oldDefinition, nextRun, lastRun);
     return oldSchedule.findNextRun(lastRun).orElse(null);
+  }
+
+  private void recordMove(long formerMillis) {
+    if (!oldDefinition.hasCron() && !newDefinition.hasCron() && newDefinition.hasInvoice()) {
+      RunMoves.recordMove(job, formerMillis, newDefinition.getRunAtMillis());
+    }
   }
 
   private DueRuns.Builder addEarlierRuns(JobDefinition definition, Instant first, Instant last) {

@@ -59,9 +59,7 @@ public final class JobInvoiceIds {
     }
     Job job = id.job();
     if (id.hasPeriodTime()) {
-      return JobPeriods.hasMovedRuns(job)
-          ? List.of(formatId(job.getDefinition(), id.time()))
-          : List.of();
+      return List.of(formatId(job.getDefinition(), id.time()));
     }
     checkNotPostponed(job, id.time());
     Instant nextPeriodTime =

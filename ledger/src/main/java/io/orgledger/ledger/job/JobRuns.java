@@ -141,6 +141,7 @@ final class JobRuns {
             .clearPeriodMapping()
             .clearFormerSchedules()
             .clearScheduleHistory()
+            .clearRunMoves()
             .clearLastPeriodMillis();
     int count = job.getEarlierRunsCount();
     if (count > 0 && job.hasNextRunAtMillis()) {

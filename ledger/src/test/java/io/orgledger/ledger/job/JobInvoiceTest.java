@@ -172,6 +172,39 @@ class JobInvoiceTest {
   }
 
   @Test
+  void replacesUnmovedRunWithInvoiceOfItsPeriod() {
+    state.createInvoice(formatId("09:00") + "_", 1);
+
+    state.fireUntil(1);
+
+    assertThat(state.listInvoices()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesMovedOneTimeRunButNoLaterOne(boolean isInvoicedFirst) {
+    var oneTime = new JobState(parseTime("02-01T00:00"));
+    oneTime.putOneTimeJob(parseTime("02-01T09:00"));
+    if (isInvoicedFirst) {
+      oneTime.createInvoice(formatId("09:00"), 1);
+    }
+    oneTime.putOneTimeJob(parseTime("02-01T10:00"));
+    oneTime.putOneTimeJob(parseTime("02-01T08:00"));
+    if (!isInvoicedFirst) {
+      oneTime.createInvoice(formatId("09:00"), 1);
+    }
+    oneTime.time = parseTime("02-01T08:30");
+    oneTime.putOneTimeJob(parseTime("02-01T11:00"));
+    oneTime.putOneTimeJob(parseTime("02-01T12:00"));
+
+    oneTime.fireUntil(2);
+
+    assertThat(oneTime.listInvoices())
+        .extracting(Invoice::getId)
+        .containsExactly(formatId("09:00"), formatId("12:00"));
+  }
+
+  @Test
   void refusesSecondInvoiceForPeriodOfMovedRun() {
     state.createInvoice(formatId("09:00"), 1);
     state.putJob(CRON, EASTERN_ZONE, 1);

@@ -69,6 +69,17 @@ final class JobState {
             .build());
   }
 
+  void putOneTimeJob(Instant runTime) {
+    runCommand(
+        Jobs.PUT,
+        JobDefinition.newBuilder()
+            .setId("j")
+            .setRunAtMillis(runTime.toEpochMilli())
+            .setTimezone("UTC")
+            .setInvoice(newRequest(1))
+            .build());
+  }
+
   Job getJob() {
     return Jobs.GET.execute(transaction, "j");
   }
@@ -224,7 +235,7 @@ final class JobState {
       case "getFiredTimer" -> firing ? timer : null;
       case "listTimers" -> List.of();
       case "setTimer" -> setTimer((Instant) arguments[1], (byte[]) arguments[3], "");
-      case "enqueue" -> true;
+      case "enqueue", "cancelTimer" -> true;
       default -> throw new UnsupportedOperationException(method.getName());
     };
   }
