@@ -12,6 +12,7 @@ import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.routing.PeerOutbox;
 import io.orgledger.internal.state.KeyState;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,12 @@ import org.jspecify.annotations.Nullable;
 final class Custody {
   private static final long OFFER_INTERVAL_NANOS = SECONDS.toNanos(1);
 
+  /**
+   * The state that one successor may not have acknowledged. Requests queue behind it on the link,
+   * so the successor reads further states from the store.
+   */
+  private static final long MAX_SUPPLIED_BYTES = 1 << 20;
+
   private final Scheduler scheduler;
   private final LocalPlacement placement;
   private final LogWriter log;
@@ -30,6 +37,7 @@ final class Custody {
   private final int maxOfferBytes;
 
   private final Map<String, Entry> entries = new LinkedHashMap<>();
+  private final Map<Long, Long> suppliedBytesByLogId = new HashMap<>();
 
   private static final class Entry {
     final ListedKey listing;
@@ -37,6 +45,8 @@ final class Custody {
 
     /** The last successor that was sent the state. A second copy would queue behind the first. */
     long suppliedLogId;
+
+    long suppliedBytes;
 
     Entry(ListedKey listing, long offeredNanos) {
       this.listing = listing;
@@ -89,16 +99,18 @@ final class Custody {
     Entry entry = entries.get(key);
     if (entry != null && round > entry.listing.getRound()) {
       entries.remove(key);
+      recordSupply(entry, 0, 0);
       log.dropKey(entry.listing, round);
     }
   }
 
   /** Returns the first offer of a released key. If its state is small, it has the final head. */
   Offer createPlannedOffer(HeldKey held, long successorLogId) {
-    requireNonNull(entries.get(held.getKey())).suppliedLogId = successorLogId;
     Offer.Builder builder = createOffer(held.getListing()).setUrgent(true).setPlanned(true);
     KeyState state = held.getListing().getState();
-    if (state == null) {
+    if (!maySupply(successorLogId)) {
+      return builder.build();
+    } else if (state == null) {
       addRecords(held.getListing(), builder);
     } else if (state.getBufferBytes() <= maxOfferBytes) {
       builder
@@ -106,9 +118,28 @@ final class Custody {
           .setHeadEtag(held.getHead().getEtag());
     }
     Offer offer = builder.build();
-    return offer.getSerializedSize() <= 2L * maxOfferBytes
-        ? offer
-        : builder.clearHead().clearHeadEtag().build();
+    if (offer.getSerializedSize() > 2L * maxOfferBytes) {
+      offer = builder.clearHead().clearHeadEtag().build();
+    }
+    recordSupply(
+        requireNonNull(entries.get(held.getKey())), successorLogId, offer.getSerializedSize());
+    return offer;
+  }
+
+  private boolean maySupply(long successorLogId) {
+    return suppliedBytesByLogId.getOrDefault(successorLogId, 0L) < MAX_SUPPLIED_BYTES;
+  }
+
+  private void recordSupply(Entry entry, long successorLogId, long byteCount) {
+    addSuppliedBytes(entry.suppliedLogId, -entry.suppliedBytes);
+    addSuppliedBytes(successorLogId, byteCount);
+    entry.suppliedLogId = successorLogId;
+    entry.suppliedBytes = byteCount;
+  }
+
+  private void addSuppliedBytes(long successorLogId, long byteCount) {
+    suppliedBytesByLogId.merge(successorLogId, byteCount, Long::sum);
+    suppliedBytesByLogId.remove(successorLogId, 0L);
   }
 
   private void addRecords(ListedKey listing, Offer.Builder offer) {
@@ -147,9 +178,9 @@ final class Custody {
       return;
     }
     Offer.Builder builder = createOffer(listing).setUrgent(true);
-    if (successorLogId != entry.suppliedLogId) {
-      entry.suppliedLogId = successorLogId;
+    if (successorLogId != entry.suppliedLogId && maySupply(successorLogId)) {
       addRecords(listing, builder);
+      recordSupply(entry, successorLogId, builder.build().getSerializedSize());
     }
     Offer offer = builder.build();
     outbox.getMessage(successorLogId, offer.getSerializedSize()).addOffers(offer);

@@ -10,6 +10,7 @@ import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.testkit.simulation.StoreFault;
+import io.orgledger.testkit.simulation.model.Action;
 import io.orgledger.testkit.simulation.model.Action.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -101,6 +102,32 @@ class HandoffScenarioTest {
         .hasSize(1);
     assertThat(scenario.saveWrite(b, scenario.createWrite(KEY)).getResponse().getVersion())
         .isEqualTo(4);
+  }
+
+  @Test
+  void boundsTheStateThatASuccessorHasNotAcknowledged() {
+    SimulatedReplica a = scenario.startReplica("a");
+    SimulatedReplica b = scenario.startReplica("b");
+    List<String> keys = Scenario.findKeys("a", "b").limit(150).toList();
+    keys.forEach(
+        key -> scenario.saveWrite(a, cluster.createWrite(key, Action.Kind.PUT, 0, 30_000, true)));
+    long[] offeredBytes = {0};
+    scenario
+        .world
+        .getNetwork()
+        .setDropFilter(
+            (source, target, message) -> {
+              message
+                  .getOwnership()
+                  .getOffersList()
+                  .forEach(offer -> offeredBytes[0] += offer.getSerializedSize());
+              return message.getOwnership().getAcquiredCount() > 0;
+            });
+
+    a.drain(Duration.ofSeconds(10));
+    scenario.waitUntil(() -> keys.stream().filter(b::holdsKey).count() >= 100);
+
+    assertThat(offeredBytes[0]).isLessThan(1_500_000);
   }
 
   @Test
