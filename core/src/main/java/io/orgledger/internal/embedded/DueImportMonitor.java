@@ -1,5 +1,6 @@
 package io.orgledger.internal.embedded;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.internal.execution.ScheduleStatus;
 import io.orgledger.internal.store.ObjectNames;
 import java.util.List;
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes over this replica's share of the keys that were imported with timers or outbox entries and
- * without a pause. Each has a marker until then.
+ * without a pause, or that {@link UnmarkedImportScan} could not read. Each has a marker until then.
  */
 record DueImportMonitor(ImportMarkers markers) {
   private static final long POLL_NANOS = TimeUnit.SECONDS.toNanos(60);
@@ -46,14 +47,22 @@ record DueImportMonitor(ImportMarkers markers) {
       markers.acquireKey(
           key,
           status -> {
-            // The marker precedes the imported head.
-            if (status != null && status != ScheduleStatus.EMPTY) {
-              markers.store().deleteGarbage(List.of(ObjectNames.getDueMarkerName(key)));
-            }
+            deleteMarkerIfHeld(key, status);
             if (--pendingCount[0] == 0) {
               acquireKeys(keys.subList(batchSize, keys.size()), nextToken);
             }
           });
+    }
+  }
+
+  private void deleteMarkerIfHeld(String key, @Nullable ScheduleStatus status) {
+    Runnable deleteMarker =
+        () -> markers.store().deleteGarbage(List.of(ObjectNames.getDueMarkerName(key)));
+    if (status == ScheduleStatus.PAUSED_UNCOUNTED) {
+      markers.store().put(ObjectNames.getPauseMarkerName(key), ByteString.EMPTY, deleteMarker);
+    } else if (status != null && status != ScheduleStatus.EMPTY) {
+      // An empty key keeps the marker, which precedes the imported head.
+      deleteMarker.run();
     }
   }
 }

@@ -88,7 +88,10 @@ record UnmarkedImportScan(ImportMarkers markers) {
             hasResults -> hasResults ? ScheduleStatus.SCHEDULED : ScheduleStatus.IDLE));
   }
 
-  /** Fails if the page must be repeated. A damaged key, which fsck reports, is skipped. */
+  /**
+   * Fails if the page must be repeated. A damaged key, which fsck reports, is skipped. One whose
+   * read times out is left to {@link DueImportMonitor}, so that it delays no later page.
+   */
   private <R> CompletableFuture<?> runQuery(
       String key, Query<Empty, R> query, Function<R, ScheduleStatus> toStatus) {
     CompletableFuture<Void> done = new CompletableFuture<>();
@@ -102,16 +105,27 @@ record UnmarkedImportScan(ImportMarkers markers) {
                   if (value != null) {
                     ScheduleStatus status = toStatus.apply(value);
                     markers.scheduler().execute(() -> repairKey(key, status, done));
-                  } else if (failure == null
-                      ? result.status() == QueryResult.Status.REJECTED
-                      : failure.getCause() instanceof OrgledgerException cause
-                          && cause.isLimitedToKey()) {
+                  } else if (failure == null && result.status() == QueryResult.Status.REJECTED) {
                     done.complete(null);
+                  } else if (failure != null
+                      && failure.getCause() instanceof OrgledgerException cause
+                      && cause.isLimitedToKey()) {
+                    if (cause.getReason() == OrgledgerException.Reason.CORRUPT) {
+                      done.complete(null);
+                    } else {
+                      markers.scheduler().execute(() -> putDueMarker(key, done));
+                    }
                   } else {
                     done.cancel(false);
                   }
                 });
     return done;
+  }
+
+  private void putDueMarker(String key, CompletableFuture<Void> done) {
+    markers
+        .store()
+        .put(ObjectNames.getDueMarkerName(key), ByteString.EMPTY, () -> done.complete(null));
   }
 
   private void repairKey(String key, ScheduleStatus status, CompletableFuture<Void> done) {
@@ -127,12 +141,7 @@ record UnmarkedImportScan(ImportMarkers markers) {
               key,
               heldStatus -> {
                 if (heldStatus == null) {
-                  markers
-                      .store()
-                      .put(
-                          ObjectNames.getDueMarkerName(key),
-                          ByteString.EMPTY,
-                          () -> done.complete(null));
+                  putDueMarker(key, done);
                 } else {
                   done.complete(null);
                 }
