@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>GRANTED to VERIFYING: a root that names the attachment is saved.
  *   <li>VERIFYING to ATTACHED: a later read shows the writer's log unsealed.
  *   <li>ATTACHED to LATE: a batch is unconfirmed for too long, so roots save the batches too.
- *   <li>LATE to ATTACHED: the stream saves a batch before a root does.
+ *   <li>LATE to ATTACHED: the stream saves a batch before a root does. Overdue batches still get a
+ *       root.
  *   <li>Any to DETACHED: the writer closes the attachment or ends, or the log is idle or stays
  *       late.
  * </ul>
@@ -101,6 +102,9 @@ public final class StreamSender {
   private long lastSavedBatch;
   private long highestSentBatch;
 
+  /** The last batch whose time for a confirmation is over, in any state. */
+  private long lastOverdueBatch;
+
   /** The next message has the batches after this one. */
   private long sendCursor;
 
@@ -157,7 +161,8 @@ public final class StreamSender {
     if (state != State.ATTACHED) {
       return lastSavedBatch < lastBatch;
     }
-    return retainedBytes > MAX_RETAINED_BYTES / 4
+    return lastSavedBatch < lastOverdueBatch
+        || retainedBytes > MAX_RETAINED_BYTES / 4
         || lastBatchNanos - lastRootNanos >= settings.rootIntervalNanos();
   }
 
@@ -258,6 +263,7 @@ public final class StreamSender {
     scheduler.schedule(
         settings.lateNanos(),
         () -> {
+          lastOverdueBatch = sentBatch;
           if (state == State.ATTACHED && lastSavedBatch < sentBatch) {
             fallbackCount.increment();
             setState(State.LATE);

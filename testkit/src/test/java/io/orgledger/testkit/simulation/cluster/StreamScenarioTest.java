@@ -106,6 +106,29 @@ class StreamScenarioTest {
   }
 
   @Test
+  void commitsRootForLateBatchAfterStreamSavesOnlyEarlierOne() {
+    Group group = startAttachedGroup(StreamSettings.forZone(ZONE));
+    String rootName = ObjectNames.getRootName(group.holder().getLogId());
+    Predicate<StoreRequest> isSegmentPut =
+        matchRequests("c", StoreRequest.Method.PUT, ObjectNames::isSlotName);
+    HeldRequest firstSegment = store.holdNext(isSegmentPut);
+    HeldRequest fallbackRoot = store.holdNext(request -> request.isPut(rootName));
+    Call first = scenario.submitWrite(group.holder());
+    scenario.waitUntil(firstSegment::isCaptured);
+    store.addRule(isSegmentPut, StoreFault.TIME_OUT, Duration.ZERO);
+    scenario.waitUntil(fallbackRoot::isCaptured);
+    Call second = scenario.submitWrite(group.holder());
+    world.runFor(Duration.ofMillis(200));
+
+    firstSegment.release();
+    scenario.waitUntil(first::isAcknowledged);
+    fallbackRoot.release();
+    world.runFor(Duration.ofMillis(300));
+
+    assertThat(second.isAcknowledged()).as("the second write is saved").isTrue();
+  }
+
+  @Test
   void sealsCrashedHolderByCloseWithoutTombstones() {
     Group group = startAttachedGroup(RARE_ROOTS);
 
