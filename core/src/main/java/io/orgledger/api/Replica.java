@@ -105,7 +105,7 @@ public interface Replica extends AutoCloseable {
    *
    * <p>The key's preferred owner runs it, on its own state or else on the stored one. If that gives
    * no answer within 3 seconds, this replica reads the key as {@link StoreReader#query} does, and
-   * the future can fail in the same ways.
+   * the future can fail in the same ways. Cancelling the future ends that read.
    *
    * @throws IllegalArgumentException if {@code key} is empty, too long, or not well-formed Unicode
    */

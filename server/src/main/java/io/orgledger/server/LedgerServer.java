@@ -42,7 +42,7 @@ public final class LedgerServer implements AutoCloseable {
   private final HttpListener listener;
   private final AtomicBoolean closed = new AtomicBoolean();
   private final CompletableFuture<Void> replicaStart = new CompletableFuture<>();
-  private volatile boolean drained;
+  private final CompletableFuture<Void> drainEnd = new CompletableFuture<>();
   private volatile int port;
 
   private LedgerServer(
@@ -52,7 +52,7 @@ public final class LedgerServer implements AutoCloseable {
     workers = new BodyWorkers(memory, settings.threadCount());
     RequestDispatcher dispatcher =
         new RequestDispatcher(
-            Endpoints.newRouter(replica, memory, isOverloaded, settings.threadCount()),
+            Endpoints.newRouter(replica, memory, isOverloaded, settings.threadCount(), drainEnd),
             new AccessControl(settings.apiToken(), settings.adminToken(), settings.metricsToken()),
             memory,
             workers,
@@ -108,15 +108,18 @@ public final class LedgerServer implements AutoCloseable {
    * Replica#drain}.
    */
   public void drain(Duration timeout) {
-    drained = true;
     listener.drainConnections(timeout);
+    drainEnd.complete(null);
   }
 
   /** Drains for up to 3 seconds unless that was done, and releases the port and the threads. */
   @Override
   public void close() {
     if (!closed.getAndSet(true)) {
-      listener.drainConnections(drained ? FLUSH_TIMEOUT : CLOSE_DRAIN_TIMEOUT);
+      if (!drainEnd.isDone()) {
+        drain(CLOSE_DRAIN_TIMEOUT);
+      }
+      listener.drainConnections(FLUSH_TIMEOUT);
       EventLoops.waitFor(vertx.close());
       workers.close();
     }

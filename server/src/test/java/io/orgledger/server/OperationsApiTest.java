@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -45,7 +46,11 @@ class OperationsApiTest {
   void documentsExactlyTheRoutesThatExist() {
     var routes =
         Endpoints.newRouter(
-            FLEET.getCluster().getReplica(0), new HttpMemory(new MemoryBudget(1)), () -> false, 1);
+            FLEET.getCluster().getReplica(0),
+            new HttpMemory(new MemoryBudget(1)),
+            () -> false,
+            1,
+            new CompletableFuture<>());
     assertThat(routes.getLatencies().keySet()).isEqualTo(OPEN_API.getOperations());
     assertThat(api.getJson("/openapi.json").get("openapi").asText()).isEqualTo("3.1.0");
   }

@@ -23,6 +23,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,7 +90,8 @@ class RequestInputApiTest {
                 FLEET.getCluster().getReplica(0),
                 new HttpMemory(new MemoryBudget(1)),
                 () -> false,
-                1)
+                1,
+                new CompletableFuture<>())
             .getRoutes();
     routes.forEach(
         (name, route) -> {

@@ -54,14 +54,17 @@ public final class DirectStoreReader implements StoreReader {
     return workers.submit(
         "read key " + Messages.checkKey(key),
         operation ->
-            MissingHeadSearch.loadCheckedKey(
-                operation, key, stored -> reader.accept(operation, stored)));
+            operation.runCancellable(
+                () ->
+                    MissingHeadSearch.loadCheckedKey(
+                        operation, key, stored -> reader.accept(operation, stored))));
   }
 
   @Override
   public CompletableFuture<KeyPage> listKeys(@Nullable String cursor, int limit) {
     KeyPageReader listing = new KeyPageReader(cursor, limit);
-    return workers.submit("list keys", listing::start);
+    return workers.submit(
+        "list keys", operation -> operation.runCancellable(() -> listing.start(operation)));
   }
 
   @Override

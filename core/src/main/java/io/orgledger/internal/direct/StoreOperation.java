@@ -64,6 +64,28 @@ final class StoreOperation<T> {
     timeoutTimer = scheduleTimeout();
   }
 
+  /** Runs {@code read} unless the future is cancelled. A later cancellation ends it. */
+  void runCancellable(Runnable read) {
+    if (future.isCancelled()) {
+      complete(null);
+      return;
+    }
+    future.whenComplete(
+        (value, failure) -> {
+          if (future.isCancelled()) {
+            scheduler.execute(this::abandonRead);
+          }
+        });
+    read.run();
+  }
+
+  private void abandonRead() {
+    if (!finished) {
+      session.retired = true;
+      complete(null);
+    }
+  }
+
   /** Restarts the timeout. */
   void reportProgress() {
     timeoutTimer.cancel();

@@ -184,15 +184,29 @@ public final class EmbeddedReplica implements Replica {
   @Override
   public <I, R> CompletableFuture<QueryResult<R>> queryWithoutTakeover(
       String key, Query<I, R> query, I input) {
-    return submitOne(
-            Messages.encodeQuery(key, query, input).toBuilder().setNoTakeover(true).build(),
-            NO_TAKEOVER_TIMEOUT,
-            response -> Messages.decodeQueryResult(response, query.getResultCodec()))
-        .thenCompose(
-            result ->
-                result.status() == QueryResult.Status.UNAVAILABLE && !isStalled()
-                    ? getStoreReader().query(key, query, input)
-                    : CompletableFuture.completedFuture(result));
+    CompletableFuture<Void> cancellation = new CompletableFuture<>();
+    CompletableFuture<QueryResult<R>> answer =
+        submitOne(
+                Messages.encodeQuery(key, query, input).toBuilder().setNoTakeover(true).build(),
+                NO_TAKEOVER_TIMEOUT,
+                response -> Messages.decodeQueryResult(response, query.getResultCodec()))
+            .thenCompose(
+                result -> {
+                  if (result.status() != QueryResult.Status.UNAVAILABLE || isStalled()) {
+                    return CompletableFuture.completedFuture(result);
+                  }
+                  CompletableFuture<QueryResult<R>> read =
+                      getStoreReader().query(key, query, input);
+                  cancellation.thenRun(() -> read.cancel(false));
+                  return read;
+                });
+    answer.whenComplete(
+        (result, failure) -> {
+          if (answer.isCancelled()) {
+            cancellation.complete(null);
+          }
+        });
+    return answer;
   }
 
   /** The store reader needs the protocol thread too. */

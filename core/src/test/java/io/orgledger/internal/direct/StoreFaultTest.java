@@ -16,6 +16,7 @@ import io.orgledger.api.SavedRequest;
 import io.orgledger.api.StoreAccessSettings;
 import io.orgledger.api.StoreWriter.ImportStatus;
 import io.orgledger.api.Timer;
+import io.orgledger.internal.store.ForwardingObjectStore;
 import io.orgledger.internal.store.InMemoryObjectStore;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
@@ -29,6 +30,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +55,32 @@ class StoreFaultTest {
     objects.keySet().removeIf(name -> name.startsWith(ObjectNames.PAGE_PREFIX));
 
     assertFailure(readLength(() -> {}), Reason.CORRUPT, "pages/");
+  }
+
+  @Test
+  void releasesSlotsOfCancelledReads() {
+    var headRequested = new CompletableFuture<Void>();
+    Query<Empty, Long> query =
+        Query.of("version", 1, Codec.EMPTY, Codec.LONG, (view, input) -> view.getVersion());
+    StoreWorkers singleSlot =
+        StoreWorkers.open(
+            StoreAccessSettings.DEFAULT.withConcurrency(1),
+            (loop, index) ->
+                new ForwardingObjectStore(new InMemoryObjectStore(objects, loop, 10)) {
+                  @Override
+                  public void get(GetRequest request, Consumer<GetResult> callback) {
+                    headRequested.complete(null);
+                  }
+                });
+    try (var reader = new DirectStoreReader(singleSlot)) {
+      var reads =
+          Stream.generate(() -> reader.query("acme", query, Empty.INSTANCE)).limit(100).toList();
+      headRequested.join();
+
+      reads.forEach(read -> read.cancel(false));
+
+      assertThat(reader.listKeys(null, 1)).succeedsWithin(TIMEOUT.dividedBy(3));
+    }
   }
 
   @Test

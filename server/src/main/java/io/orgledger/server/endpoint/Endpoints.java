@@ -4,6 +4,7 @@ import io.orgledger.api.Replica;
 import io.orgledger.server.http.HttpMemory;
 import io.orgledger.server.http.HttpRouter;
 import io.orgledger.server.metrics.MetricsPage;
+import java.util.concurrent.CompletionStage;
 import java.util.function.BooleanSupplier;
 
 /** Assembles all routes. */
@@ -11,7 +12,11 @@ public final class Endpoints {
   private Endpoints() {}
 
   public static HttpRouter newRouter(
-      Replica replica, HttpMemory memory, BooleanSupplier isOverloaded, int eventLoopCount) {
+      Replica replica,
+      HttpMemory memory,
+      BooleanSupplier isOverloaded,
+      int eventLoopCount,
+      CompletionStage<Void> drainEnd) {
     HttpRouter router = new HttpRouter();
     OwnerCalls owner = new OwnerCalls(replica);
     var events = new EventMetrics(eventLoopCount);
@@ -20,7 +25,7 @@ public final class Endpoints {
     new JobEndpoints(owner).addRoutes(router);
     new EntryEndpoints(owner).addRoutes(router);
     new OrganizationEndpoints(owner).addRoutes(router);
-    new FleetEndpoints(replica, memory.getBudget()).addRoutes(router);
+    new FleetEndpoints(replica, memory.getBudget(), drainEnd).addRoutes(router);
     new StatusEndpoints(replica).addRoutes(router);
     OperationsEndpoints.addRoutes(router, replica);
     router.addRoute(

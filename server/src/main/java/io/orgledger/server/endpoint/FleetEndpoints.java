@@ -17,13 +17,19 @@ import io.orgledger.server.endpoint.Paging.Listing;
 import io.orgledger.server.http.Exchange;
 import io.orgledger.server.http.HttpMemory;
 import io.orgledger.server.http.HttpRouter;
+import io.orgledger.server.http.Problem;
 import io.orgledger.server.json.UsageJson;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -41,11 +47,19 @@ final class FleetEndpoints {
 
   private final Replica replica;
   private final Account scanMemory;
-  private final AtomicInteger scanCount = new AtomicInteger();
 
-  FleetEndpoints(Replica replica, MemoryBudget budget) {
+  /** The function that fails each running scan. */
+  private final Set<Consumer<Problem>> scanAborters = ConcurrentHashMap.newKeySet();
+
+  /** The scans that still run at {@code drainEnd} are refused, before their connections close. */
+  FleetEndpoints(Replica replica, MemoryBudget budget, CompletionStage<Void> drainEnd) {
     this.replica = replica;
     scanMemory = budget.getAccount("fleet_listings", Priority.BACKGROUND);
+    drainEnd.thenRun(
+        () -> {
+          var refusal = new Problem(503, "unavailable", "the replica is stopping");
+          scanAborters.forEach(aborter -> aborter.accept(refusal));
+        });
   }
 
   void addRoutes(HttpRouter router) {
@@ -64,10 +78,8 @@ final class FleetEndpoints {
   private void listOrgs(Exchange exchange) {
     scanOrgs(
         exchange,
-        org ->
-            replica
-                .queryWithoutTakeover(org, Organizations.IS_PAUSED, Empty.INSTANCE)
-                .handle((result, failure) -> renderOrg(org, result)),
+        org -> replica.queryWithoutTakeover(org, Organizations.IS_PAUSED, Empty.INSTANCE),
+        FleetEndpoints::renderOrg,
         (json, orgs) -> putItems(json, "orgs", orgs));
   }
 
@@ -92,10 +104,8 @@ final class FleetEndpoints {
             .build();
     scanOrgs(
         exchange,
-        org ->
-            replica
-                .queryWithoutTakeover(org, listing.query(), request)
-                .handle((result, failure) -> renderItems(org, listing, result)),
+        org -> replica.queryWithoutTakeover(org, listing.query(), request),
+        (org, result) -> renderItems(org, listing, result),
         (json, orgs) -> {
           putItems(json, listing.name(), orgs);
           json.beginArray("incomplete_orgs");
@@ -129,9 +139,10 @@ final class FleetEndpoints {
   }
 
   /** Runs {@code reader} on one page of organizations, and answers with {@code putMembers}. */
-  private void scanOrgs(
+  private <T> void scanOrgs(
       Exchange exchange,
-      Function<String, CompletableFuture<OrgItems>> reader,
+      Function<String, CompletableFuture<T>> reader,
+      BiFunction<String, @Nullable T, OrgItems> renderer,
       BiConsumer<JsonWriter, List<OrgItems>> putMembers) {
     OperationsEndpoints.refuseIfPresent(
         replica.getUnreadyReason().filter(reason -> !reason.equals(Replica.DRAINING_REASON)));
@@ -143,24 +154,43 @@ final class FleetEndpoints {
     if (reservation == null) {
       throw HttpMemory.newRefusal();
     }
-    scanCount.incrementAndGet();
-    Executor eventLoop = exchange.getEventLoop();
-    CompletableFuture<FleetScan.Result> scan =
-        replica
-            .getMembers()
-            .thenComposeAsync(
-                members ->
-                    new FleetScan(
-                            replica.getStoreReader(), reader, eventLoop, sharePendingLimit(members))
-                        .start(cursor, limit),
-                eventLoop);
+    ScheduledExecutorService eventLoop = exchange.getEventLoop();
+    long timeoutNanos = exchange.getTimeout().toNanos();
+    CompletableFuture<FleetScan.Result> result = new CompletableFuture<>();
+    CompletableFuture<FleetScan.Result> answer = exchange.limitRead(result);
+    Consumer<Problem> aborter = result::completeExceptionally;
+    scanAborters.add(aborter);
+    replica
+        .getMembers()
+        .thenComposeAsync(
+            members -> {
+              var scan =
+                  new FleetScan<T>(
+                      replica.getStoreReader(),
+                      reader,
+                      renderer,
+                      eventLoop,
+                      sharePendingLimit(members));
+              answer.whenCompleteAsync((page, failure) -> scan.cancelScan(), eventLoop);
+              CompletableFuture<FleetScan.Result> page = scan.start(cursor, limit);
+              scheduleStallCheck(scan, answer, eventLoop, timeoutNanos);
+              return page;
+            },
+            eventLoop)
+        .whenComplete(
+            (page, failure) -> {
+              if (failure == null) {
+                result.complete(page);
+              } else {
+                result.completeExceptionally(failure);
+              }
+            });
     exchange.awaitResult(
-        exchange.limitRead(
-            scan.whenComplete(
-                (page, failure) -> {
-                  scanCount.decrementAndGet();
-                  reservation.release();
-                })),
+        answer.whenComplete(
+            (page, failure) -> {
+              scanAborters.remove(aborter);
+              reservation.release();
+            }),
         page ->
             exchange.renderJson(
                 200,
@@ -170,12 +200,30 @@ final class FleetEndpoints {
                 }));
   }
 
+  /** The duration of a healthy scan grows with its limit, so only a stall has a default timeout. */
+  private static void scheduleStallCheck(
+      FleetScan<?> scan,
+      CompletableFuture<?> answer,
+      ScheduledExecutorService eventLoop,
+      long timeoutNanos) {
+    Runnable check =
+        () -> {
+          if (scan.getStallNanos() >= timeoutNanos) {
+            scan.endStalledPage();
+          }
+          scheduleStallCheck(scan, answer, eventLoop, timeoutNanos);
+        };
+    var timer =
+        eventLoop.schedule(check, timeoutNanos - scan.getStallNanos(), TimeUnit.NANOSECONDS);
+    answer.whenComplete((page, failure) -> timer.cancel(false));
+  }
+
   /** Returns one scan's share of the reads that this replica may have pending. */
   private IntSupplier sharePendingLimit(List<MemberInfo> members) {
     long memberCount =
         members.stream().filter(member -> member.state() == MemberInfo.State.JOINED).count();
     int limit =
         (int) Math.min(MAX_PENDING_READS, PENDING_READS_PER_MEMBER * Math.max(1, memberCount));
-    return () -> Math.max(1, limit / Math.max(1, scanCount.get()));
+    return () -> Math.max(1, limit / Math.max(1, scanAborters.size()));
   }
 }

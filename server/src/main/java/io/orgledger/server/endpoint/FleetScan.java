@@ -2,12 +2,16 @@ package io.orgledger.server.endpoint;
 
 import io.orgledger.api.KeyPage;
 import io.orgledger.api.StoreReader;
+import io.orgledger.server.http.Problem;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -17,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Reads one page of organizations. The bucket's listing says which exist, and each is read by its
  * preferred owner, so the rate grows with the fleet. Confined to one event loop.
  */
-final class FleetScan {
+final class FleetScan<T> {
   /** A page ends before the organization whose items would exceed this. */
   static final int MAX_PAGE_BYTES = 4 << 20;
 
@@ -28,18 +32,20 @@ final class FleetScan {
   private static final int ASSUMED_RESULT_BYTES = MAX_PAGE_BYTES / 8;
 
   private final StoreReader store;
-  private final Function<String, CompletableFuture<OrgItems>> reader;
+  private final Function<String, CompletableFuture<T>> reader;
+  private final BiFunction<String, @Nullable T, OrgItems> renderer;
   private final Executor eventLoop;
   private final IntSupplier maxPendingCount;
   private final List<ListedOrg> orgs = new ArrayList<>();
   private final CompletableFuture<Result> result = new CompletableFuture<>();
+  private final Map<Integer, CompletableFuture<T>> pendingReadsByIndex = new HashMap<>();
+  private @Nullable CompletableFuture<KeyPage> pendingList;
+  private long lastProgressNanos;
   private @Nullable String cursor;
   private int remainingCount;
   private int startedCount;
-  private int pendingCount;
   private long receivedBytes;
   private long pageBytes;
-  private boolean listing;
 
   /** The first organization that did not fit the page. */
   private @Nullable ListedOrg firstExcluded;
@@ -55,13 +61,16 @@ final class FleetScan {
   private record ListedOrg(
       String name, @Nullable String listCursor, int listIndex, @Nullable OrgItems items) {}
 
+  /** {@code renderer} gets null for an organization that could not be read. */
   FleetScan(
       StoreReader store,
-      Function<String, CompletableFuture<OrgItems>> reader,
+      Function<String, CompletableFuture<T>> reader,
+      BiFunction<String, @Nullable T, OrgItems> renderer,
       Executor eventLoop,
       IntSupplier maxPendingCount) {
     this.store = store;
     this.reader = reader;
+    this.renderer = renderer;
     this.eventLoop = eventLoop;
     this.maxPendingCount = maxPendingCount;
   }
@@ -74,14 +83,50 @@ final class FleetScan {
     return result;
   }
 
+  /** Returns the time since a read or a listing of the store last ended. */
+  long getStallNanos() {
+    return System.nanoTime() - lastProgressNanos;
+  }
+
+  /**
+   * Ends the page after the pending reads, whose organizations count as unreadable. Without any,
+   * the store's listing has stalled, and the scan fails.
+   */
+  void endStalledPage() {
+    lastProgressNanos = System.nanoTime();
+    if (pendingReadsByIndex.isEmpty()) {
+      fail(new Problem(503, "unavailable", "the store's listing of organizations timed out"));
+      return;
+    }
+    remainingCount = 0;
+    while (orgs.size() > startedCount) {
+      firstExcluded = orgs.remove(orgs.size() - 1);
+    }
+    cancelReads();
+  }
+
+  /** Ends an unfinished scan, so that its reads do not occupy the store reader. */
+  void cancelScan() {
+    result.cancel(false);
+    cancelReads();
+    if (pendingList != null) {
+      pendingList.cancel(false);
+    }
+  }
+
+  private void cancelReads() {
+    pendingReadsByIndex.values().forEach(read -> read.cancel(false));
+  }
+
   private void advanceScan() {
     if (result.isDone()) {
       return;
     }
+    lastProgressNanos = System.nanoTime();
     while (startedCount < orgs.size() && mayStartRead()) {
       startRead(startedCount++);
     }
-    if (listing) {
+    if (pendingList != null) {
       return;
     }
     if (remainingCount > 0 && firstExcluded == null) {
@@ -89,13 +134,14 @@ final class FleetScan {
       if (orgs.size() - startedCount < LIST_SIZE / 2) {
         listOrgs(cursor, Math.min(remainingCount, LIST_SIZE), this::addOrgs);
       }
-    } else if (pendingCount == 0) {
+    } else if (pendingReadsByIndex.isEmpty()) {
       endPage();
     }
   }
 
   /** Names are in hash order, so the mean size so far predicts the pending results. */
   private boolean mayStartRead() {
+    int pendingCount = pendingReadsByIndex.size();
     long meanBytes = (ASSUMED_RESULT_BYTES + receivedBytes) / (startedCount - pendingCount + 1);
     return pendingCount < maxPendingCount.getAsInt() && pendingCount * meanBytes < MAX_PAGE_BYTES;
   }
@@ -107,12 +153,12 @@ final class FleetScan {
     } catch (IllegalArgumentException malformedCursor) {
       page = CompletableFuture.failedFuture(Paging.newCursorError());
     }
-    listing = true;
+    pendingList = page;
     page.thenAcceptAsync(receiver, eventLoop).exceptionally(this::fail);
   }
 
   private void addOrgs(KeyPage page) {
-    listing = false;
+    pendingList = null;
     for (int index = 0; firstExcluded == null && index < page.keys().size(); index++) {
       orgs.add(new ListedOrg(page.keys().get(index), cursor, index, null));
     }
@@ -122,15 +168,16 @@ final class FleetScan {
   }
 
   private void startRead(int index) {
-    pendingCount++;
-    reader
-        .apply(orgs.get(index).name())
+    String org = orgs.get(index).name();
+    CompletableFuture<T> read = reader.apply(org);
+    pendingReadsByIndex.put(index, read);
+    read.handle((value, failure) -> renderer.apply(org, value))
         .thenAcceptAsync(items -> finishRead(index, items), eventLoop)
         .exceptionally(this::fail);
   }
 
   private void finishRead(int index, OrgItems items) {
-    pendingCount--;
+    pendingReadsByIndex.remove(index);
     receivedBytes += items.json().length;
     if (index < orgs.size()) {
       ListedOrg org = orgs.get(index);

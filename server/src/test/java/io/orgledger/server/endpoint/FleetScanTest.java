@@ -13,6 +13,8 @@ import java.util.NavigableSet;
 import java.util.Random;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -41,21 +43,58 @@ class FleetScanTest {
     assertThat(listedOrgs).isEqualTo(initialOrgs);
   }
 
-  /** Completes the lists and reads in a random order. */
-  private FleetScan.Result scanPage(String cursor, byte[] items) {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 500})
+  void listsEachOrganizationOnceWhenStallsEndPages(int stalledOrgInterval) {
+    createOrgs(3_000);
+    List<String> initialOrgs = List.copyOf(orgs);
+    List<String> listedOrgs = new ArrayList<>();
+    Predicate<String> isStalled = org -> org.hashCode() % stalledOrgInterval == 0;
+
+    String cursor = null;
+    do {
+      FleetScan<byte[]> scan =
+          createScan(
+              org ->
+                  isStalled.test(org) ? new CompletableFuture<>() : completedFuture(new byte[1]));
+      CompletableFuture<FleetScan.Result> page = scan.start(cursor, 20_000);
+      while (!page.isDone()) {
+        if (tasks.isEmpty()) {
+          scan.endStalledPage();
+        }
+        tasks.remove(random.nextInt(tasks.size())).run();
+      }
+      assertThat(page.join().orgs())
+          .allMatch(org -> org.isComplete() != isStalled.test(org.name()))
+          .filteredOn(org -> !org.isComplete())
+          .hasSizeLessThanOrEqualTo(128);
+      page.join().orgs().forEach(org -> listedOrgs.add(org.name()));
+      cursor = page.join().nextCursor();
+    } while (cursor != null);
+
+    listedOrgs.retainAll(new TreeSet<>(initialOrgs));
+    assertThat(listedOrgs).isEqualTo(initialOrgs);
+  }
+
+  private FleetScan<byte[]> createScan(Function<String, CompletableFuture<byte[]>> reader) {
     var store =
         (StoreReader)
             Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {StoreReader.class},
                 (proxy, method, arguments) -> listKeys((String) arguments[0], (int) arguments[1]));
+    return new FleetScan<>(
+        store,
+        reader,
+        (org, items) -> new OrgItems(org, items == null ? new byte[0] : items, items != null),
+        tasks::add,
+        () -> 128);
+  }
+
+  /** Completes the lists and reads in a random order. */
+  private FleetScan.Result scanPage(String cursor, byte[] items) {
     CompletableFuture<FleetScan.Result> page =
-        new FleetScan(
-                store,
-                org -> completedFuture(new OrgItems(org, items, true)),
-                tasks::add,
-                () -> 128)
-            .start(cursor, 20_000);
+        createScan(org -> completedFuture(items)).start(cursor, 20_000);
     while (!page.isDone()) {
       assertThat((tasks.size() - 2) * items.length).isLessThan(FleetScan.MAX_PAGE_BYTES);
       tasks.remove(random.nextInt(tasks.size())).run();
