@@ -18,3 +18,13 @@
 
 The host took CPU time from the third pair. The ranges of throughput overlap, so this shows no cost, but cannot exclude one of 25%.
 Every run had exact totals. The store has no latency here, so the two further round trips of a write above 64 KB are not measured.
+
+The same command, four times each, for the later commit 2e77eb2:
+
+| Figure | 0ae465f | 2e77eb2 |
+| --- | --- | --- |
+| Single-event writes, thousand/s | 82, 79, 88, 94 | 76, 91, 89, 90 |
+| Replica CPU per write, µs | 82, 87, 80, 77 | 88, 77, 80, 79 |
+| Write p99, ms | 281, 334, 289, 254 | 344, 266, 279, 255 |
+| `unavailable` answers, thousand | 4, 9, 6, 20 | 10, 6, 14, 18 |
+| Dollars per million writes | 0.017, 0.018, 0.018, 0.019 | 0.019, 0.021, 0.021, 0.022 |

@@ -1,0 +1,17 @@
+# A rolling deploy failed writes on a slow peer link
+
+**Found by** the core tester, a model. With 1,500 organizations of 50 KB and peer links of 10 Mbit/s, 18 of 267 transactions of 100 KB timed out, and each drain took its full 20 s.
+
+**Cause.** A handoff sent each key's state at the pace of the grants, and sent it again each second while the first copy was still queued. Large requests waited behind both.
+
+**Fix.** `Custody` sends a state once to each successor, and none while that successor has not acknowledged 1 MB. The successor reads the others from the store.
+
+| Build, one run each | Failed writes | Slowest write, s |
+| --- | --- | --- |
+| Before | 18 | 10 (timeout) |
+| No repeated state | 7 | 10 (timeout) |
+| Both | 0 | 3.0 |
+
+**Cost.** A key whose offer is lost or beyond that bound needs reads of its head and log. That is not measured on fast links.
+
+**Tests.** `HandoffScenarioTest.repeatsOfferToOneSuccessorWithoutItsState` and `boundsTheStateThatASuccessorHasNotAcknowledged`.
