@@ -16,7 +16,6 @@ does, in `large_recoveries`. Its first key is counted but never refused, so a re
 
 **Cost.** While memory is short, a recovery reads batches of 512 KB, so it needs up to 16 times as many store round trips. Nothing that is stored or sent changes.
 
-**Not covered.** The reservation is three times the records. A ranged read also includes gaps of up to 64 KB between two records, which can exceed that. A read that is abandoned
-because its log is failing keeps retrying without a reservation. Both were found by reading the code, and neither was reproduced.
+**Not covered.** The gaps of ranged reads, and abandoned reads: [a later fix](bug-log-reads-without-reservation.md).
 
 **Tests.** `RecoveryMemoryTest`; both tests failed without the fix. The tester's script then passed with four seeds, and at most 55 MB remained after a full collection, against 78 MB before.

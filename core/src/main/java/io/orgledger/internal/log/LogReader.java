@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -94,12 +95,30 @@ public final class LogReader {
 
   /** Like {@link #readRecords(List, Consumer)}, but is {@link TooLarge} above {@code maxBytes}. */
   public void readRecords(List<RecordQuery> queries, long maxBytes, Consumer<Result> callback) {
-    readRecords(queries, maxBytes, null, callback);
+    readRecords(queries, maxBytes, store, null, callback);
+  }
+
+  /**
+   * Like the above, but the read of the records ends without a callback unless {@code isNeeded}.
+   */
+  public void readRecordsWhile(
+      BooleanSupplier isNeeded,
+      List<RecordQuery> queries,
+      long maxBytes,
+      Consumer<Result> callback) {
+    readRecords(queries, maxBytes, store.createScopedClient(isNeeded), null, callback);
+  }
+
+  /** Returns the size of the records of {@code key} in runs, or 0 before the indexes are read. */
+  long getRunBytes(String key) {
+    LogImage.KeyListing listing = image == null ? null : image.findListing(key);
+    return listing == null ? 0 : listing.runBytes();
   }
 
   private void readRecords(
       List<RecordQuery> queries,
       long maxBytes,
+      StoreClient recordStore,
       @Nullable MissingRun missing,
       Consumer<Result> callback) {
     Consumer<Result> onImage =
@@ -108,8 +127,8 @@ public final class LogReader {
             callback.accept(result);
           } else if (missing != null && missing.rootEtag().equals(records.image().getEtag())) {
             callback.accept(missing.toResult());
-          } else {
-            readRanges(records.image(), queries, maxBytes, callback);
+          } else if (recordStore.isActive()) {
+            readRanges(records.image(), queries, maxBytes, recordStore, callback);
           }
         };
     // A sealed log gains no record, so its image stays right for as long as its runs exist.
@@ -177,6 +196,7 @@ public final class LogReader {
             runId,
             0,
             run.getIndexLength(),
+            /* gapBytes= */ 0,
             (name, bytes) -> indexes.put(runId, new RunDirectory(name, runId, bytes)));
       }
     }
@@ -201,8 +221,12 @@ public final class LogReader {
   }
 
   private void readRanges(
-      LogImage source, List<RecordQuery> queries, long maxBytes, Consumer<Result> callback) {
-    RecordReads records = new RecordReads(logId, store);
+      LogImage source,
+      List<RecordQuery> queries,
+      long maxBytes,
+      StoreClient recordStore,
+      Consumer<Result> callback) {
+    RecordReads records = new RecordReads(logId, recordStore);
     queries.forEach(query -> records.addQuery(query, source.getFragments(query.key())));
     if (records.getSizeBytes() > maxBytes) {
       callback.accept(new TooLarge(source, records.getSizeBytes()));
@@ -211,7 +235,12 @@ public final class LogReader {
     records.start(
         deltasByKey -> callback.accept(new Records(source, deltasByKey)),
         runName ->
-            readRecords(queries, maxBytes, new MissingRun(runName, source.getEtag()), callback),
+            readRecords(
+                queries,
+                maxBytes,
+                recordStore,
+                new MissingRun(runName, source.getEtag()),
+                callback),
         reason -> callback.accept(new Unreadable(reason)));
   }
 

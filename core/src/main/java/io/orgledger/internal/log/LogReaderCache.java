@@ -61,6 +61,12 @@ public final class LogReaderCache {
     return reader != null && reader.hasImage();
   }
 
+  /** Returns the size of the records of {@code key} in runs, or 0 if that is not known. */
+  public long getRunBytes(long logId, String key) {
+    LogReader reader = findReader(logId);
+    return reader == null ? 0 : reader.getRunBytes(key);
+  }
+
   public int countOtherLogs(long logId) {
     return readers.size() + pinnedReaders.size() - (findReader(logId) != null ? 1 : 0);
   }

@@ -7,33 +7,38 @@ import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.Uploader;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Parallel ranged reads of the runs of one log. */
 final class RangeReads {
+  /** Further ranges wait while the running ones have this many bytes that no parser needs. */
+  private static final long MAX_RUNNING_GAP_BYTES = 1 << 20;
+
   private final long logId;
   private final StoreClient store;
-  private final List<Range> ranges = new ArrayList<>();
+  private final Queue<Range> ranges = new ArrayDeque<>();
   private @Nullable String missingRunName;
   private @Nullable String failureReason;
   private int pendingCount;
+  private long runningGapBytes;
 
   interface RangeParser {
     void parseRange(String runName, ByteString bytes) throws CorruptObjectException;
   }
 
-  private record Range(String runName, long offset, long length, RangeParser parser) {}
+  private record Range(
+      String runName, long offset, long length, long gapBytes, RangeParser parser) {}
 
   RangeReads(long logId, StoreClient store) {
     this.logId = logId;
     this.store = store;
   }
 
-  void addRange(long runId, long offset, long length, RangeParser parser) {
-    ranges.add(new Range(ObjectNames.getRunName(logId, runId), offset, length, parser));
+  void addRange(long runId, long offset, long length, long gapBytes, RangeParser parser) {
+    ranges.add(new Range(ObjectNames.getRunName(logId, runId), offset, length, gapBytes, parser));
   }
 
   /** Reads and parses every range, and then runs exactly one of the callbacks. */
@@ -52,12 +57,19 @@ final class RangeReads {
             onParsed.run();
           }
         };
-    for (Range range : ranges) {
+    startRanges(onRangeDone);
+    onRangeDone.run();
+  }
+
+  private void startRanges(Runnable onRangeDone) {
+    while (!ranges.isEmpty() && runningGapBytes < MAX_RUNNING_GAP_BYTES) {
+      Range range = ranges.remove();
       if (range.length() <= 0 || range.length() > Integer.MAX_VALUE) {
         failureReason = "object " + range.runName() + ": range of " + range.length();
         onRangeDone.run();
         continue;
       }
+      runningGapBytes += range.gapBytes();
       Uploader.getContent(
           store::get,
           GetRequest.ofRange(range.runName(), range.offset(), (int) range.length()),
@@ -67,10 +79,11 @@ final class RangeReads {
             } else {
               missingRunName = range.runName();
             }
+            runningGapBytes -= range.gapBytes();
+            startRanges(onRangeDone);
             onRangeDone.run();
           });
     }
-    onRangeDone.run();
   }
 
   private void parseRange(Range range, ByteString bytes) {

@@ -18,6 +18,9 @@ final class RecordReads {
   /** Two records this close together are read with one request. */
   private static final int MAX_RANGE_GAP_BYTES = 64 << 10;
 
+  /** A range ends once its gaps, which no caller reserves, add up to this. */
+  private static final int MAX_TOTAL_GAP_BYTES = 256 << 10;
+
   private final RangeReads reads;
   private final Map<String, List<Delta>> deltasByKey = new HashMap<>();
   private final List<StoredRecord> stored = new ArrayList<>();
@@ -73,7 +76,11 @@ final class RecordReads {
         Comparator.comparingLong(StoredRecord::getRunId).thenComparingLong(StoredRecord::getStart));
     for (int start = 0, end; start < stored.size(); start = end) {
       end = start + 1;
-      while (end < stored.size() && isAdjacent(stored.get(end - 1), stored.get(end))) {
+      long gapBytes = 0;
+      while (end < stored.size()
+          && gapBytes < MAX_TOTAL_GAP_BYTES
+          && isAdjacent(stored.get(end - 1), stored.get(end))) {
+        gapBytes += stored.get(end).getStart() - stored.get(end - 1).getEnd();
         end++;
       }
       List<StoredRecord> group = stored.subList(start, end);
@@ -82,6 +89,7 @@ final class RecordReads {
           first.getRunId(),
           first.getStart(),
           stored.get(end - 1).getEnd() - first.getStart(),
+          gapBytes,
           (name, bytes) -> parseRecords(name, bytes, group));
     }
     reads.start(() -> onRead.accept(deltasByKey), onMissingRun, onDamage);

@@ -250,8 +250,10 @@ final class LogRecovery {
     if (!batch.isEmpty()) {
       abandonReadIfFailing(batch, read);
     }
-    reader.readRecords(
+    reader.readRecordsWhile(
+        read::isActive,
         batch.stream().filter(this::offersRecords).map(Entry::createQuery).toList(),
+        Long.MAX_VALUE,
         result -> {
           if (!read.isActive()) {
             return;

@@ -95,16 +95,25 @@ final class RoundReader {
         || (isOfferLate && logReaders.countLoadingLogs() < MAX_LOADING_LOG_COUNT);
   }
 
+  long getRunBytes(long logId, String key) {
+    return logReaders.getRunBytes(logId, key);
+  }
+
   boolean mayPrefetchLog(long logId) {
     return !expectsOffers(logId) && logReaders.countOtherLogs(logId) < maxDirectlyReadLogs;
   }
 
   /** Reads the records after {@code stored}, and reports what the view lacks to the membership. */
-  void readLog(StoredHead stored, long maxBytes, Consumer<LogReader.Result> callback) {
+  void readLog(
+      StoredHead stored,
+      long maxBytes,
+      BooleanSupplier isNeeded,
+      Consumer<LogReader.Result> callback) {
     long logId = stored.head().getLogId();
     lateOfferCount.add(expectsOffers(logId) ? 1 : 0);
     LogReader logReader = logReaders.getReader(logId);
-    logReader.readRecords(
+    logReader.readRecordsWhile(
+        isNeeded,
         List.of(stored.getRecordQuery()),
         maxBytes,
         result -> {

@@ -146,6 +146,9 @@ final class Takeover {
   /** The heap of the head that the current step reserves if it releases its slot. */
   private long unreservedHeadBytes;
 
+  /** What the current step has reserved in place of its slot. */
+  private long reservedStepBytes;
+
   private long holderLogId;
   private int holderRefusalCount;
   private long activityNanos;
@@ -314,7 +317,7 @@ final class Takeover {
     retainedHead = stored;
     long headBytes = stored == null ? 0 : stored.head().getSerializedSize();
     long offerBytes = offers.stream().mapToLong(Offer::getSerializedSize).sum();
-    if (!memory.tryResize(BASE_BYTES + headBytes + offerBytes)) {
+    if (!memory.tryResize(BASE_BYTES + reservedStepBytes + headBytes + offerBytes)) {
       dropRecords();
     }
   }
@@ -323,7 +326,7 @@ final class Takeover {
     retainedHead = null;
     offers.replaceAll(
         offer -> offer.toBuilder().clearHead().clearHasRecords().clearDeltas().build());
-    memory.resize(BASE_BYTES);
+    memory.resize(BASE_BYTES + reservedStepBytes);
   }
 
   /** Returns whether the takeover is running, and therefore queues the refused call. */
@@ -349,10 +352,8 @@ final class Takeover {
       unresolvedRound = Math.max(unresolvedRound, attemptRound);
       retryFailingKey();
     }
-    // The slots also bound the memory of small heads.
-    if (hasSlot
-        && isStepFailing()
-        && memory.tryResize(memory.getByteCount() + unreservedHeadBytes)) {
+    // The slots also bound the memory of small heads and records.
+    if (hasSlot && isStepFailing() && tryReserveStep()) {
       setSlot(false);
       if (readLogId != 0) {
         // The records are not in the heap yet, and takeOver reserves again.
@@ -363,6 +364,17 @@ final class Takeover {
         && scheduler.getNanos() - activityNanos > IDLE_TIMEOUT_NANOS) {
       finish(null, router::route);
     }
+  }
+
+  /** A read retains the records from the other runs while one run fails. */
+  private boolean tryReserveStep() {
+    long recordBytes =
+        readLogId == 0 || headMemory != null ? 0 : reader.getRunBytes(readLogId, key);
+    if (!memory.tryResize(memory.getByteCount() + unreservedHeadBytes + recordBytes)) {
+      return false;
+    }
+    reservedStepBytes = unreservedHeadBytes + recordBytes;
+    return true;
   }
 
   private void retryFailingKey() {
@@ -404,6 +416,7 @@ final class Takeover {
     readLogId = 0;
     earlierCallCount = 0;
     unreservedHeadBytes = 0;
+    reservedStepBytes = 0;
     if (!newState.hasSlot()) {
       releaseHeadMemory();
     }
@@ -598,7 +611,8 @@ final class Takeover {
             inspectLog(stored, wasLive, new LogReader.Records(large.image(), Map.of()));
           }
         };
-    reader.readLog(stored, maxBytes, bindToStep(onRead));
+    int expectedStepNumber = stepNumber;
+    reader.readLog(stored, maxBytes, () -> stepNumber == expectedStepNumber, bindToStep(onRead));
   }
 
   private void inspectLog(StoredHead stored, boolean wasLive, LogReader.Result result) {

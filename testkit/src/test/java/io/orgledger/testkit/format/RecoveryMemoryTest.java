@@ -9,16 +9,27 @@ import io.orgledger.api.RequestId;
 import io.orgledger.api.Write;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.execution.Messages;
+import io.orgledger.internal.log.LogReader;
+import io.orgledger.internal.log.RecordQuery;
 import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.proto.Response.Status;
+import io.orgledger.internal.store.ForwardingObjectStore;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.internal.store.StoreClient;
 import io.orgledger.testkit.simulation.HeldRequest;
+import io.orgledger.testkit.simulation.SimulatedProcess;
+import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The records of a sealed log are on the heap only while a reservation covers them. */
@@ -107,6 +118,71 @@ class RecoveryMemoryTest {
 
     assertThat(peakBytes.get()).isBetween(workLimitBytes / 10, workLimitBytes / 5);
     assertThat(batches.getHeldBytes()).isZero();
+  }
+
+  @Test
+  void boundsTheGapsOfTheRangesThatAreBeingRead() {
+    SimulatedReplica holder = startReplica("a");
+    writeKeys(holder);
+    holder.getProcess().crash();
+    SimulatedProcess process = bucket.world.startProcess("reader");
+    AtomicLong runningBytes = new AtomicLong();
+    AtomicLong peakBytes = new AtomicLong();
+    ObjectStore measuredStore =
+        new ForwardingObjectStore(process.getStore()) {
+          @Override
+          public void get(GetRequest request, Consumer<GetResult> callback) {
+            peakBytes.accumulateAndGet(runningBytes.addAndGet(request.length()), Math::max);
+            super.get(
+                request,
+                result -> {
+                  runningBytes.addAndGet(-request.length());
+                  callback.accept(result);
+                });
+          }
+        };
+    List<RecordQuery> queries =
+        IntStream.range(0, KEY_COUNT / 2)
+            .mapToObj(index -> new RecordQuery("org-" + 2 * index, 1, 0))
+            .toList();
+    List<LogReader.Result> results = new ArrayList<>();
+
+    new LogReader(holder.getLogId(), new StoreClient(measuredStore, process, () -> true))
+        .readRecords(queries, results::add);
+    bucket.world.waitUntil(() -> !results.isEmpty(), GoldenBucket.TIMEOUT);
+
+    var records = (LogReader.Records) results.get(0);
+    assertThat(queries).allMatch(query -> !records.getDeltas(query.key()).isEmpty());
+    assertThat(peakBytes.get()).isLessThan(queries.size() * VALUE_BYTES + (1 << 20));
+  }
+
+  @Test
+  void reservesTheRecordsOfTakeoversThatWaitForAFailingRun() {
+    SimulatedReplica holder = startReplica("a");
+    writeKeys(holder);
+    holder.getProcess().crash();
+    String runPrefix = ObjectNames.getRunPrefix(holder.getLogId());
+    Set<String> indexedRunNames = new HashSet<>();
+    bucket
+        .world
+        .getStore()
+        .setFaultSelector(
+            request ->
+                request.isGet(runPrefix) && !indexedRunNames.add(request.name())
+                    ? StoreFault.FAIL
+                    : StoreFault.NONE);
+    SimulatedReplica successor = startReplica("b");
+
+    bucket.world.runFor(Duration.ofSeconds(70));
+
+    assertThat(
+            successor
+                .getMemoryBudget()
+                .getAccount("takeovers", MemoryBudget.Priority.LOAD)
+                .getHeldBytes())
+        .isGreaterThan(KEY_COUNT * VALUE_BYTES / 2);
+    bucket.world.getStore().setFaultSelector(request -> StoreFault.NONE);
+    bucket.world.waitUntil(() -> successor.getHeldKeyCount() == KEY_COUNT, Duration.ofMinutes(1));
   }
 
   private SimulatedReplica startReplica(String name) {
