@@ -42,6 +42,11 @@ final class S3Exchange {
 
   private static final int MAX_INITIAL_BUFFER_BYTES = 256 << 20;
 
+  /** These bound the connections that stay open after a timeout. */
+  private static final int MAX_EXPIRED_WRITE_COUNT = 1024;
+
+  private static final long EXPIRED_WRITE_TIMEOUT_MILLIS = 60_000;
+
   private final ContextInternal context;
   private final HttpClient client;
   private final HostAddresses addresses;
@@ -50,6 +55,7 @@ final class S3Exchange {
   private @Nullable HttpClientRequest request;
   private @Nullable ScheduledFuture<?> timer;
   private long receivedProgressBytes;
+  private boolean hasSentBody;
 
   /** Progress does not extend a hedge's deadline, which bounds its cost on a slow link. */
   private boolean isHedge;
@@ -119,8 +125,12 @@ final class S3Exchange {
 
   /** All shards share one permit, since a hedge takes bandwidth and an unreserved buffer. */
   private Semaphore getHedgePermit() {
+    return getPermits("hedges", 1);
+  }
+
+  private Semaphore getPermits(String name, int permitCount) {
     return (Semaphore)
-        context.contextData().computeIfAbsent(S3Exchange.class, unused -> new Semaphore(1));
+        context.contextData().computeIfAbsent(name, unused -> new Semaphore(permitCount));
   }
 
   /** Repeats the GET, and then releases the hedge permit. A failure of the hedge is ignored. */
@@ -198,7 +208,7 @@ final class S3Exchange {
           .write(wrapBytes(body.substring(offset, offset + PROGRESS_BYTES)))
           .onSuccess(unused -> setDeadline(baseTimeoutMillis, body.size()));
     }
-    opened.end(wrapBytes(body.substring(offset)));
+    opened.end(wrapBytes(body.substring(offset))).onSuccess(unused -> hasSentBody = true);
   }
 
   private static Buffer wrapBytes(ByteString bytes) {
@@ -284,8 +294,18 @@ final class S3Exchange {
 
   private void expireRequest(long timeoutMillis) {
     promise.tryFail(new TimeoutException("no response within " + timeoutMillis + " ms"));
-    // Every retry would otherwise add a connection that holds its unsent body.
-    abortConnection();
+    Semaphore permits = getPermits("expired writes", MAX_EXPIRED_WRITE_COUNT);
+    if (request != null && hasSentBody && permits.tryAcquire()) {
+      // At a close, MinIO unlocks the object but may still commit the write, over later ones. A
+      // graceful shutdown leaves the pool now, and closes after the response.
+      request
+          .connection()
+          .shutdown(EXPIRED_WRITE_TIMEOUT_MILLIS, MILLISECONDS)
+          .onComplete(unused -> permits.release());
+    } else {
+      // Every retry would otherwise add a connection that holds its unsent body.
+      abortConnection();
+    }
   }
 
   private void abortConnection() {

@@ -3,6 +3,7 @@ package io.orgledger.internal.runtime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.google.protobuf.ByteString;
@@ -36,6 +37,7 @@ import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -246,6 +248,24 @@ class S3ResponseTest {
                 .write("short")
                 .onComplete(written -> request.connection().close());
     assertThat(getObject(store)).isInstanceOf(Failed.class);
+  }
+
+  @Test
+  void keepsConnectionOfSentPutOpenUntilItsLateResponse() throws Exception {
+    try (var server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      ObjectStore store = createStore(newLocation("http://127.0.0.1:" + server.getLocalPort()));
+      assertThat(replaceObject(store)).isInstanceOf(Failed.class);
+
+      try (Socket socket = server.accept()) {
+        socket.setSoTimeout(500);
+        assertThatThrownBy(socket.getInputStream()::readAllBytes)
+            .isInstanceOf(SocketTimeoutException.class);
+
+        socket.getOutputStream().write(formatResponseHead(0).getBytes(UTF_8));
+        socket.setSoTimeout(30_000);
+        assertThat(socket.getInputStream().read()).isEqualTo(-1);
+      }
+    }
   }
 
   @Test

@@ -6,6 +6,7 @@ import static io.orgledger.testkit.simulation.cluster.Scenario.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Absent;
@@ -156,5 +157,30 @@ class StorageScenarioTest {
             });
     scenario.store.getObjects().putAll(damaged);
     return damaged;
+  }
+
+  /** MinIO 2025-01-20 can finish a put after its client's death has released the object's lock. */
+  @Test
+  @ExpectedFailure(message = "stale read of version 0")
+  void keepsWritesIfStoreCommitsPutOfDeadHolderOverLaterOne() {
+    var late = new Scenario(ClusterSettings.DEFAULT);
+    SimulatedReplica a = late.startReplica("a");
+    SimulatedReplica b = late.startReplica("b");
+    List<ByteString> headBodies = new ArrayList<>();
+    late.injectFault(
+        request ->
+            request.clientAddress().equals("a")
+                && request.isPut(Scenario.HEAD_NAME)
+                && headBodies.add(request.body()),
+        Integer.MAX_VALUE,
+        StoreFault.FAIL);
+    late.submitWrite(a);
+    late.waitUntil(() -> !headBodies.isEmpty());
+    a.getProcess().crash();
+    late.saveWrites(b, 3);
+
+    late.store.getObjects().put(Scenario.HEAD_NAME, new Found(headBodies.get(0), "late"));
+
+    assertThat(late.readStoredVersion(Scenario.KEY)).isEqualTo(3);
   }
 }

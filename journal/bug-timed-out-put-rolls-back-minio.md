@@ -1,0 +1,28 @@
+# A put that timed out replaced later puts on MinIO
+
+**Found by** the tools tester, a model. With four stalls of MinIO of 3.5 s, `import` exited with 0 in 4 of 8 runs while 1 to 6 referenced pages were placeholders.
+
+**Cause.** At a timeout, `S3Exchange` closed the connection. MinIO 2025-01-20 then cancels the request and releases the object's lock, but a rename that has begun
+continues in the background. So a put whose condition once held can commit after the retry and the next put.
+A script showed that on MinIO alone, on two cores with 200 clients. Each sent a conditional put, retried it after a random timeout, and replaced it:
+
+| At the timeout | First put | Timeouts | Acknowledged puts undone |
+| --- | --- | --- | --- |
+| Close the connection | `If-None-Match` | 7,767 | 292 |
+| Close the connection | `If-Match` | 6,259 | 169 |
+| Leave it open | `If-None-Match` | 7,777 | 0 |
+| Leave it open | `If-Match` | 6,185 | 0 |
+
+So 0ae465f exposes its roots and heads in the same way. Its pages were safe, since all their puts had the same bytes; [placeholders](bug-late-put-after-erasure.md) ended that.
+The tester's first guess, that MinIO skips the condition of a cancelled put, was wrong.
+
+**Fix.** A write that was sent in full still fails at its timeout, but its connection leaves the pool and stays open until the response, for up to 60 s.
+A new name for each attempt of a placeholder would have protected only pages and runs.
+
+**Cost.** Up to 1,024 more connections during a stall. MinIO finishes those puts instead of cancelling them, and a retry waits for the lock.
+
+**Damaged data.** The content of such a page is gone. `fsck` reports it as missing; import into an empty location again.
+
+**Open.** A kill, a reset, a proxy's timeout or those two bounds still close a connection. The store then breaks its contract after an unbounded delay, which no client can exclude.
+
+**Tests.** `S3ResponseTest.keepsConnectionOfSentPutOpenUntilItsLateResponse`. `StorageScenarioTest.keepsWritesIfStoreCommitsPutOfDeadHolderOverLaterOne` is an expected failure.
