@@ -145,6 +145,37 @@ class RestoreProcedureTest extends RestoreFixture {
   }
 
   @Test
+  void importsTheOtherOrganizationsWhilePutsOfOneHeadFail() throws IOException {
+    JsonNode totals = expectJson(1, importWithFailingPuts(ObjectNames.getHeadName("acme")));
+
+    assertThat(totals.path("created_orgs").asInt()).isEqualTo(2);
+    assertThat(totals.path("unreadable_orgs").asInt()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {ObjectNames.HEAD_PREFIX, ObjectNames.PAUSE_MARKER_PREFIX})
+  void stopsTheImportWhileAllPutsOfAPrefixFail(String prefix) throws IOException {
+    var result = importWithFailingPuts(prefix);
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.err()).containsOnlyOnce("no usable answer");
+  }
+
+  private CommandResult importWithFailingPuts(String namePattern) throws IOException {
+    expectJson(0, source.importText("{'org':'acme'}\n{'org':'globex'}\n{'org':'initech'}"));
+    exportSource();
+    target
+        .emulator
+        .createAdminClient()
+        .addFault(
+            FaultRule.of(FaultRule.Action.ERROR)
+                .withMethod(RequestType.PUT)
+                .withNamePattern(namePattern));
+    return target.runCommand(
+        "import", "--json", "--timeout=3s", "--concurrency=1", backup.toString());
+  }
+
+  @Test
   void stopsTheExportWhileAllHeadsFail() throws IOException {
     expectJson(0, source.importText("{'org':'acme'}"));
     source

@@ -33,8 +33,8 @@ public final class OrgledgerException extends RuntimeException {
   }
 
   /**
-   * Returns whether operations on other keys may succeed: this key is damaged, or its read timed
-   * out while the store answered other requests.
+   * Returns whether operations on other keys may succeed: this key is damaged, or its read or
+   * import timed out while the store answered other requests.
    */
   public boolean isLimitedToKey() {
     return limitedToKey;

@@ -252,6 +252,7 @@ final class KeyImport {
   }
 
   private void writePages(EndedRound ended, long previousVersion, List<StoredRequest> rejections) {
+    operation.startWriting(ObjectNames.getPagePrefix(key));
     // Nobody collects pages of the next round while this head is current, and anybody may later.
     operation.session.states.buildSnapshot(
         key,
@@ -290,16 +291,21 @@ final class KeyImport {
    */
   private void putMarker(Runnable next) {
     if (content.nextDueMillis() == OperationRunner.PAUSED_DUE_MILLIS) {
-      operation.session.client.put(ObjectNames.getPauseMarkerName(key), ByteString.EMPTY, next);
+      putMarker(ObjectNames.getPauseMarkerName(key), next);
     } else if (content.nextDueMillis() != 0) {
-      operation.session.client.put(ObjectNames.getDueMarkerName(key), ByteString.EMPTY, next);
+      putMarker(ObjectNames.getDueMarkerName(key), next);
     } else {
       next.run();
     }
   }
 
+  private void putMarker(String name, Runnable next) {
+    operation.startWriting(name);
+    operation.session.client.put(name, ByteString.EMPTY, next);
+  }
+
   private void putHead(EndedRound ended, Snapshot snapshot) {
-    operation.reportProgress();
+    operation.startWriting(ObjectNames.getHeadName(key));
     // Rounds grow far more slowly than milliseconds, so no source of this content has reached it.
     long minRound = operation.scheduler.getWallMillis();
     new HeadStore(operation.session.client, operation.scheduler.getRandom())

@@ -8,6 +8,7 @@ import io.orgledger.internal.base.Throwables;
 import io.orgledger.internal.head.ReadReservation;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.ShardProbe;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -39,6 +40,8 @@ final class StoreOperation<T> {
   private MemoryBudget.Reservation reservation;
   private boolean finished;
   private boolean probeSucceeded;
+  private @Nullable String writtenName;
+  private @Nullable ShardProbe writeProbe;
 
   /** {@code onFinished} gets the task that completes {@code future}. */
   StoreOperation(
@@ -84,6 +87,13 @@ final class StoreOperation<T> {
       session.retired = true;
       complete(null);
     }
+  }
+
+  /** Restarts the timeout for puts of the object or prefix {@code name}, which is of one key. */
+  void startWriting(String name) {
+    readKey = null;
+    writtenName = name;
+    reportProgress();
   }
 
   /** Restarts the timeout. */
@@ -177,6 +187,7 @@ final class StoreOperation<T> {
 
   private Scheduler.Cancellable scheduleTimeout() {
     probeSucceeded = false;
+    writeProbe = null;
     return scheduler.schedule(timeout.toNanos() / 2, this::probeStore);
   }
 
@@ -187,6 +198,16 @@ final class StoreOperation<T> {
       session.client.get(
           GetRequest.of(ObjectNames.getAbsentName(ObjectNames.getHeadName(readKey))),
           absent -> probeSucceeded = true);
+    } else if (writtenName != null) {
+      String absentName = ObjectNames.getAbsentName(writtenName);
+      writeProbe =
+          new ShardProbe(
+              session.store,
+              session.store.getShardIndex(absentName),
+              absentName,
+              scheduler.getRandom(),
+              () -> {});
+      writeProbe.sendAttempt();
     }
   }
 
@@ -202,7 +223,7 @@ final class StoreOperation<T> {
             + timeoutMillis
             + " ms"
             + session.absentKeys.describePendingReads(),
-        probeSucceeded);
+        probeSucceeded || (writeProbe != null && writeProbe.hasSucceeded()));
   }
 
   private void finish(Runnable completion) {
