@@ -11,7 +11,7 @@ A search of only the visible frames missed a policy that is a lambda, as another
 A task that runs inline now looks for a rejection policy on its stack, which costs a direct executor a walk of a few frames.
 
 **Open.** A wrapper that catches the refusal and runs the task makes the same calls as a direct executor. A pool that discards a task makes the same as one that queues it;
-running it elsewhere after a timeout would break the order of a serial executor. Both have expected failures.
+running it elsewhere after a timeout would break the order of a serial executor. The latter has an expected failure. [The dispatcher](bug-blocking-executor-deadlocks.md) has since fixed the former.
 
 **Cost.** The executor's bound no longer limits the concurrent callbacks.
 

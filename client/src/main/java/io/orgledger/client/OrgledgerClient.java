@@ -14,6 +14,7 @@ import io.orgledger.api.WriteResult;
 import io.orgledger.client.internal.Call;
 import io.orgledger.client.internal.ClientEngine;
 import io.orgledger.internal.execution.Messages;
+import io.orgledger.internal.runtime.CallbackDispatcher;
 import io.orgledger.internal.runtime.Callbacks;
 import io.orgledger.internal.runtime.EventLoop;
 import io.orgledger.internal.runtime.ResultCallbacks;
@@ -60,7 +61,7 @@ public final class OrgledgerClient implements AutoCloseable {
   private final ClientEngine engine;
   private final Duration requestTimeout;
   private final Executor callbackExecutor;
-  private final ResultCallbacks resultCallbacks = new ResultCallbacks();
+  private final ResultCallbacks resultCallbacks = new ResultCallbacks(new CallbackDispatcher());
 
   private OrgledgerClient(Builder builder) {
     requestTimeout = builder.requestTimeout;
@@ -101,7 +102,7 @@ public final class OrgledgerClient implements AutoCloseable {
   /**
    * Submits independent writes, of any keys, with one thread hop and no futures. {@code listener}
    * runs on {@code executor}, for each write as soon as its result is known. With {@code
-   * Runnable::run} it runs on the client's event loop, and must not block.
+   * Runnable::run} it runs on the client's one dispatcher thread, and must not block.
    */
   public <R> void submitAll(
       List<Write<R>> writes, Duration timeout, Executor executor, WriteListener<R> listener) {
@@ -153,14 +154,9 @@ public final class OrgledgerClient implements AutoCloseable {
    * sockets. It returns after all futures are complete, and their dependent actions and all
    * listeners have returned. If the executors run none of them for 5 seconds, the calling thread
    * does. Later requests are {@code UNAVAILABLE} with {@link ErrorCodes#STOPPED}.
-   *
-   * @throws IllegalStateException if called by a listener on the client's event loop
    */
   @Override
   public void close() {
-    if (loop.isProtocolThread()) {
-      throw new IllegalStateException("close would block the client's event loop");
-    }
     engine.stopAdmission().join();
     loop.close();
     resultCallbacks.close();

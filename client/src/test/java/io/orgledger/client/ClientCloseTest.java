@@ -8,6 +8,7 @@ import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Write;
 import io.orgledger.api.WriteResult;
+import io.orgledger.harness.BlockingPool;
 import io.orgledger.internal.runtime.ClientAccess;
 import io.orgledger.internal.runtime.ClientAccess.Level;
 import java.time.Duration;
@@ -106,6 +107,23 @@ class ClientCloseTest {
     submitted.complete(null);
 
     assertThat(allDoneAtClose).succeedsWithin(TIMEOUT).isEqualTo(true);
+  }
+
+  @Test
+  void leavesNoFutureToTheCloseIfTheCallbackPoolBlocks() {
+    var pool = new BlockingPool();
+    try (OrgledgerClient client = builder.setCallbackExecutor(pool).build();
+        pool) {
+      var results =
+          createWrites(50).stream()
+              .map(write -> client.submit(write, TIMEOUT))
+              .toArray(CompletableFuture<?>[]::new);
+      Thread blockedCaller = pool.waitForBlockedCaller();
+      pool.releaseThread();
+
+      assertThat(CompletableFuture.allOf(results)).succeedsWithin(Duration.ofSeconds(10));
+      assertThat(blockedCaller.getName()).isEqualTo("orgledger-dispatcher");
+    }
   }
 
   @Test

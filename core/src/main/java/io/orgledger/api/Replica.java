@@ -82,8 +82,8 @@ public interface Replica extends AutoCloseable {
    *
    * <p>{@code listener} runs on {@code executor}. The results that are ready together, from all
    * calls with the same executor instance, are delivered by one task; tasks overlap unless the
-   * executor is serial. With {@code Runnable::run} the listener runs on the protocol thread, and
-   * must not block.
+   * executor is serial. With {@code Runnable::run} the listener runs on the replica's one
+   * dispatcher thread, and must not block.
    */
   <R> void submitAll(
       List<Write<R>> writes, Duration timeout, Executor executor, WriteListener<R> listener);

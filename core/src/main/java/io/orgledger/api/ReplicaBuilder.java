@@ -154,10 +154,11 @@ public final class ReplicaBuilder {
   }
 
   /**
-   * Sets the executor that completes futures and calls listeners and outbox handlers. Its {@code
-   * execute} must not block. What it refuses runs on a pool of daemon threads. The caller shuts it
-   * down. Default: a pool of daemon threads, one for each processor and at least 4, and another
-   * such pool for the handler of each outbox.
+   * Sets the executor that completes futures and calls listeners and outbox handlers. One
+   * dispatcher thread calls its {@code execute}, so if that blocks, only later callbacks wait. What
+   * it refuses runs on a pool of daemon threads. The caller shuts it down. Default: a pool of
+   * daemon threads, one for each processor and at least 4, and another such pool for the handler of
+   * each outbox.
    */
   public ReplicaBuilder setCallbackExecutor(Executor callbackExecutor) {
     this.callbackExecutor = callbackExecutor;

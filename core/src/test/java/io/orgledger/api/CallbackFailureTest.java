@@ -9,6 +9,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.orgledger.harness.BlockingPool;
 import io.orgledger.harness.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
@@ -201,9 +202,9 @@ class CallbackFailureTest {
   }
 
   @Test
-  @ExpectedFailure(message = "thread of the listener")
   void wrapperThatRunsRefusedTaskKeepsListenerOffProtocolThread() throws Exception {
     checkListenerThread(
+        "orgledger-dispatcher",
         new ThreadPoolExecutor.AbortPolicy(),
         pool ->
             task -> {
@@ -221,8 +222,32 @@ class CallbackFailureTest {
     checkListenerThread(new ThreadPoolExecutor.DiscardPolicy(), pool -> pool);
   }
 
+  @Test
+  void blockingPoolCompletesEveryFuture() {
+    try (var pool = new BlockingPool()) {
+      Replica replica =
+          cluster.addReplica(builder -> builder.addCommand(ADD).setCallbackExecutor(pool));
+      var results =
+          KEYS.stream()
+              .map(key -> replica.submit(key, RequestId.random(), ADD, 1L))
+              .toArray(CompletableFuture<?>[]::new);
+
+      assertThat(pool.waitForBlockedCaller().getName()).isEqualTo("orgledger-dispatcher");
+      pool.releaseThread();
+      assertThat(CompletableFuture.allOf(results)).succeedsWithin(10, SECONDS);
+    }
+  }
+
   private void checkListenerThread(
       RejectedExecutionHandler handler, Function<ThreadPoolExecutor, Executor> wrapper)
+      throws Exception {
+    checkListenerThread("orgledger-callback", handler, wrapper);
+  }
+
+  private void checkListenerThread(
+      String expectedPrefix,
+      RejectedExecutionHandler handler,
+      Function<ThreadPoolExecutor, Executor> wrapper)
       throws Exception {
     var executor = new ThreadPoolExecutor(1, 1, 0, SECONDS, new SynchronousQueue<>(), handler);
     CompletableFuture<String> threadName = new CompletableFuture<>();
@@ -238,7 +263,7 @@ class CallbackFailureTest {
 
       assertThat(threadName.completeOnTimeout("none", 10, SECONDS).get())
           .as("thread of the listener")
-          .startsWith("orgledger-callback");
+          .startsWith(expectedPrefix);
     } finally {
       threadName.complete("");
       executor.shutdown();

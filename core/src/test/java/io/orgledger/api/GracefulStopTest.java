@@ -125,17 +125,23 @@ class GracefulStopTest {
   @Test
   void endsTheDrainAtItsTimeoutWhileTheSuccessorIsBlocked() throws InterruptedException {
     saveToAllKeys(replica, COLLECT, 1L);
-    Replica successor = addSuccessor();
     var blocked = new CountDownLatch(1);
     var release = new CompletableFuture<Void>();
-    successor.submitAll(
-        List.of(Write.of("acme", new RequestId(1, 1, null), COLLECT, 1L)),
-        HOUR,
-        Runnable::run,
-        (index, result) -> {
-          blocked.countDown();
-          release.join();
-        });
+    Query<Empty, Empty> blockingQuery =
+        Query.of(
+            "block",
+            1,
+            Codec.EMPTY,
+            Codec.EMPTY,
+            (view, none) -> {
+              blocked.countDown();
+              release.join();
+              return none;
+            });
+    Replica successor = addSuccessor();
+    save(successor, "acme", COLLECT, 1L);
+    // A store query runs on the protocol thread of the reader's replica.
+    var unused = successor.getStoreReader().query("absent", blockingQuery, Empty.INSTANCE);
     blocked.await();
     try {
       assertThat(measureDrain(Duration.ofSeconds(1))).isLessThan(Duration.ofMillis(1300));

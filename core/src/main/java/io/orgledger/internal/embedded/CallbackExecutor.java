@@ -1,6 +1,8 @@
 package io.orgledger.internal.embedded;
 
+import io.orgledger.internal.runtime.CallbackDispatcher;
 import io.orgledger.internal.runtime.Callbacks;
+import io.orgledger.internal.runtime.NonBlockingExecutor;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -8,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Completes a replica's futures. Unless the application has set an executor, two classes of large
  * results have their own threads, so that decoding them delays no smaller result. Thread-safe.
  */
-final class CallbackExecutor implements Executor {
+final class CallbackExecutor implements NonBlockingExecutor {
   private static final int MAX_SMALL_RESULT_BYTES = 32 << 10;
   private static final int MAX_MEDIUM_RESULT_BYTES = 512 << 10;
 
@@ -16,11 +18,11 @@ final class CallbackExecutor implements Executor {
   private final Executor medium;
   private final Executor large;
 
-  CallbackExecutor(@Nullable Executor configured) {
+  CallbackExecutor(@Nullable Executor configured, CallbackDispatcher dispatcher) {
     int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
-    small = configured != null ? configured : Callbacks.createPool();
-    medium = configured != null ? configured : Callbacks.createPool(threadCount);
-    large = configured != null ? configured : Callbacks.createPool(threadCount);
+    small = configured != null ? dispatcher.wrapExecutor(configured) : Callbacks.createPool();
+    medium = configured != null ? small : Callbacks.createPool(threadCount);
+    large = configured != null ? small : Callbacks.createPool(threadCount);
   }
 
   static boolean isSmall(int resultBytes) {

@@ -20,6 +20,7 @@ import io.orgledger.internal.embedded.SubmissionQueue.Submission;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.runtime.CallbackDispatcher;
 import io.orgledger.internal.runtime.ResultCallbacks;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -51,7 +52,7 @@ public final class EmbeddedReplica implements Replica {
   private final Environment environment;
   private final Executor callbackExecutor;
   private final MemoryBudget memory;
-  private final ResultCallbacks resultCallbacks = new ResultCallbacks();
+  private final ResultCallbacks resultCallbacks;
   private volatile @Nullable RunningReplica running;
   private volatile boolean handedOff;
 
@@ -63,7 +64,9 @@ public final class EmbeddedReplica implements Replica {
     this.settings = settings;
     this.environment = environment;
     memory = new MemoryBudget(settings.engine().memoryBytes());
-    callbackExecutor = new CallbackExecutor(settings.callbackExecutor());
+    var dispatcher = new CallbackDispatcher();
+    callbackExecutor = new CallbackExecutor(settings.callbackExecutor(), dispatcher);
+    resultCallbacks = new ResultCallbacks(dispatcher);
   }
 
   /** Returns the budget that a server in front of this replica shares, also before the start. */

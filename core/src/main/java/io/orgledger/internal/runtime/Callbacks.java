@@ -1,13 +1,11 @@
 package io.orgledger.internal.runtime;
 
 import io.orgledger.internal.base.Throwables;
-import io.vertx.core.Context;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,17 +29,19 @@ public final class Callbacks {
 
   public static Executor createPool(int threadCount) {
     ClassLoader classLoader = Thread.currentThread().getContextClassLoader();
-    return new ForkJoinPool(
-        threadCount,
-        pool -> {
-          ForkJoinWorkerThread thread =
-              ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
-          thread.setName("orgledger-callback-" + thread.getId());
-          thread.setContextClassLoader(classLoader);
-          return thread;
-        },
-        null,
-        true);
+    Executor workers =
+        new ForkJoinPool(
+            threadCount,
+            pool -> {
+              ForkJoinWorkerThread thread =
+                  ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
+              thread.setName("orgledger-callback-" + thread.getId());
+              thread.setContextClassLoader(classLoader);
+              return thread;
+            },
+            null,
+            true);
+    return (NonBlockingExecutor) workers::execute;
   }
 
   /** Runs {@code callback} once: on {@code executor}, or on a shared pool if that refuses it. */
@@ -55,7 +55,7 @@ public final class Callbacks {
           }
         };
     try {
-      executor.execute(keepOffEventLoop(task));
+      executor.execute(task);
     } catch (Throwable refusal) {
       // Dropping the callback would leave its caller waiting forever.
       executeOnOverflowPool(task);
@@ -82,34 +82,7 @@ public final class Callbacks {
                     && frame.getMethodName().equals("exit"));
   }
 
-  /** A full pool with {@link ThreadPoolExecutor.CallerRunsPolicy} runs a task on its caller. */
-  private static Runnable keepOffEventLoop(Runnable task) {
-    Thread caller = Thread.currentThread();
-    return () -> {
-      if (Thread.currentThread().equals(caller)
-          && Context.isOnEventLoopThread()
-          && isInRejectionPolicy()) {
-        executeOnOverflowPool(task);
-      } else {
-        task.run();
-      }
-    };
-  }
-
-  /** Only the stack distinguishes the policy of a full pool from a direct executor. */
-  private static boolean isInRejectionPolicy() {
-    return StackWalker.getInstance(StackWalker.Option.SHOW_HIDDEN_FRAMES)
-        .walk(
-            frames ->
-                frames
-                    .takeWhile(
-                        frame ->
-                            !(frame.getClassName().equals(Callbacks.class.getName())
-                                && frame.getMethodName().equals("execute")))
-                    .anyMatch(frame -> frame.getMethodName().equals("rejectedExecution")));
-  }
-
-  private static void executeOnOverflowPool(Runnable task) {
+  static void executeOnOverflowPool(Runnable task) {
     ClassLoader classLoader = Thread.currentThread().getContextClassLoader();
     OVERFLOW_POOL.execute(
         () -> {

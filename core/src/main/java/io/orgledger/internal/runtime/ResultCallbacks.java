@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.UnaryOperator;
 
 /** The callbacks that deliver results to an application, which a close waits for. Thread-safe. */
 public final class ResultCallbacks {
@@ -26,20 +27,31 @@ public final class ResultCallbacks {
   /** The number of tasks on each thread's stack, unless it is 0. */
   private final Map<Thread, Integer> nestingDepths = new ConcurrentHashMap<>();
 
+  private final UnaryOperator<Executor> executorWrapper;
   private volatile boolean closed;
+
+  /** Calls each executor directly, so none may be the application's. */
+  public ResultCallbacks() {
+    executorWrapper = UnaryOperator.identity();
+  }
+
+  public ResultCallbacks(CallbackDispatcher dispatcher) {
+    executorWrapper = dispatcher::wrapExecutor;
+  }
 
   /**
    * Like {@link Callbacks#execute}. A close does not wait for later calls, since a callback that
    * resubmits each refused request would block it forever.
    */
   public void execute(Executor executor, Runnable callback) {
-    Callbacks.execute(executor, closed ? callback : addTask(callback));
+    Callbacks.execute(executorWrapper.apply(executor), closed ? callback : addTask(callback));
   }
 
   /** Continues the current callback in a task of its own, which a close then waits for as well. */
   public void continueOn(Executor executor, Runnable callback) {
     Callbacks.execute(
-        executor, nestingDepths.containsKey(Thread.currentThread()) ? addTask(callback) : callback);
+        executorWrapper.apply(executor),
+        nestingDepths.containsKey(Thread.currentThread()) ? addTask(callback) : callback);
   }
 
   /**
