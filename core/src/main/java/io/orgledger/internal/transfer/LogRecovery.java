@@ -131,7 +131,10 @@ final class LogRecovery {
     /** The receiver of the outstanding offer; 0 if the view had none. */
     long successorLogId;
 
+    /** The time of the first offer or its last repeat. A change of the successor keeps it. */
     long sentNanos;
+
+    boolean wasOffered;
     int repeatCount;
 
     Entry(ByteString encodedKey, KeyListing listing) {
@@ -349,6 +352,7 @@ final class LogRecovery {
         waitingEntries.add(entry);
       } else if (nowNanos - entry.sentNanos >= OFFER_TIMEOUT_NANOS.getDelay(retryCount)) {
         entry.repeatCount++;
+        entry.sentNanos = nowNanos;
         sendOffer(entry, null);
       }
     }
@@ -415,7 +419,10 @@ final class LogRecovery {
 
   private void sendOffer(Entry entry, @Nullable List<Delta> deltas) {
     entry.successorLogId = placement.findTargetLogId(entry.keyHash);
-    entry.sentNanos = scheduler.getNanos();
+    if (!entry.wasOffered) {
+      entry.wasOffered = true;
+      entry.sentNanos = scheduler.getNanos();
+    }
     entry.outstanding = true;
     if (entry.successorLogId == 0) {
       return;

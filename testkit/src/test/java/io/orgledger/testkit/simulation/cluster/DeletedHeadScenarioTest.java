@@ -102,6 +102,23 @@ class DeletedHeadScenarioTest {
         .isNull();
   }
 
+  /** The name decides whether the restarted replica is the key's successor, or the recoverer. */
+  @ParameterizedTest
+  @ValueSource(strings = {"c", "d", "e", "f", "g", "h"})
+  void trimsWhileAnotherReplicaRestartsRepeatedly(String name) {
+    scenario.startReplica("b");
+    SimulatedReplica a = crashWithDeletedHead();
+
+    for (int index = 0; index < 9; index++) {
+      scenario.world.runFor(Duration.ofSeconds(2));
+      SimulatedReplica restarted = scenario.startReplica(name);
+      scenario.world.runFor(Duration.ofSeconds(8));
+      restarted.drain(Scenario.TIMEOUT);
+    }
+
+    assertThat(listTrimRuns(a)).isNotEmpty();
+  }
+
   @Test
   void trimsOnlyAfterOffersAreOverdueIfRecovererObservedSeal() {
     scenario.startReplica("b");
