@@ -327,6 +327,11 @@ public final class KeyTable {
     evictor.setRecoveryBytes(recoveryBytes, cachedIndexBytes);
   }
 
+  /** Returns the epoch time by which timers fire, which can differ from the wall clock. */
+  public long getTimeMillis() {
+    return timers.getWallMillis();
+  }
+
   /** Returns why a request may not start a round here, or null if it may. */
   public @Nullable Response findRoundRefusal(boolean hadHolder) {
     return evictor.findRoundRefusal(hadHolder);

@@ -502,7 +502,7 @@ final class TimerQueue {
     scheduler.schedule(MILLISECONDS.toNanos(delayMillis), lifetime.bindTask(task));
   }
 
-  private long getWallMillis() {
+  long getWallMillis() {
     return runner.getTimeMillis();
   }
 }

@@ -108,6 +108,7 @@ final class LogRecovery {
   private int initialRepeatCount;
   private long lastProgressNanos;
   private long nextTrimNanos;
+  private long urgentUntilMillis;
   private int trimmedKeyCount = Integer.MAX_VALUE;
 
   private enum Phase {
@@ -220,7 +221,8 @@ final class LogRecovery {
    * Takes the next step, and returns the number of keys that it offers. Those with a timer due soon
    * are offered even beyond {@code freeCount}.
    */
-  int proceed(int freeCount) {
+  int proceed(int freeCount, long nowMillis) {
+    urgentUntilMillis = nowMillis + URGENT_WITHIN_MILLIS;
     if (phase != Phase.BUSY) {
       batchMemory.release();
     }
@@ -444,7 +446,7 @@ final class LogRecovery {
 
   private boolean isUrgent(Entry entry) {
     long dueMillis = entry.nextDueMillis;
-    return dueMillis != 0 && dueMillis - scheduler.getWallMillis() <= URGENT_WITHIN_MILLIS;
+    return dueMillis != 0 && dueMillis <= urgentUntilMillis;
   }
 
   private void retireLog(LogImage ended) {

@@ -95,7 +95,7 @@ final class Recoverer {
         MAX_OUTSTANDING_KEY_COUNT
             - recoveries.values().stream().mapToInt(LogRecovery::getOutstandingCount).sum();
     for (LogRecovery recovery : recoveries.values()) {
-      freeCount -= recovery.proceed(freeCount);
+      freeCount -= recovery.proceed(freeCount, keys.getTimeMillis());
     }
   }
 
