@@ -3,6 +3,7 @@ package io.orgledger.testkit.simulation.deploy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.emulator.admin.ServiceLimits;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.testkit.simulation.deploy.FleetSimulation.Phase;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,26 @@ class StreamFleetTest {
 
     assertThat(phase.putCount() / DURATION.toSeconds()).isLessThan(95);
     assertThat(phase.writes().getAllWrites().getPercentileMillis(99)).isLessThan(120);
+  }
+
+  @Test
+  @ExpectedFailure(message = "failed writes with the stream")
+  void failsNoWriteOnLinkThatSufficesForRootCommits() {
+    assertThat(countFailedWritesOnCappedLink(/* commitStreamEnabled= */ false)).isZero();
+    assertThat(countFailedWritesOnCappedLink(/* commitStreamEnabled= */ true))
+        .as("failed writes with the stream")
+        .isZero();
+  }
+
+  private static long countFailedWritesOnCappedLink(boolean commitStreamEnabled) {
+    var fleet =
+        new FleetSimulation(
+            1, new FleetSettings(4, 200, 250, Duration.ZERO, commitStreamEnabled), 1);
+    fleet.runSteadyLoad(Duration.ofSeconds(2));
+    fleet.getStore().setRequestTimeout(Duration.ofSeconds(3));
+    fleet.getStore().setLimits(new ServiceLimits(0, 0, 0, 0, /* uploadBytesPerSecond= */ 600_000));
+    Phase capped = fleet.runSteadyLoad(Duration.ofSeconds(35));
+    return capped.writes().getFailedWriteCount();
   }
 
   @Test
