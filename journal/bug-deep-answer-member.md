@@ -6,9 +6,10 @@ The jobs developer, a model, reproduced this lead on real processes.
 
 **Cause.** Jackson's default limits on depth, and on the length of names and numbers, also apply to skipped members.
 
-**Fix.** `AnswerReader` overwrites content below 100 levels with spaces before it parses, and allows names and numbers of any length.
-Raising the depth limit instead would allocate an object for each of up to ten million brackets.
+**Fix.** `AnswerReader` allows 100,000 levels, and numbers of any length, which it never converts.
 
-**Cost.** The syntax of that content is not checked.
+**Failed attempt.** It blanked deep content before parsing, and allowed names of any length. That caused [three worse bugs](bug-unlimited-answer-members.md).
+
+**Cost.** A deeper answer, or one with a name of over 50,000 bytes, is refused with an error that names the limit.
 
 **Test.** `WebhookResponseTest.ignoresOtherMembersBeyondDefaultLimitsOfParser`

@@ -1,6 +1,7 @@
 package io.orgledger.server;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -105,16 +106,38 @@ class WebhookResponseTest {
 
   @Test
   void ignoresOtherMembersBeyondDefaultLimitsOfParser() throws Exception {
-    String level = "{\"]\\\"}\\\\\":[";
     String members =
-        "\"text\":\"%s\",\"tree\":%s%s,\"%s\":%s,\"amount\":7"
+        "\"tree\":%s%s,\"%s\":%s,\"amount\":7"
             .formatted(
-                "[".repeat(200),
-                level.repeat(100_000),
-                "]}".repeat(100_000),
-                "x".repeat(100_000),
-                "9".repeat(100_000));
+                "[".repeat(99_999), "]".repeat(99_999), "x".repeat(50_000), "9".repeat(2_000_000));
     assertThat(exchangeOnce(formatResponse("", members))).isEqualTo(7);
+  }
+
+  @Test
+  void namesTheLimitOfAMemberName() {
+    String response = formatResponse("", "\"" + "x".repeat(50_001) + "\":1");
+    assertThatThrownBy(() -> exchangeOnce(response)).hasMessageContaining("50000");
+  }
+
+  @Test
+  void namesTheLimitOfNesting() {
+    String response = formatResponse("", "\"tree\":" + "[".repeat(100_000) + "]".repeat(100_000));
+    assertThatThrownBy(() -> exchangeOnce(response)).hasMessageContaining("100000");
+  }
+
+  @Test
+  void refusesObjectAsAmountWithoutConvertingItsNumbers() {
+    String response = formatResponse("", "\"amount\":{\"value\":" + "9".repeat(100_000) + "}");
+    assertThatThrownBy(() -> exchangeOnce(response)).hasMessageContaining("amount must");
+  }
+
+  @Test
+  void readsUtf16BodyWithEscapedQuote() throws Exception {
+    String json = "{\"note\":\"5\\\" " + "客".repeat(120) + "\",\"amount\":7,\"status\":\"paid\"}";
+    var body = new String(json.getBytes(UTF_16LE), ISO_8859_1);
+    assertThat(
+            exchangeOnce("HTTP/1.1 200 OK\r\ncontent-length: " + body.length() + "\r\n\r\n" + body))
+        .isEqualTo(7);
   }
 
   @Test

@@ -28,14 +28,17 @@ final class AnswerReader {
   private static final int SMALL_BODY_BYTES = 64 << 10;
   private static final Set<String> MEMBER_NAMES = Set.of("status", "amount", "currency");
 
-  /** Far below the members that are read, and within the parser's limit. */
-  private static final int MAX_PARSED_DEPTH = 100;
+  /** The parser allocates an object for each level, also of a member that it skips. */
+  private static final int MAX_NESTING_DEPTH = 100_000;
 
-  /** Numbers are not converted here, so their length costs only linear time. */
+  /**
+   * Numbers are not converted here, so their length costs only linear time. Names keep the default
+   * limit, since Jackson retains recent ones in a static cache.
+   */
   private static final StreamReadConstraints READ_CONSTRAINTS =
       StreamReadConstraints.builder()
           .maxNumberLength(MAX_BODY_BYTES)
-          .maxNameLength(MAX_BODY_BYTES)
+          .maxNestingDepth(MAX_NESTING_DEPTH)
           .build();
 
   private long bufferedBytes;
@@ -68,7 +71,7 @@ final class AnswerReader {
     // A shared factory would retain the member names of all answers.
     var factory = JsonFactory.builder().streamReadConstraints(READ_CONSTRAINTS).build();
     var members = new ByteArrayOutputStream();
-    try (JsonParser parser = factory.createParser(blankDeepValues(body.getBytes()));
+    try (JsonParser parser = factory.createParser(body.getBytes());
         JsonGenerator generator = factory.createGenerator(members)) {
       boolean isObject = parser.nextToken() == JsonToken.START_OBJECT;
       generator.writeStartObject();
@@ -83,7 +86,11 @@ final class AnswerReader {
         if (value.isNumeric()) {
           generator.writeNumber(parser.getText());
         } else {
-          generator.copyCurrentStructure(parser);
+          generator.copyCurrentEvent(parser);
+        }
+        if (value.isStructStart()) {
+          // No array or object is valid here, and copying its content would convert numbers.
+          generator.copyCurrentEvent(parser.skipChildren());
         }
       }
       generator.writeEndObject();
@@ -94,33 +101,5 @@ final class AnswerReader {
       throw JsonSyntax.toInputError(e);
     }
     return InvoiceJson.parseCollectionAnswer(JsonFields.parseObject(members.toByteArray()));
-  }
-
-  /**
-   * Overwrites the content of the arrays and objects at {@link #MAX_PARSED_DEPTH} with spaces. The
-   * parser allocates an object per level even to skip it, over 50 times the size of its bracket.
-   */
-  private static byte[] blankDeepValues(byte[] json) {
-    int depth = 0;
-    boolean isInString = false;
-    boolean isEscaped = false;
-    for (int index = 0; index < json.length; index++) {
-      byte character = json[index];
-      int previousDepth = depth;
-      if (isInString) {
-        isInString = isEscaped || character != '"';
-        isEscaped = !isEscaped && character == '\\';
-      } else if (character == '"') {
-        isInString = true;
-      } else if (character == '[' || character == '{') {
-        depth++;
-      } else if (character == ']' || character == '}') {
-        depth--;
-      }
-      if (Math.min(previousDepth, depth) >= MAX_PARSED_DEPTH) {
-        json[index] = ' ';
-      }
-    }
-    return json;
   }
 }
