@@ -56,7 +56,7 @@ final class JobActions {
           transaction,
           toInvoiceRequest(job, scheduledTime),
           JobInvoiceIds.formatId(job, periodTime),
-          RunMoves.listFormerPeriodIds(state),
+          JobInvoiceIds.listFormerPeriodIds(state),
           JobRuns.isNextRunPostponed(state));
     } else {
       enqueueWebhook(transaction, job, scheduledTime, periodTime);

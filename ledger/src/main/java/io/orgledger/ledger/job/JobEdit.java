@@ -53,6 +53,9 @@ final class JobEdit {
       JobRuns.setLastRun(job, oldSchedule, Instant.ofEpochMilli(job.getLastRunAtMillis()));
     }
     Instant oldNextRun = separateDueRuns(failed);
+    // Format 1 keeps no run of a cancelled job, so one may have been due.
+    boolean hasCancelledRuns =
+        cancelled && (job.getEarlierRunsCount() > 0 || !job.hasDefinitionRunMillis());
     if (cancelled && !hasEquivalentCron()) {
       job.clearEarlierRuns();
     }
@@ -73,7 +76,9 @@ final class JobEdit {
     // The periods depend only on the sequence of edits, which a restore repeats at other times.
     Duration periodShift = scheduleShift.or(this::findTimeOfDayShift).orElse(null);
     Duration runShift =
-        caughtUp.hasLastRunAtMillis() && !cancelled ? periodShift : scheduleShift.orElse(null);
+        caughtUp.hasLastRunAtMillis() && !hasCancelledRuns
+            ? periodShift
+            : scheduleShift.orElse(null);
     JobPeriods.updateMapping(job, newDefinition, periodShift, now);
     job.clearScheduleHistory()
         .addAllScheduleHistory(history.listRecords(periodShift, getLastRun(caughtUp), oldNextRun));

@@ -119,6 +119,22 @@ public final class JobInvoiceIds {
     }
   }
 
+  /**
+   * Returns the period ids that the next run of {@code job} had before its edits. An edit to a
+   * schedule without corresponding runs resets the periods, and an edit back does not restore them.
+   */
+  static List<String> listFormerPeriodIds(Job job) {
+    List<String> ids = new ArrayList<>(RunMoves.listFormerPeriodIds(job));
+    Instant run = Instant.ofEpochMilli(job.getNextRunAtMillis());
+    for (var former : job.getFormerSchedulesList()) {
+      findPeriodTime(former.getDefinition(), former.getPeriodMapping(), run)
+          // The invoice of an earlier period may be that of a past run.
+          .filter(time -> time.toEpochMilli() > JobPeriods.getLastPeriodMillis(job))
+          .ifPresent(time -> ids.add(formatId(job.getDefinition(), time)));
+    }
+    return ids;
+  }
+
   /** Returns whether a run that has not completed has the period {@code periodId}. */
   public static boolean isPendingPeriod(StateView view, String periodId) {
     ParsedId id = parseId(view, periodId).orElse(null);

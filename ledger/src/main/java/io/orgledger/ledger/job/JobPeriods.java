@@ -41,11 +41,15 @@ final class JobPeriods {
         job.getEarlierRunsCount() > 0
             ? getPeriodTime(job.getEarlierRuns(0), JobRuns.getNominalTime(job.getEarlierRuns(0)))
             : getPeriodTime(job.getDefinition(), job.getPeriodMapping(), run);
-    long lastMillis =
-        job.hasLastPeriodMillis() ? job.getLastPeriodMillis() : job.getLastRunAtMillis();
+    long lastMillis = getLastPeriodMillis(job);
     return job.hasLastRunAtMillis() && time.toEpochMilli() <= lastMillis
         ? Instant.ofEpochMilli(lastMillis + 1)
         : time;
+  }
+
+  /** Returns the period time of the last run, or 0. */
+  static long getLastPeriodMillis(JobOrBuilder job) {
+    return job.hasLastPeriodMillis() ? job.getLastPeriodMillis() : job.getLastRunAtMillis();
   }
 
   private static Instant getPeriodTime(DueRuns runs, Instant run) {

@@ -67,29 +67,44 @@ final class PeriodMappings {
     PeriodMapping oldMapping = job.getPeriodMapping();
     String timezone =
         job.hasPeriodMapping() ? oldMapping.getTimezone() : job.getDefinition().getTimezone();
+    boolean isHourly =
+        oldCron.getPattern().matchesEveryHour() && newCron.getPattern().matchesEveryHour();
+    boolean movesHourBoundaries =
+        (oldCron.getOffsetSeconds(now) - newCron.getOffsetSeconds(now)) % 3_600 != 0;
     List<Long> offsets;
     if (oldMapping.getOffsetMinutesCount() == 0 && Duration.ZERO.equals(shift)) {
       offsets = List.of();
-    } else if (oldCron.getPattern().matchesEveryHour() && newCron.getPattern().matchesEveryHour()) {
-      // These runs correspond by their order in UTC, so the offsets include the change of zone.
-      CronSchedule original = CronSchedule.parse(job.getDefinition().getCron(), timezone);
+    } else if (isHourly && movesHourBoundaries && shift != null) {
+      // These runs correspond by their order in UTC, which can differ from their local order.
       NavigableMap<Long, Long> oldOffsets =
           indexOffsets(listTimes(oldCron, oldCron.getOffsetSeconds(now)), oldMapping);
-      var originalTimes =
-          listTimes(original, original.getOffsetSeconds(now)).stream().sorted().iterator();
-      oldOffsets.replaceAll((time, offset) -> offset + originalTimes.next() - time);
-      offsets = deriveOffsets(oldOffsets, listTimes(newCron, newCron.getOffsetSeconds(now)), null);
-      timezone = edited.getTimezone();
+      var oldOriginalTimes = listUtcTimes(job.getDefinition(), timezone, now).iterator();
+      var newOriginalTimes = listUtcTimes(edited, timezone, now).iterator();
+      var newTimes = listUtcTimes(edited, edited.getTimezone(), now).iterator();
+      Map<Long, Long> newOffsets = new TreeMap<>();
+      for (long offset : oldOffsets.values()) {
+        newOffsets.put(newTimes.next(), oldOriginalTimes.next() + offset - newOriginalTimes.next());
+      }
+      offsets =
+          listTimes(newCron, newCron.getOffsetSeconds(now)).stream().map(newOffsets::get).toList();
     } else {
       offsets =
           deriveOffsets(
-              indexOffsets(listTimes(oldCron, 0), oldMapping), listTimes(newCron, 0), shift);
+              indexOffsets(listTimes(oldCron, 0), oldMapping),
+              listTimes(newCron, 0),
+              isHourly ? null : shift);
     }
     PeriodMapping.Builder mapping = PeriodMapping.newBuilder().setTimezone(timezone);
     if (offsets.stream().anyMatch(offset -> offset != 0)) {
       return Optional.of(mapping.addAllOffsetMinutes(offsets).build());
     }
     return newCron.hasRulesOf(timezone) ? Optional.empty() : Optional.of(mapping.build());
+  }
+
+  /** Returns the sorted times of day in UTC that {@code definition} has in {@code timezone}. */
+  private static List<Long> listUtcTimes(JobDefinition definition, String timezone, Instant now) {
+    CronSchedule cron = CronSchedule.parse(definition.getCron(), timezone);
+    return listTimes(cron, cron.getOffsetSeconds(now)).stream().sorted().toList();
   }
 
   /** Returns the times of day of {@code cron} in their order, less {@code zoneOffsetSeconds}. */

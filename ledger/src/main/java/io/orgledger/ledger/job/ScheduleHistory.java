@@ -8,22 +8,27 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Relates the schedule of one edit to those that the job has had, so that a cycle of edits adds and
  * drops no run. The rules for single edits do not ensure that: one keeps the instants of the runs
  * and the others their local dates, so their shifts can add up to a day.
+ *
+ * <p>The history is a stack. An edit back to one of its schedules pops the newer ones, so the
+ * undone edits have no effect on later ones.
  */
 final class ScheduleHistory {
   private final ScheduleRecord oldRecord;
   private final ScheduleRecord newRecord;
-  private final List<ScheduleRecord> otherRecords = new ArrayList<>();
   private final boolean keepsSchedule;
 
-  /** The record of the new schedule, or the default instance if the job has not had it before. */
-  private ScheduleRecord match = ScheduleRecord.getDefaultInstance();
+  /** The schedules before the old one, newest first. */
+  private final List<ScheduleRecord> formerRecords;
+
+  /** The index of the new schedule in {@link #formerRecords}, or -1. */
+  private final int matchIndex;
 
   ScheduleHistory(JobOrBuilder job, JobDefinition edited) {
     oldRecord = createRecord(job.getDefinition());
@@ -32,27 +37,31 @@ final class ScheduleHistory {
     keepsSchedule = hasSchedule(oldRecord, cron);
     List<ScheduleRecord> records = job.getScheduleHistoryList();
     // An earlier release replaces the definition without updating the history.
-    if (records.isEmpty() || !records.get(0).equals(oldRecord)) {
-      return;
-    }
-    for (ScheduleRecord record : records.subList(1, records.size())) {
-      if (hasSchedule(record, cron)) {
-        match = record;
-      } else {
-        otherRecords.add(record);
-      }
-    }
+    boolean isCurrent = !records.isEmpty() && records.get(0).equals(oldRecord);
+    formerRecords = isCurrent ? records.subList(1, records.size()) : List.of();
+    matchIndex =
+        IntStream.range(0, formerRecords.size())
+            .filter(index -> hasSchedule(formerRecords.get(index), cron))
+            .findFirst()
+            .orElse(-1);
   }
 
   /** Returns the shift that reverts all edits since the new schedule, if each of them had one. */
   Optional<Duration> findRevertingShift() {
-    return match.hasShiftMinutes()
-        ? Optional.of(Duration.ofMinutes(match.getShiftMinutes()))
+    List<ScheduleRecord> undone = formerRecords.subList(0, matchIndex + 1);
+    return undone.stream().allMatch(ScheduleRecord::hasShiftMinutes)
+        ? undone.stream()
+            .map(record -> Duration.ofMinutes(record.getShiftMinutes()))
+            .reduce(Duration::plus)
         : Optional.empty();
   }
 
   /** Returns the next run that the new schedule had, if {@code lastRun} was the last run then. */
   Optional<Instant> findReplacedRun(Instant lastRun) {
+    if (matchIndex < 0) {
+      return Optional.empty();
+    }
+    ScheduleRecord match = formerRecords.get(matchIndex);
     Instant recordedLastRun =
         match.hasLastRunMillis() ? Instant.ofEpochMilli(match.getLastRunMillis()) : Instant.MIN;
     return match.hasNextRunMillis() && recordedLastRun.equals(lastRun)
@@ -66,36 +75,29 @@ final class ScheduleHistory {
    */
   List<ScheduleRecord> listRecords(
       @Nullable Duration shift, Instant lastRun, @Nullable Instant oldNextRun) {
-    List<ScheduleRecord> formerRecords = new ArrayList<>(otherRecords);
-    if (!keepsSchedule && oldRecord.getSchedule().hasCron() && oldNextRun != null) {
-      ScheduleRecord.Builder replaced =
-          oldRecord.toBuilder().setNextRunMillis(oldNextRun.toEpochMilli());
+    List<ScheduleRecord> records = new ArrayList<>(List.of(newRecord));
+    if (matchIndex < 0 && !keepsSchedule && oldRecord.getSchedule().hasCron()) {
+      ScheduleRecord.Builder replaced = oldRecord.toBuilder();
+      if (shift != null) {
+        replaced.setShiftMinutes(-shift.toMinutes());
+      }
+      if (oldNextRun != null) {
+        replaced.setNextRunMillis(oldNextRun.toEpochMilli());
+      }
       if (!lastRun.equals(Instant.MIN)) {
         replaced.setLastRunMillis(lastRun.toEpochMilli());
       }
-      formerRecords.add(0, replaced.build());
+      records.add(replaced.build());
     }
-    if (formerRecords.isEmpty()) {
-      return List.of();
-    }
-    return Stream.concat(
-            Stream.of(newRecord),
-            formerRecords.stream()
-                .limit(JobPeriods.MAX_FORMER_SCHEDULE_COUNT)
-                .map(record -> subtractShift(record, shift)))
-        .toList();
-  }
-
-  private static ScheduleRecord subtractShift(ScheduleRecord record, @Nullable Duration shift) {
-    return shift == null || !record.hasShiftMinutes()
-        ? record.toBuilder().clearShiftMinutes().build()
-        : record.toBuilder().setShiftMinutes(record.getShiftMinutes() - shift.toMinutes()).build();
+    records.addAll(formerRecords.subList(matchIndex + 1, formerRecords.size()));
+    return records.size() == 1
+        ? List.of()
+        : records.stream().limit(1 + JobPeriods.MAX_FORMER_SCHEDULE_COUNT).toList();
   }
 
   private static ScheduleRecord createRecord(JobDefinition definition) {
     return ScheduleRecord.newBuilder()
         .setSchedule(definition.toBuilder().clearId().clearAction())
-        .setShiftMinutes(0)
         .build();
   }
 

@@ -7,6 +7,7 @@ import io.orgledger.ledger.proto.EventAction;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.proto.JobDefinition;
+import io.orgledger.ledger.proto.ScheduleRecord;
 import io.orgledger.ledger.proto.WorkStatus;
 import java.time.Duration;
 import java.time.Instant;
@@ -234,9 +235,7 @@ class JobPeriodPropertyTest {
       for (int step = 0; step < 5; step++) {
         now = now.plus(Duration.ofMinutes(random.nextInt(1_500)));
         completeRuns(job, now);
-        job.setStatus(WorkStatus.WORK_STATUS_CANCELLED)
-            .setUpdatedAtMillis(now.toEpochMilli())
-            .clearNextRunAtMillis();
+        cancelJob(job, now);
         now = now.plus(Duration.ofMinutes(random.nextInt(1_500)));
         JobDefinition edited = parseDefinition(selectItem(schedules, random));
         job = new JobEdit(job.build(), edited, now).apply(false);
@@ -246,6 +245,86 @@ class JobPeriodPropertyTest {
             .isEqualTo(new JobSchedule(edited).getFirstRun(now));
       }
     }
+  }
+
+  /** The control job gets the same edits, without the undone ones between them. */
+  @Test
+  void ignoresUndoneEditsInLaterEdits() {
+    for (int seed = 0; seed < 600; seed++) {
+      checkAgainstControl(seed, /* maxUndoneCount= */ 4, /* cancels= */ false);
+    }
+  }
+
+  @Test
+  void ignoresCancellationThatCoversNoRun() {
+    for (int seed = 0; seed < 600; seed++) {
+      checkAgainstControl(seed, /* maxUndoneCount= */ seed % 3, /* cancels= */ true);
+    }
+  }
+
+  private static void checkAgainstControl(int seed, int maxUndoneCount, boolean cancels) {
+    var random = new SplittableRandom(seed);
+    boolean isEventJob = random.nextBoolean();
+    Instant now = selectStartTime(random);
+    Job.Builder control = createJob(selectDailyDefinition(random, isEventJob), now);
+    Job.Builder job = control.clone();
+    now = now.plus(Duration.ofDays(2));
+    List<Instant> periods = new ArrayList<>();
+    for (int step = 0; step < 6; step++) {
+      now = now.plus(Duration.ofMinutes(random.nextInt(3_000)));
+      List<JobDefinition> edits = new ArrayList<>();
+      if (isEventJob && random.nextBoolean()) {
+        edits.add(control.getDefinition().toBuilder().setCron("0 3,4 15 * *").build());
+        edits.add(control.getDefinition());
+      }
+      // An edit to an earlier schedule of the control would undo the control's own edits.
+      List<JobDefinition> earlierSchedules =
+          control.getScheduleHistoryList().stream().map(ScheduleRecord::getSchedule).toList();
+      Stream.generate(() -> selectDailyDefinition(random, isEventJob))
+          .limit(random.nextInt(maxUndoneCount + 1))
+          .filter(edit -> !earlierSchedules.contains(edit.toBuilder().clearAction().build()))
+          .forEach(edits::add);
+      edits.add(control.getDefinition());
+      JobDefinition edited = selectDailyDefinition(random, isEventJob);
+      edits.add(edited);
+      control = new JobEdit(control.build(), edited, now).apply(false);
+      for (JobDefinition edit : edits) {
+        if (cancels || random.nextBoolean()) {
+          periods.addAll(completeRuns(job, now));
+        }
+        if (cancels && random.nextBoolean()) {
+          cancelJob(job, now);
+        }
+        job = new JobEdit(job.build(), edit, now).apply(false);
+      }
+    }
+    Instant endTime = now.plus(Duration.ofDays(7));
+    periods.addAll(completeRuns(job, endTime));
+    List<Instant> expectedPeriods = completeRuns(control, endTime);
+
+    assertThat(periods).as("runs with seed %d", seed).hasSameSizeAs(expectedPeriods);
+    if (!isEventJob) {
+      assertThat(periods).as("periods with seed %d", seed).isEqualTo(expectedPeriods);
+    }
+  }
+
+  /** A restore cancels the job before it repeats an edit whose old next run is due by now. */
+  @Test
+  void runsNewTimeOfDayOnDateOfCancelledDueRun() {
+    Job.Builder job =
+        createJob(parseDefinition("0 0 * * *@UTC"), Instant.parse("2027-02-01T15:00:00Z"));
+    JobRuns.completeRun(job);
+    Instant now = Instant.parse("2027-02-03T10:00:00Z");
+    cancelJob(job, now);
+    job = new JobEdit(job.build(), parseDefinition("0 18 * * *@UTC"), now).apply(false);
+
+    assertThat(Instant.ofEpochMilli(job.getNextRunAtMillis())).isEqualTo("2027-02-03T18:00:00Z");
+  }
+
+  private static void cancelJob(Job.Builder job, Instant now) {
+    job.setStatus(WorkStatus.WORK_STATUS_CANCELLED)
+        .setUpdatedAtMillis(now.toEpochMilli())
+        .clearNextRunAtMillis();
   }
 
   private static JobDefinition selectDailyDefinition(SplittableRandom random, boolean isEventJob) {
