@@ -130,6 +130,17 @@ class CollectionApiTest {
     assertThat(provider.getCalls(org)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"UYW", "XAD", "ADP", "ZWR"})
+  void acceptsCurrencyRegardlessOfJdk(String currency) {
+    postInvoice(currency, 0, currency).expectStatus(201);
+    api.sendWrite(
+            "PUT",
+            "/v1/orgs/" + currency + "/jobs/j",
+            "{'cron':'@monthly','action':{'type':'invoice','currency':'" + currency + "'}}")
+        .expectStatus(200);
+  }
+
   @Test
   void refusesAnUnknownCurrency() {
     assertThat(postInvoice("currency", 5, "UDS").expectProblem(400, "invalid"))

@@ -17,7 +17,6 @@ import io.orgledger.ledger.value.JsonTexts;
 import io.orgledger.ledger.value.Rejections;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.util.Currency;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -63,9 +62,7 @@ public final class InvoiceDraft {
    * imported invoice keeps any code that {@link #checkRequest} accepts.
    */
   public static void checkCurrency(String currency) {
-    try {
-      Currency.getInstance(currency);
-    } catch (IllegalArgumentException e) {
+    if (!CurrencyCodes.isCurrencyCode(currency)) {
       throw new InvalidInputException("currency", "be an ISO 4217 code such as USD", currency);
     }
   }
