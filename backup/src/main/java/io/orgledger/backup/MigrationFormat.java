@@ -52,7 +52,9 @@ final class MigrationFormat {
         "entries");
     if (line.has("meters")) {
       JsonFields meters = line.getObject("meters");
-      meters.getNames().forEach(meter -> importMeter(meter, meters.getObject(meter)));
+      meters.getNames().stream()
+          .filter(meters::has)
+          .forEach(meter -> importMeter(meter, meters.getObject(meter)));
     }
     for (JsonFields event : line.getObjects("event_ids")) {
       event.allowOnly("id", "timestamp");

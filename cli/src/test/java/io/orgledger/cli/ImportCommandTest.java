@@ -104,6 +104,12 @@ class ImportCommandTest {
   }
 
   @Test
+  void treatsNullMeterAsAbsent() throws IOException {
+    String line = "{'org':'acme','meters':{'m':{'total':1},'unset':null}}";
+    assertThat(expectJson(0, deployment.importText(line)).get("total_usage")).hasSize(1);
+  }
+
+  @Test
   void leavesAnOrganizationWithOtherWritesUnchanged() throws Exception {
     deployment.startReplica();
     deployment.postEvent("live", "e", 7, Instant.now());

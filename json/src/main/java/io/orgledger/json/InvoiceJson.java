@@ -49,6 +49,9 @@ public final class InvoiceJson {
       Rejections.checkLimit(
           "usage.unit_prices", prices.getNames().size(), Usage.MAX_METER_COUNT, "meters");
       for (String meter : prices.getNames()) {
+        if (!prices.has(meter)) {
+          continue;
+        }
         request.addUnitPrices(
             UnitPrice.newBuilder()
                 .setMeter(Identifiers.checkIdentifier("a priced meter", meter))

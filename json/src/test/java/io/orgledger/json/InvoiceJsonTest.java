@@ -4,9 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.ledger.proto.Invoice;
+import io.orgledger.ledger.proto.UnitPrice;
 import org.junit.jupiter.api.Test;
 
 class InvoiceJsonTest {
+  @Test
+  void treatsNullPriceAsAbsent() {
+    String json = "{'currency':'USD','usage':{'unit_prices':{'a':1,'b':null}}}";
+    JsonFields fields = JsonFields.parseObject(json.replace('\'', '"').getBytes(UTF_8));
+
+    assertThat(InvoiceJson.parseTemplate(fields).getUnitPricesList())
+        .containsExactly(UnitPrice.newBuilder().setMeter("a").setPrice("1").build());
+  }
+
   @Test
   void decodesStoredStatusThatOldHolderReturns() {
     var json = new JsonWriter();
