@@ -15,8 +15,9 @@ command has no input. `Format1ErasureSearch` looks for that hash, and starts an 
 
 0ae465f leaves no sign that a bucket or a run had format 1, so every key without the flag is searched.
 
-An erase request whose id has already been dropped cannot be found. The HTTP answers before it have then expired too. Only a library command whose ids have timestamps
-keeps its result for longer, up to 35 days; nothing stored tells it from a later one.
+An erase request whose id has already been dropped cannot be found. The HTTP answers before it have then expired too, and I wrongly concluded that they were gone:
+see `bug-expired-results-kept.md`. `GET …/erasure` answers 404 for such a key. A library command whose ids have timestamps
+keeps its result for 35 days; nothing stored tells it from a later one.
 
 The erasure tester, a model, found `started_at` in 1970 after an import: the search used the cluster's clock, which a tool has not read. A search now falls back to the local clocks. An import always
 records 0, since a format 1 export has no time, and with the import's time a restore would skip the erasures since the export.

@@ -6,7 +6,7 @@ package io.orgledger.api;
  * @param requestId the fingerprint and timestamp
  * @param requestHash the hash of the request, or {@link #ANY_HASH}
  * @param version the version of its write
- * @param result the encoded result; empty if there is none
+ * @param result the encoded result; empty if there is none, or the id is known to have expired
  * @param rejected whether the command rejected the request; {@code result} then has the error, in
  *     the library's own encoding
  * @param old whether it is known to be saved over 24 hours ago, so that only a request with the

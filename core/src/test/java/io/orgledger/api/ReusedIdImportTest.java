@@ -33,6 +33,33 @@ class ReusedIdImportTest {
   }
 
   @Test
+  void exportsResultOnlyWithinTheWindowOfItsId() {
+    Instant now = Instant.now();
+    for (RequestId id :
+        List.of(
+            RequestId.of("no-timestamp"),
+            RequestId.of("earlier", now.minus(Duration.ofDays(30))),
+            RequestId.of("current", now))) {
+      cluster.getReplica(0).submit("acme", id, Counters.ADD, 1L).join();
+    }
+
+    cluster.advanceClock(Duration.ofHours(23));
+    assertThat(listResultVersions("acme")).containsExactly(1L, 2L, 3L);
+    cluster.advanceClock(Duration.ofDays(4));
+    assertThat(listResultVersions("acme")).containsExactly(2L, 3L);
+    cluster.advanceClock(Duration.ofDays(2));
+    assertThat(listResultVersions("acme")).containsExactly(3L);
+  }
+
+  private List<Long> listResultVersions(String key) {
+    return scanRequests(key).stream()
+        .filter(request -> request.result().length > 0)
+        .map(SavedRequest::version)
+        .sorted()
+        .toList();
+  }
+
+  @Test
   void keepsBothWritesOfAnIdThatWasReusedWithAnotherTimestamp() {
     Instant now = Instant.now();
     List<Write<Long>> writes =

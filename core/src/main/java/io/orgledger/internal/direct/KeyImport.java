@@ -196,11 +196,15 @@ final class KeyImport {
         });
   }
 
+  /** Ignores the results, which an export omits once their ids have expired. */
   private boolean includesContent(List<StoredRequest> storedRejections) {
     Iterable<StoredRequest> imported = content.rejections();
     return imported != null
         && StreamSupport.stream(imported.spliterator(), false)
-            .allMatch(Set.copyOf(storedRejections)::contains);
+            .map(StoredRequest::withoutResult)
+            .allMatch(
+                Set.copyOf(storedRejections.stream().map(StoredRequest::withoutResult).toList())
+                    ::contains);
   }
 
   /**

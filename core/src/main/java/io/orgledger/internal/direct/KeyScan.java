@@ -10,6 +10,7 @@ import io.orgledger.internal.execution.EntryCursor;
 import io.orgledger.internal.execution.KeyMetadata;
 import io.orgledger.internal.execution.StateReader;
 import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.state.KeyState.RequestBatch;
 import io.orgledger.internal.state.StoredRequest;
 import java.util.List;
 import java.util.Map;
@@ -121,7 +122,7 @@ final class KeyScan {
 
   private void scanRequests(long cursor) {
     stored.read(
-        (view, pins) -> stored.state.scanRequests(cursor, pins),
+        (view, pins) -> omitExpiredResults(stored.state.scanRequests(cursor, pins)),
         batch ->
             operation.runCallback(
                 () ->
@@ -129,6 +130,22 @@ final class KeyScan {
                         .requests()
                         .forEach(request -> visitor.onRequest(convert(request, batch.old()))),
                 () -> batch.nextCursor().ifPresentOrElse(this::scanRequests, this::finish)));
+  }
+
+  /** An expired id stays stored while it shares a run with one that has not expired. */
+  private RequestBatch omitExpiredResults(RequestBatch batch) {
+    if (!batch.old()) {
+      return batch;
+    }
+    long expiredMillis = stored.state.getExpiredTimestampMillis();
+    return new RequestBatch(
+        batch.requests().stream()
+            .map(
+                request ->
+                    request.timestampMillis() < expiredMillis ? request.withoutResult() : request)
+            .toList(),
+        /* old= */ true,
+        batch.nextCursor());
   }
 
   private void finish() {

@@ -7,30 +7,34 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.PageMissException;
 import io.orgledger.internal.state.PagePins;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /** Searches the request ids of the held keys for erasures of format 1, a few keys at a time. */
 final class Format1ErasureQueue {
-  private static final int MAX_CONCURRENCY = 8;
   private static final long RETRY_NANOS = SECONDS.toNanos(10);
 
   private final Scheduler scheduler;
   private final StateLoader loader;
-  private final Consumer<HeldKey> onSearched;
+  private final BiConsumer<HeldKey, Runnable> onSearched;
   private final ConcurrencyLimiter<HeldKey> limiter;
 
-  /** The tasks of {@code scheduler} must end with the log. */
-  Format1ErasureQueue(Scheduler scheduler, StateLoader loader, Consumer<HeldKey> onSearched) {
+  /**
+   * The tasks of {@code scheduler} must end with the log. A key counts toward {@code
+   * maxConcurrency} until {@code onSearched} runs its second argument.
+   */
+  Format1ErasureQueue(
+      Scheduler scheduler,
+      StateLoader loader,
+      int maxConcurrency,
+      BiConsumer<HeldKey, Runnable> onSearched) {
     this.scheduler = scheduler;
     this.loader = loader;
     this.onSearched = onSearched;
-    limiter = new ConcurrencyLimiter<>(scheduler, MAX_CONCURRENCY, this::startSearch);
+    limiter = new ConcurrencyLimiter<>(scheduler, maxConcurrency, this::startSearch);
   }
 
-  void addKey(HeldKey held, KeyState state) {
-    if (state.needsFormat1ErasureSearch()) {
-      scheduler.execute(() -> limiter.submitTask(held));
-    }
+  void addKey(HeldKey held) {
+    scheduler.execute(() -> limiter.submitTask(held));
   }
 
   private void startSearch(HeldKey held) {
@@ -67,8 +71,7 @@ final class Format1ErasureQueue {
           });
       return;
     }
-    limiter.finishTask();
-    onSearched.accept(held);
+    onSearched.accept(held, limiter::finishTask);
   }
 
   private void retryLater(HeldKey held) {

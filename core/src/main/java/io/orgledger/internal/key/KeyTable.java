@@ -138,11 +138,16 @@ public final class KeyTable {
             metrics);
     purger = new FleetPurger(scheduler, log, backgroundStore, router.getOutbox());
     eraser = new Eraser(lifetime, checkpointer, purger, metrics);
+    var logScheduler = new ScopedScheduler(scheduler, lifetime);
+    var expiredResults = new ExpiredResultRemover(logScheduler, loader, checkpointer);
     format1Erasures =
         new Format1ErasureQueue(
-            new ScopedScheduler(scheduler, lifetime),
+            logScheduler,
             loader,
-            held -> {
+            /* maxConcurrency= */ 8,
+            (held, onDone) -> {
+              expiredResults.addKey(held);
+              onDone.run();
               eraser.updateKey(held);
               checkpointer.forceCheckpoint(held);
             });
@@ -215,7 +220,9 @@ public final class KeyTable {
     timers.updateKey(held);
     pausedKeys.addKey(held, /* mayHaveMarker= */ !event.getCause().equals("released"));
     checkpointer.addKey(held);
-    format1Erasures.addKey(held, state);
+    if (state.needsFormat1ErasureSearch()) {
+      format1Erasures.addKey(held);
+    }
     eraser.updateKey(held);
     history.recordTakeover(event);
     return held;

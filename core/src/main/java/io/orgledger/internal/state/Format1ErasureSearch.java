@@ -6,12 +6,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the erasures of format 1 in one key. They have no mark, and kept the stored results. What
- * remains of each is its request id, which has its version and the hash of the erase command. See
- * journal/bug-format1-erasure.md.
+ * remains of each is its request id, which has its version and the hash of the erase command. Where
+ * that id has been dropped, the earlier ids without a timestamp have expired, so the search also
+ * finds the runs that keep the results of such ids. See journal/bug-format1-erasure.md.
  */
 final class Format1ErasureSearch {
   /** The request hash of {@code org.erase} in format 1. That command has no input. */
@@ -24,6 +26,7 @@ final class Format1ErasureSearch {
   private final PageStore pages;
   private final LongConsumer onErasure;
   private final Set<Long> searchedPageIds = new HashSet<>();
+  private final Set<IdRun> runsWithUntimedResults = new HashSet<>();
   private @Nullable PageAddress missedPage;
 
   /** Creates a search that passes the version of each erase request to {@code onErasure}. */
@@ -58,13 +61,28 @@ final class Format1ErasureSearch {
     for (IdRun run : runs) {
       if (run.getLastVersion() == 0 || run.getLastVersion() > afterVersion) {
         for (PageAddress filter : PageAddress.listFilters(key, run)) {
-          searchPage(filter.toIdPage(), pins);
+          searchPage(run, filter.toIdPage(), pins);
         }
       }
     }
   }
 
-  private void searchPage(PageAddress address, PagePins pins) {
+  /** Returns the searched runs that keep the result of an id that is expired at {@code seconds}. */
+  ExpiredResultRuns selectExpiredResultRuns(long seconds) {
+    return new ExpiredResultRuns(
+        runsWithUntimedResults.stream().filter(run -> !IdWindows.isRecent(run, seconds)).toList());
+  }
+
+  /** Returns whether an id without a timestamp has a result. */
+  private static boolean hasUntimedResult(IdRecords records) {
+    return IntStream.range(0, records.getCount())
+        .anyMatch(
+            index ->
+                records.getTimestampMillis(index) == StoredRequest.NO_TIMESTAMP
+                    && records.getSizeBytes(index) > IdRecords.RECORD_BYTES);
+  }
+
+  private void searchPage(IdRun run, PageAddress address, PagePins pins) {
     if (searchedPageIds.contains(address.pageId())) {
       return;
     }
@@ -73,6 +91,9 @@ final class Format1ErasureSearch {
       throw new PageMissException();
     }
     searchRecords(records);
+    if (hasUntimedResult(records)) {
+      runsWithUntimedResults.add(run);
+    }
     searchedPageIds.add(address.pageId());
     if (address.equals(missedPage)) {
       pins.unpin(address);

@@ -8,6 +8,7 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.state.KeyState.PageFailure;
+import io.orgledger.internal.state.KeyState.RewriteStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -81,6 +82,37 @@ final class IdCompactor {
         erasedVersion,
         selectOverlappingRuns(oldRuns, layout.collisions().getSearchedVersion()),
         merge -> merge.writePartitions(fromMillis, settings.getSmallRunBytes()));
+  }
+
+  /**
+   * Rewrites the next run of {@code selected} without its ids that have no timestamp. Like a
+   * partitioning, it requires a run that is old and searched for collisions. No checkpoint may be
+   * running.
+   */
+  RewriteStatus removeExpiredResults(
+      long round, long erasedVersion, Layout layout, ExpiredResultRuns selected) {
+    if (!isIdle()) {
+      return RewriteStatus.RUNNING;
+    }
+    List<IdRun> runs = layout.idRuns();
+    int oldCount = IdWindows.countOldRuns(runs, pages.readTime().getEarliestSeconds());
+    for (int index = 0; index < runs.size(); index++) {
+      IdRun run = runs.get(index);
+      if (selected.containsRun(run) && !isInput(run)) {
+        if (index >= oldCount
+            || run.getLastVersion() > layout.collisions().getSearchedVersion()
+            || isPaused()) {
+          return RewriteStatus.DEFERRED;
+        }
+        tryStartMerge(round, erasedVersion, List.of(run), IdMerge::writeTimestampedIds);
+        return RewriteStatus.RUNNING;
+      }
+    }
+    return RewriteStatus.FINISHED;
+  }
+
+  private boolean isIdle() {
+    return merges.stream().noneMatch(merge -> merge.getStatus() == IdMerge.Status.RUNNING);
   }
 
   private void tryStartMerge(
@@ -187,7 +219,7 @@ final class IdCompactor {
 
   /** Runs {@code task} once no merge is running. */
   void runWhenIdle(Runnable task) {
-    if (merges.stream().noneMatch(merge -> merge.getStatus() == IdMerge.Status.RUNNING)) {
+    if (isIdle()) {
       onIdle = null;
       scheduler.execute(task);
     } else {

@@ -54,6 +54,11 @@ final class IdMerge {
     writeRanges(List.of(StoredRequest.NO_TIMESTAMP, Long.MAX_VALUE));
   }
 
+  /** Omits the ids that have no timestamp. The inputs must be old. */
+  void writeTimestampedIds() {
+    writeRanges(List.of(StoredRequest.NO_TIMESTAMP + 1, Long.MAX_VALUE));
+  }
+
   /** Omits the ids that have no timestamp, or one before {@code fromMillis}. */
   void writePartitions(long fromMillis, long minRunBytes) {
     floorMillis =

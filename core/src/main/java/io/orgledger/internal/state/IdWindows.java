@@ -78,6 +78,11 @@ final class IdWindows {
     return now.retentionMillis() - PAST_MILLIS;
   }
 
+  /** Returns the lowest timestamp that is not {@linkplain #isPastGracePeriod past its grace}. */
+  static long getGraceStartMillis(long nowSeconds) {
+    return SECONDS.toMillis(nowSeconds) - RECENT_MILLIS - PAST_MILLIS;
+  }
+
   static boolean isRecent(IdRun run, long nowSeconds) {
     return run.getLastFlushSeconds() != 0
         && nowSeconds - run.getLastFlushSeconds() <= RECENT_SECONDS;

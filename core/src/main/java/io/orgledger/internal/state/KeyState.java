@@ -108,6 +108,26 @@ public interface KeyState {
   /** Searches the request ids for an erasure of format 1, which then is {@link #getErasure}. */
   void searchFormat1Erasure(PagePins pins);
 
+  /** The progress of {@link #removeExpiredResults}. A checkpoint publishes the rewritten runs. */
+  enum RewriteStatus {
+    RUNNING,
+    /** A run waits for the cluster's clock or the search for collisions, or could not be read. */
+    DEFERRED,
+    FINISHED
+  }
+
+  /** Returns whether a run remains in which {@link #searchFormat1Erasure} found expired results. */
+  boolean hasExpiredResults();
+
+  /** Continues to rewrite the runs of {@link #hasExpiredResults}, one at a time. */
+  RewriteStatus removeExpiredResults(long round);
+
+  /**
+   * Returns the timestamp below which the ids of an old {@link RequestBatch} are known to have
+   * expired. It is above {@link StoredRequest#NO_TIMESTAMP}.
+   */
+  long getExpiredTimestampMillis();
+
   /** Returns whether the holder must call {@link #advanceErasure}. */
   boolean isErasurePending();
 

@@ -60,6 +60,9 @@ final class PagedKeyState implements KeyState {
   /** Null once no stored result can precede an unknown erasure of format 1. */
   private @Nullable Format1ErasureSearch format1Search;
 
+  /** Null unless the finished search has found such runs. */
+  private @Nullable ExpiredResultRuns expiredResultRuns;
+
   PagedKeyState(
       String key,
       SnapshotReplay.Result replayed,
@@ -191,7 +194,6 @@ final class PagedKeyState implements KeyState {
     Delta.Builder header =
         Delta.newBuilder()
             .setLastVersion(version)
-            .setFormat1ErasureSearched(format1Search == null)
             .setNextDueMillis(nextDueMillis)
             .setDelayStartMillis(delayStartMillis);
     return erasure == null ? header : header.setErasure(erasure.getLatest());
@@ -199,6 +201,7 @@ final class PagedKeyState implements KeyState {
 
   private Snapshot encodeSnapshot(
       Layout source, Delta.Builder buffer, ErasureMark completedErasure) {
+    buffer.setFormat1ErasureSearched(format1Search == null && !hasExpiredResults(source));
     Snapshot.Builder snapshot = source.encode(buffer.build()).setVacantVersion(vacantVersion);
     if (completedErasure.getVersion() > 0) {
       snapshot.setCompletedErasure(completedErasure);
@@ -246,9 +249,43 @@ final class PagedKeyState implements KeyState {
   public void searchFormat1Erasure(PagePins pins) {
     if (format1Search != null) {
       List<IdRun> runs = beginRead(pins).idRuns();
-      format1Search.searchRuns(runs, Format1ErasureSearch.findFirstResultVersion(runs), pins);
+      format1Search.searchRuns(runs, Format1ErasureSearch.findFirstResultVersion(runs) - 1, pins);
+      // The latest clock selects the runs, so none is missed. Their rewrite waits for the earliest.
+      ExpiredResultRuns selected =
+          format1Search.selectExpiredResultRuns(pages.readTime().getLatestSeconds());
+      expiredResultRuns = runs.stream().anyMatch(selected::containsRun) ? selected : null;
       format1Search = null;
     }
+  }
+
+  @Override
+  public boolean hasExpiredResults() {
+    return hasExpiredResults(layout);
+  }
+
+  private boolean hasExpiredResults(Layout source) {
+    return expiredResultRuns != null
+        && source.idRuns().stream().anyMatch(expiredResultRuns::containsRun);
+  }
+
+  @Override
+  public RewriteStatus removeExpiredResults(long round) {
+    if (expiredResultRuns == null) {
+      return RewriteStatus.FINISHED;
+    }
+    return lifecycle.isCheckpointing()
+        ? RewriteStatus.RUNNING
+        : lifecycle
+            .getCompactor()
+            .removeExpiredResults(round, getErasure().getVersion(), layout, expiredResultRuns);
+  }
+
+  @Override
+  public long getExpiredTimestampMillis() {
+    // A release without the cluster's clock may have set the mark during a jump of the clocks.
+    return Math.min(
+        layout.collisions().getExpiredTimestampMillis(),
+        IdWindows.getGraceStartMillis(layout.getEarliestSeconds(pages.readTime())));
   }
 
   @Override

@@ -38,9 +38,12 @@ public record StoredRequest(
 
   /** Returns this request without its result if its version is below {@code erasedVersion}. */
   StoredRequest hideErasedResult(long erasedVersion) {
-    return version >= erasedVersion
-        ? this
-        : new StoredRequest(
-            idHigh, idLow, requestHash, timestampMillis, version, ByteString.EMPTY, rejected);
+    return version >= erasedVersion ? this : withoutResult();
+  }
+
+  /** Returns this request with an empty result. */
+  public StoredRequest withoutResult() {
+    return new StoredRequest(
+        idHigh, idLow, requestHash, timestampMillis, version, ByteString.EMPTY, rejected);
   }
 }

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Snapshot;
+import io.orgledger.internal.state.KeyState.RewriteStatus;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
@@ -17,11 +19,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Erases snapshots that lack the fields which format 2 added. */
 class Format1ErasureTest {
   private static final ByteString ENTRY = ByteString.copyFromUtf8("entry-marker");
   private static final ByteString RESULT = ByteString.copyFromUtf8("result-marker");
+  private static final ByteString EVENT_RESULT = ByteString.copyFromUtf8("event");
   private static final long ROUND = 2;
 
   private final StateFixture fixture = new StateFixture(1, StateSettings.TINY);
@@ -156,6 +161,100 @@ class Format1ErasureTest {
 
     assertThat(imported.getErasure().getVersion()).isEqualTo(60);
     assertThat(imported.getErasure().getTimeMillis()).isZero();
+  }
+
+  /** Returns one run, with {@link #RESULT} under an id without a timestamp, and {@code event}. */
+  private Snapshot createSharedRun(Request event, boolean isSearched) {
+    KeyState state = fixture.open(Snapshot.getDefaultInstance());
+    for (StoredRequest request :
+        List.of(
+            StoredRequest.of(fixture.createRequest().build(), RESULT),
+            StoredRequest.of(event, EVENT_RESULT))) {
+      state.applyWrite(List.of(), List.of(request), fixture.wallMillis, 0);
+    }
+    state.requestIdFlush();
+    Snapshot.Builder snapshot = fixture.saveCheckpoint(state, 1).toBuilder();
+    snapshot.getBufferBuilder().setFormat1ErasureSearched(isSearched);
+    return snapshot.build();
+  }
+
+  private Request createEvent() {
+    return fixture.createRequest().setIdTimestampMillis(fixture.wallMillis).build();
+  }
+
+  private RewriteStatus removeExpiredResults(KeyState state) {
+    fixture.listRequests(state);
+    for (int count = 0; count < 10; count++) {
+      state.removeExpiredResults(ROUND);
+      fixture.runUntilIdle();
+    }
+    return state.removeExpiredResults(ROUND);
+  }
+
+  @Test
+  void removesExpiredResultWithoutEraseRequest() {
+    Request event = createEvent();
+    Snapshot snapshot = createSharedRun(event, /* isSearched= */ false);
+    fixture.advanceClocks(Duration.ofDays(10));
+    KeyState interrupted = fixture.openCold(snapshot);
+    fixture.listRequests(interrupted);
+    KeyState state = fixture.openCold(fixture.saveCheckpoint(interrupted, 1));
+
+    assertThat(removeExpiredResults(state)).isEqualTo(RewriteStatus.FINISHED);
+    KeyState reopened = fixture.openCold(fixture.saveCheckpoint(state, ROUND));
+
+    assertThat(isStored(RESULT)).isFalse();
+    assertThat(reopened.needsFormat1ErasureSearch()).isFalse();
+    assertThat(reopened.getRequestFloorMillis()).isZero();
+    assertThat(fixture.findRequest(reopened, event))
+        .isEqualTo(new RequestLookup.Duplicate(2, EVENT_RESULT, false));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 240", "false, 23"})
+  void rewritesNoRunThatIsSearchedOrRecent(boolean isSearched, int ageHours) {
+    Snapshot snapshot = createSharedRun(createEvent(), isSearched);
+    fixture.advanceClocks(Duration.ofHours(ageHours));
+    KeyState state = fixture.openCold(snapshot);
+
+    assertThat(removeExpiredResults(state)).isEqualTo(RewriteStatus.FINISHED);
+
+    Snapshot saved = fixture.saveCheckpoint(state, ROUND);
+    assertThat(saved.getIdRunsList()).isEqualTo(snapshot.getIdRunsList());
+    assertThat(saved.getBuffer().getFormat1ErasureSearched()).isTrue();
+  }
+
+  @Test
+  void keepsResultUntilClusterClockConfirmsExpiry() {
+    PagedStateStore replica = fixture.startReplica();
+    Snapshot snapshot = createSharedRun(createEvent(), /* isSearched= */ false);
+    fixture.wallMillis += Duration.ofDays(10).toMillis();
+    fixture.storeMillis = fixture.wallMillis;
+    KeyState state = fixture.open(replica, snapshot);
+    fixture.runReplicas(Duration.ofHours(23));
+
+    assertThat(removeExpiredResults(state)).isEqualTo(RewriteStatus.DEFERRED);
+    assertThat(fixture.saveCheckpoint(state, ROUND).getBuffer().getFormat1ErasureSearched())
+        .isFalse();
+    assertThat(isStored(RESULT)).isTrue();
+
+    fixture.runReplicas(Duration.ofHours(2));
+    assertThat(removeExpiredResults(state)).isEqualTo(RewriteStatus.FINISHED);
+    fixture.saveCheckpoint(state, ROUND);
+    assertThat(isStored(RESULT)).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(message = "expiry of the exported run")
+  void scansExpiredRunAsOldBeforeFirstCheckpoint() {
+    Snapshot snapshot = createSharedRun(createEvent(), /* isSearched= */ false);
+    fixture.advanceClocks(Duration.ofDays(10));
+    fixture.startReplica();
+    KeyState exported = fixture.openCold(snapshot.toBuilder().clearConfirmedSeconds().build());
+
+    assertThat(fixture.read(exported, pins -> exported.scanRequests(0, pins)).old())
+        .as("expiry of the exported run")
+        .isTrue();
   }
 
   private void assertResultsStartAt(KeyState state, int firstVersion) {
