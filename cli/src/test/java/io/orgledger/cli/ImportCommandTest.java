@@ -249,10 +249,12 @@ class ImportCommandTest {
             .mapToObj("{'org':'org-%d','meters':{'m':{'total':1}}}\n"::formatted)
             .collect(Collectors.joining());
     var admin = deployment.emulator.createAdminClient();
+    // Covers the import's probe too, since a failure of the head alone is no outage.
+    String hashPrefix = ObjectNames.getHeadName("org-20").replaceFirst("-.*", "");
     admin.addFault(
         FaultRule.of(FaultRule.Action.ERROR)
             .withMethod(RequestType.PUT)
-            .withNamePattern(".*" + Pattern.quote(ObjectNames.getHeadName("org-20"))));
+            .withNamePattern(".*" + Pattern.quote(hashPrefix)));
 
     CommandResult interrupted = deployment.importText(text, "--timeout=3s", "--concurrency=4");
     admin.clearFaults();
