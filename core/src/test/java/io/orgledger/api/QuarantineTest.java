@@ -344,6 +344,21 @@ class QuarantineTest {
   }
 
   @Test
+  void itemOfAliasAppliesToRenamedCommand() {
+    Command<Long, Long> renamed =
+        Command.of("renamed", 1, Codec.LONG, Codec.LONG, ADD::execute).withAlias("former");
+    Command<Long, Long> former = Command.of("former", 1, Codec.LONG, Codec.LONG, ADD::execute);
+    cluster.getQuarantine().addItem(KEY, "former", "incident");
+    Replica replica = cluster.addReplica(builder -> builder.addCommand(renamed));
+
+    for (Command<Long, Long> command : List.of(former, renamed)) {
+      assertThat(replica.submit(KEY, RequestId.random(), command, 1L).join().errorCode())
+          .isEqualTo(ErrorCodes.QUARANTINED);
+    }
+    assertThat(save(replica, "other", renamed, 1L)).isEqualTo(1);
+  }
+
+  @Test
   void blockedReplicaIsNotReadyAndTimesOutRequests() {
     fault = unblocked::join;
     Replica replica = addReplica();

@@ -8,6 +8,7 @@ import io.orgledger.internal.proto.QuarantineEntry;
 import io.orgledger.internal.quarantine.QuarantineTable;
 import io.orgledger.internal.quarantine.RunGuard;
 import io.orgledger.internal.store.ObjectStore;
+import java.util.List;
 import java.util.function.Supplier;
 
 /**
@@ -53,6 +54,12 @@ public record Containment(QuarantineTable quarantine, RunGuard guard) {
       if (guard.consumeAbort(/* elapsedNanos= */ Long.MAX_VALUE) != null) {
         checkNotQuarantined(key, operation);
       }
+    }
+  }
+
+  void checkNotQuarantined(String key, List<String> operations) {
+    for (int index = 0; index < operations.size(); index++) {
+      checkNotQuarantined(key, operations.get(index));
     }
   }
 

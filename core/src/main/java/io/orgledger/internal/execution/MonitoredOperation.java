@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.api.Command;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Operation;
 import io.orgledger.api.RejectedException;
@@ -14,7 +15,9 @@ import io.orgledger.internal.base.Text;
 import io.orgledger.internal.base.Throwables;
 import io.orgledger.internal.quarantine.Run;
 import io.orgledger.internal.state.PagePins;
+import java.util.List;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +33,10 @@ final class MonitoredOperation<V extends StateReader> {
   private static final long LOG_INTERVAL_NANOS = SECONDS.toNanos(10);
 
   private final Operation<?, ?> operation;
+
+  /** A quarantine under any of these applies. */
+  private final List<String> aliases;
+
   private final BiFunction<V, ByteString, byte[]> function;
   private final Scheduler scheduler;
   private final Containment containment;
@@ -50,6 +57,7 @@ final class MonitoredOperation<V extends StateReader> {
     this.operation = operation;
     this.scheduler = scheduler;
     this.slowNanos = slowNanos;
+    aliases = operation instanceof Command<?, ?> command ? command.getAliases() : List.of();
     function =
         (view, input) ->
             operation.getResultCodec().encode(body.apply(view, decodeInput(operation, input)));
@@ -65,7 +73,8 @@ final class MonitoredOperation<V extends StateReader> {
   }
 
   boolean isQuarantined(String key) {
-    return containment.quarantine().checkRun(key, operation.getName(), /* input= */ null) != null;
+    return Stream.concat(Stream.of(operation.getName()), aliases.stream())
+        .anyMatch(name -> containment.quarantine().checkRun(key, name, /* input= */ null) != null);
   }
 
   boolean isReserved() {
@@ -80,6 +89,7 @@ final class MonitoredOperation<V extends StateReader> {
    */
   @Nullable ByteString run(V view, ByteString input, PagePins pins) {
     containment.checkNotQuarantined(view.getKey(), operation.getName());
+    containment.checkNotQuarantined(view.getKey(), aliases);
     long startNanos = scheduler.getNanos();
     containment.guard().startRun(view.getKey(), operation.getName());
     ByteString result;

@@ -28,6 +28,7 @@ final class RenamedCommands {
       if (command.getVersion() == request.getOperationVersion()
           && (command.getName().equals(request.getOperation())
               || command.getAliases().contains(request.getOperation()))) {
+        containment.checkNotQuarantined(request.getKey(), command.getAliases());
         hashes.addAll(
             containment.runFunction(
                 request.getKey(), command.getName(), () -> computeHashes(command, request)));
