@@ -7,4 +7,7 @@ after the export, one that was settled as `declined` after it, and one whose out
 
 **Fix.** The procedure repeats all four. The tester's control, which repeats the first three, charges nobody.
 
+A tester of that text, a model, found four more gaps. The repeated decline ended a later collection. A job stayed cancelled if the backup had its edit.
+A deleted webhook of a later run was sent again. A later `collect` of an invoice in the backup was never repeated. Each has its condition now.
+
 **Test.** None in the project, since only the manual changed.

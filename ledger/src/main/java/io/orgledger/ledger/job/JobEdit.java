@@ -113,7 +113,10 @@ final class JobEdit {
   }
 
   private void recordMove(long formerMillis) {
-    if (!oldDefinition.hasCron() && !newDefinition.hasCron() && newDefinition.hasInvoice()) {
+    if (!cancelled
+        && !oldDefinition.hasCron()
+        && !newDefinition.hasCron()
+        && newDefinition.hasInvoice()) {
       RunMoves.recordMove(job, formerMillis, newDefinition.getRunAtMillis());
     }
   }

@@ -59,7 +59,10 @@ public final class JobInvoiceIds {
     }
     Job job = id.job();
     if (id.hasPeriodTime()) {
-      return List.of(formatId(job.getDefinition(), id.time()));
+      String periodId = formatId(job.getDefinition(), id.time());
+      return JobPeriods.hasMovedRuns(job) || isPendingPeriod(transaction, periodId)
+          ? List.of(periodId)
+          : List.of();
     }
     checkNotPostponed(job, id.time());
     Instant nextPeriodTime =

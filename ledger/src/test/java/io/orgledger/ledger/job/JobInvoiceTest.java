@@ -205,6 +205,27 @@ class JobInvoiceTest {
   }
 
   @Test
+  void invoicesOneTimeRunThatFollowsCancellation() {
+    var oneTime = new JobState(parseTime("02-01T00:00"));
+    oneTime.putOneTimeJob(parseTime("02-01T09:00"));
+    oneTime.createInvoice(formatId("09:00"), 1);
+    oneTime.cancelJob();
+    oneTime.putOneTimeJob(parseTime("02-01T10:00"));
+
+    oneTime.fireUntil(1);
+
+    assertThat(oneTime.listInvoices()).hasSize(2);
+  }
+
+  @Test
+  void acceptsBothIdsOfTimeWithoutRun() {
+    state.createInvoice(formatId("03:00"), 1);
+    state.createInvoice(formatId("03:00") + "_", 1);
+
+    assertThat(state.collectInvoices()).hasSize(2).doesNotHaveDuplicates();
+  }
+
+  @Test
   void refusesSecondInvoiceForPeriodOfMovedRun() {
     state.createInvoice(formatId("09:00"), 1);
     state.putJob(CRON, EASTERN_ZONE, 1);

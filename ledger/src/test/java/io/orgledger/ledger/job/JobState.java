@@ -80,6 +80,10 @@ final class JobState {
             .build());
   }
 
+  void cancelJob() {
+    runCommand(Jobs.CANCEL, "j");
+  }
+
   Job getJob() {
     return Jobs.GET.execute(transaction, "j");
   }
