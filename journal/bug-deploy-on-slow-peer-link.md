@@ -12,6 +12,7 @@
 | No repeated state | 7 | 10 (timeout) |
 | Both | 0 | 3.0 |
 
-**Cost.** A key whose offer is lost or beyond that bound needs reads of its head and log. That is not measured on fast links.
+**Cost.** A key whose offer is lost or beyond that bound needs reads of its head and log. A tester, a model, measured that on fast links with keys of 80 to 300 KB: three to four times
+the GETs, and a p90 up to 25% higher. With the commit stream and a drain of 6 s, the median latency rose from between 0.3 and 0.7 s to between 0.7 and 1.2 s.
 
 **Tests.** `HandoffScenarioTest.repeatsOfferToOneSuccessorWithoutItsState` and `boundsTheStateThatASuccessorHasNotAcknowledged`.

@@ -4,5 +4,5 @@
 - **Symptom.** `memory: idle r1 reserves 606 bytes in account page_writes after PT2M`.
 - **Cause.** In seed 7731810 nothing leaks, and the replica is not idle. With four ids in a page, one key has 408 id runs when the workload has ended. Three merges run at a time,
   and each waits for a checkpoint, so 77 runs remain when the check gives up. With a longer wait, all accounts are empty after 181 s and the seed passes.
-  Seed 1496 no longer fails, so its cause is not known.
+  Seed 1496 no longer fails, so its cause is not known. Seeds 9133265 and 9133969 have two and four ids in a page, and were still saving three or four checkpoints a second when the check gave up.
 - **Fix.** None in the product. `LivenessCheck` counts its 2 minutes from before the merges end.

@@ -17,7 +17,7 @@ So 0ae465f exposes its roots and heads in the same way. Its pages were safe, sin
 The tester's first guess, that MinIO skips the condition of a cancelled put, was wrong.
 
 **Fix.** A write that was sent in full still fails at its timeout, but its connection leaves the pool and stays open until the response, for up to 60 s.
-A new name for each attempt of a placeholder would have protected only pages and runs.
+A new name for each attempt of a placeholder would have protected only pages and runs. The tester's script then lost no page in 12 runs; without the fix, 2 of 5 runs did.
 
 **Cost.** Up to 1,024 more connections during a stall. MinIO finishes those puts instead of cancelling them, and a retry waits for the lock.
 

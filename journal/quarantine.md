@@ -29,7 +29,7 @@ The run is then interrupted, which frees a holder that sleeps or waits. Its outc
 partial result, or a rejection that would be saved for good.
 
 A review once saw an invoice job over 10,000 meters quarantined on a busy machine. That did not repeat: with up to 100 unbilled events for each meter, a new JVM and
-a machine that ran other tests, 8 invoices and 30 job runs completed, and the longest run took 351 ms.
+a machine that ran other tests, 8 invoices and 30 job runs completed, and the longest run took 351 ms. A tester, a model, saw 737 ms on one core.
 
 ## Crashes
 
@@ -43,14 +43,14 @@ the heap cost two of five processes, where it had cost one (one run each). Two k
 
 A run that ends the process at once is not contained. Its name would have to leave the process before each run:
 
-| Option, none built | Cost |
+| Option | Cost |
 | --- | --- |
 | A put before the first runs on a key from a sealed log | A serial store round trip in every crash takeover |
 | The same only after two short rounds | Three holders, and every key that was in its trial at the crash shares the blame |
 | A message to a peer before and after each such run | Two packets a write during recovery, and `kill -9` during a run blames that run |
 
 From outside, `Runtime.halt` is a kill. To stop at two holders, one traced exit must suffice, and then two ordinary crashes in a row make correct operations
-unavailable for longer than guarantee 5 allows. `HaltingCommandTest` shows the bug.
+unavailable for longer than guarantee 5 allows. [Three attempts](bug-halting-command-stops-every-holder.md) with the first option failed.
 
 [Trials](bug-kills-quarantine-correct-operation.md) do not change that. They shorten a false quarantine to 30 s, but need an entry to start from, and a halt leaves no time for one.
 A put before the first run of each operation, instead of each key, would miss a halt that follows another key's run, and would blame all keys.
