@@ -9,5 +9,6 @@ after the export, one that was settled as `declined` after it, and one whose out
 
 A tester of that text, a model, found four more gaps. The repeated decline ended a later collection. A job stayed cancelled if the backup had its edit.
 A deleted webhook of a later run was sent again. A later `collect` of an invoice in the backup was never repeated. Each has its condition now.
+The first of those skipped too many declines, as the next tester showed, so it compares `collection.count`.
 
 **Test.** None in the project, since only the manual changed.

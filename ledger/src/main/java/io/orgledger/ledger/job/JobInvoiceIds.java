@@ -60,7 +60,10 @@ public final class JobInvoiceIds {
     Job job = id.job();
     if (id.hasPeriodTime()) {
       String periodId = formatId(job.getDefinition(), id.time());
-      return JobPeriods.hasMovedRuns(job) || isPendingPeriod(transaction, periodId)
+      boolean isRun =
+          findPeriodTime(job.getDefinition(), job.getPeriodMapping(), id.time()).isPresent()
+              || id.time().toEpochMilli() == job.getLastRunAtMillis();
+      return isRun || JobPeriods.hasMovedRuns(job) || isPendingPeriod(transaction, periodId)
           ? List.of(periodId)
           : List.of();
     }

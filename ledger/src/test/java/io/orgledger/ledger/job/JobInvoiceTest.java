@@ -218,6 +218,14 @@ class JobInvoiceTest {
   }
 
   @Test
+  void refusesPeriodIdOfPastUnmovedRun() {
+    state.fireUntil(1);
+
+    assertThatThrownBy(() -> state.createInvoice(formatId("09:00") + "_", 1))
+        .hasMessageContaining("already has the invoice");
+  }
+
+  @Test
   void acceptsBothIdsOfTimeWithoutRun() {
     state.createInvoice(formatId("03:00"), 1);
     state.createInvoice(formatId("03:00") + "_", 1);
