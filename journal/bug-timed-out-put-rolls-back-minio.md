@@ -16,10 +16,13 @@ A script showed that on MinIO alone, on two cores with 200 clients. Each sent a 
 So 0ae465f exposes its roots and heads in the same way. Its pages were safe, since all their puts had the same bytes; [placeholders](bug-late-put-after-erasure.md) ended that.
 The tester's first guess, that MinIO skips the condition of a cancelled put, was wrong.
 
-**Fix.** A write that was sent in full still fails at its timeout, but its connection leaves the pool and stays open until the response, for up to 60 s.
+**Fix.** A write that was sent in full still fails at its timeout, but its connection stays open until the response, for up to 60 s.
 A new name for each attempt of a placeholder would have protected only pages and runs. The tester's script then lost no page in 12 runs; without the fix, 2 of 5 runs did.
 
-**Cost.** Up to 1,024 more connections during a stall. MinIO finishes those puts instead of cancelling them, and a retry waits for the lock.
+The first version assumed that such a connection leaves the pool of 512. A tester of the fix, a model, showed that it does not: unanswered head puts stopped healthy keys for 51 s.
+The pool now has room for them (`servesRequestWhileManyExpiredPutsKeepTheirConnections`).
+
+**Cost.** Up to 4,096 more connections during a stall. MinIO finishes those puts instead of cancelling them, and a retry waits for the lock.
 
 **Damaged data.** The content of such a page is gone. `fsck` reports it as missing; import into an empty location again.
 

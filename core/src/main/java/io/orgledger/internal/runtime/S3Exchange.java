@@ -43,7 +43,7 @@ final class S3Exchange {
   private static final int MAX_INITIAL_BUFFER_BYTES = 256 << 20;
 
   /** These bound the connections that stay open after a timeout. */
-  private static final int MAX_EXPIRED_WRITE_COUNT = 1024;
+  static final int MAX_EXPIRED_WRITE_COUNT = 4096;
 
   private static final long EXPIRED_WRITE_TIMEOUT_MILLIS = 60_000;
 
@@ -297,7 +297,7 @@ final class S3Exchange {
     Semaphore permits = getPermits("expired writes", MAX_EXPIRED_WRITE_COUNT);
     if (request != null && hasSentBody && permits.tryAcquire()) {
       // At a close, MinIO unlocks the object but may still commit the write, over later ones. A
-      // graceful shutdown leaves the pool now, and closes after the response.
+      // graceful shutdown takes no further request, and closes after the response.
       request
           .connection()
           .shutdown(EXPIRED_WRITE_TIMEOUT_MILLIS, MILLISECONDS)

@@ -92,7 +92,10 @@ final class S3ObjectStore implements ObjectStore {
             .owner()
             .httpClientBuilder()
             .with(options)
-            .with(new PoolOptions().setHttp1MaxSize(MAX_CONNECTION_COUNT))
+            // The connection of an expired write counts until it is closed.
+            .with(
+                new PoolOptions()
+                    .setHttp1MaxSize(MAX_CONNECTION_COUNT + S3Exchange.MAX_EXPIRED_WRITE_COUNT))
             .withConnectHandler(S3Exchange::configureConnection)
             .build();
     addresses = new HostAddresses(this::resolveHost, loop::getNanos);

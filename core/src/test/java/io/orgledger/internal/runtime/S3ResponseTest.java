@@ -47,6 +47,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -266,6 +267,30 @@ class S3ResponseTest {
         assertThat(socket.getInputStream().read()).isEqualTo(-1);
       }
     }
+  }
+
+  @Test
+  void servesRequestWhileManyExpiredPutsKeepTheirConnections() throws Exception {
+    ObjectStore store =
+        createStore(newLocation("http://127.0.0.1:" + startServer(new HttpServerOptions())));
+    AtomicInteger putCount = new AtomicInteger();
+    handler = request -> putCount.incrementAndGet();
+    while (putCount.get() < 512) {
+      var expired = new CountDownLatch(256);
+      for (int index = 0; index < 256; index++) {
+        store.put("a" + index, ByteString.EMPTY, PutCondition.NONE, result -> expired.countDown());
+      }
+      expired.await();
+    }
+
+    handler =
+        request -> {
+          if (request.method().name().equals("GET")) {
+            request.response().setStatusCode(404).end(NO_SUCH_KEY);
+          }
+        };
+
+    assertThat(getObject(store)).isEqualTo(new Absent());
   }
 
   @Test
