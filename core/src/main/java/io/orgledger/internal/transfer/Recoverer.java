@@ -94,7 +94,8 @@ final class Recoverer {
     int freeCount =
         MAX_OUTSTANDING_KEY_COUNT
             - recoveries.values().stream().mapToInt(LogRecovery::getOutstandingCount).sum();
-    for (LogRecovery recovery : recoveries.values()) {
+    // With a cached image, proceed calls admitRecovery synchronously, which may remove the entry.
+    for (LogRecovery recovery : List.copyOf(recoveries.values())) {
       freeCount -= recovery.proceed(freeCount, keys.getTimeMillis());
     }
   }

@@ -123,6 +123,19 @@ class SurvivorMemoryTest {
         .isEqualTo("too_many_keys");
   }
 
+  @Test
+  void refusesARecoveryWhoseIndexesATakeoverHasCached() {
+    List<String> keys = writeKeysAndCrash(4);
+    SimulatedReplica survivor = bucket.startReplica("survivor", 3 << 20, application);
+
+    List<Response> responses = writeKeys(survivor, keys.subList(0, 3000));
+
+    assertThat(responses).anyMatch(response -> response.getErrorCode().equals("too_many_keys"));
+    String key = keys.stream().filter(survivor::holdsKey).findFirst().orElseThrow();
+    assertThat(bucket.submitRequest(survivor, createWrite(key, add)).getStatus())
+        .isEqualTo(Status.STATUS_SAVED);
+  }
+
   private List<String> writeKeysAndCrash(int holderCount) {
     List<SimulatedReplica> holders =
         IntStream.range(0, holderCount)
