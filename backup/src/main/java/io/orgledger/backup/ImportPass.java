@@ -2,6 +2,7 @@ package io.orgledger.backup;
 
 import io.orgledger.api.ImportTransaction;
 import io.orgledger.api.OrgledgerException;
+import io.orgledger.api.OrgledgerException.Reason;
 import io.orgledger.api.StoreWriter;
 import io.orgledger.api.StoreWriter.ImportStatus;
 import io.orgledger.backup.Totals.Count;
@@ -25,6 +26,7 @@ final class ImportPass {
   private final Totals totals =
       new Totals(
           Count.CREATED_ORGS, Count.ALREADY_IMPORTED_ORGS, Count.CONFLICTING_ORGS, Count.BAD_LINES);
+  private final ConsecutiveTimeouts timeouts = new ConsecutiveTimeouts();
   private volatile @Nullable OrgledgerException storeFailure;
 
   /** Aborts an organization's import before anything is written. */
@@ -127,19 +129,33 @@ final class ImportPass {
       orgTotals.addCount(Count.VALID_ORGS, 1);
       totals.addTotals(orgTotals);
     } else if (cause == null) {
+      timeouts.recordImport(first.lineNumber());
       orgTotals.addCount(
           status == ImportStatus.CREATED ? Count.CREATED_ORGS : Count.ALREADY_IMPORTED_ORGS, 1);
       totals.addTotals(orgTotals);
     } else if (cause instanceof OrgledgerException storeError) {
-      if (storeError.isLimitedToKey()) {
-        reportProblem(Count.UNREADABLE_ORGS, first.formatProblem(cause.getMessage()));
-      } else {
-        storeFailure = storeError;
-      }
+      recordStoreError(first, storeError);
     } else {
       String problem = String.valueOf(cause.getMessage());
       reportProblem(
           Count.BAD_LINES, cause instanceof Abort ? problem : first.formatProblem(problem));
+    }
+  }
+
+  private void recordStoreError(Part first, OrgledgerException error) {
+    if (!error.isLimitedToKey()) {
+      storeFailure = error;
+      return;
+    }
+    reportProblem(Count.UNREADABLE_ORGS, first.formatProblem(error.getMessage()));
+    if (error.getReason() == Reason.TIMEOUT && timeouts.recordTimeout(first.lineNumber())) {
+      storeFailure =
+          new OrgledgerException(
+              Reason.TIMEOUT,
+              "the store makes no progress: "
+                  + ConsecutiveTimeouts.LIMIT
+                  + " consecutive organizations timed out",
+              error);
     }
   }
 
