@@ -49,6 +49,22 @@ class ClusterClockTest {
   }
 
   @Test
+  @ExpectedFailure(message = "Duplicate")
+  void keepsIdIfClockObjectIsCreatedDuringStep() {
+    Request request = saveRequest(fixture.createRequest().build());
+    // An earlier release stores no such object.
+    fixture.objects.remove(ObjectNames.CLOCK);
+
+    stepClocks(Duration.ofDays(2));
+    restartReplica();
+    flushAndReopen();
+    stepClocks(Duration.ofDays(-2));
+    restartReplica();
+
+    assertLookup(request, Duplicate.class);
+  }
+
+  @Test
   void startsAtWallTimeIfStoreIsAhead() {
     var other = new StateFixture(1, StateSettings.TINY);
     other.storeMillis += 600_000;

@@ -257,6 +257,23 @@ class Format1ErasureTest {
         .isTrue();
   }
 
+  /** An export of format 1 has no {@code old} flags, so all of its ids are imported as recent. */
+  @Test
+  @ExpectedFailure(message = "expired result after the import")
+  void removesExpiredResultAfterImportOfFormat1Export() {
+    Snapshot snapshot = createSharedRun(createEvent(), /* isSearched= */ false);
+    fixture.advanceClocks(Duration.ofDays(10));
+    var exported = fixture.listRequests(fixture.openCold(snapshot));
+    var image = new StateImage(3, 0, Collections.emptyIterator(), exported.iterator(), 0);
+    KeyState imported = fixture.openCold(fixture.build(ROUND, image));
+
+    assertThat(removeExpiredResults(imported)).isEqualTo(RewriteStatus.FINISHED);
+
+    assertThat(fixture.listRequests(imported))
+        .as("expired result after the import")
+        .noneMatch(request -> request.result().equals(RESULT));
+  }
+
   private void assertResultsStartAt(KeyState state, int firstVersion) {
     for (int version = 1; version <= requests.size(); version++) {
       ByteString expected = version < firstVersion ? ByteString.EMPTY : RESULT;
