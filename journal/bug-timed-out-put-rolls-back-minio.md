@@ -27,5 +27,7 @@ The pool now has room for them (`servesRequestWhileManyExpiredPutsKeepTheirConne
 **Damaged data.** The content of such a page is gone. `fsck` reports it as missing; import into an empty location again.
 
 **Open.** A kill, a reset, a proxy's timeout or those two bounds still close a connection. The store then breaks its contract after an unbounded delay, which no client can exclude.
+In that tester's 70 kills, one seal was undone and none of 56,670 saved writes was lost. Before the fix, replicas exited in 2 of 2 runs with long stalls, and one run lost writes; with it, in 0 of 4.
+Behind nginx with the settings of docs/stores.md, the script undid none of 5,304 aborted creations, against 83 of 3,645 without it.
 
 **Tests.** `S3ResponseTest.keepsConnectionOfSentPutOpenUntilItsLateResponse`. `StorageScenarioTest.keepsWritesIfStoreCommitsPutOfDeadHolderOverLaterOne` is an expected failure.
