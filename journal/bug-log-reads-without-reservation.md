@@ -11,7 +11,7 @@ its own records, and gave up its slot with a reservation for its head only, whic
 **Fix.** A read ends with its batch, or with its takeover's step. A takeover reserves its records before it gives up its slot, and keeps that reservation for the step.
 A range ends after 256 KB of gaps, and further ranges wait while the running ones have 1 MB.
 
-**Cost.** A sparse read takes a round trip for each megabyte of gaps. Once the records of waiting takeovers fill their account, half of the work limit, further ones keep their slots, which delays other takeovers until the run is readable.
+**Cost.** A sparse read takes a round trip for each megabyte of gaps. Once the records of waiting takeovers fill their account, half of the work limit, further ones kept their slots, which [blocked all other takeovers](bug-failing-run-keeps-slots.md).
 
 **Tests.** `RecoveryMemoryTest.reservesTheRecordsOfTakeoversThatWaitForAFailingRun` and `boundsTheGapsOfTheRangesThatAreBeingRead`; both failed without the fix.
 The real case then had at most 61 MB live, and recovered all keys after the fault. Only that run checks the end of an abandoned read.

@@ -8,4 +8,4 @@
 
 **Fix.** The loop iterates over a copy, as the loop over the takeovers does. A recovery removes only itself. It has no cost.
 
-**Test.** `SurvivorMemoryTest.refusesARecoveryWhoseIndexesATakeoverHasCached`, whose scenario threw that exception without the fix.
+**Test.** `SurvivorMemoryTest.refusesARecoveryWhoseIndexesATakeoverHasCached`, whose scenario threw that exception without the fix. The real case then had no exit.

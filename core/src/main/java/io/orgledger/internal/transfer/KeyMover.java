@@ -144,6 +144,7 @@ public final class KeyMover implements LocalKeys {
                     corruption,
                     settings.maxOfferBytes(),
                     recoveryMemory.getLargeItemAccount().createReservation(),
+                    /* maxBatchHeapBytes= */ budget.getWorkLimitBytes() / 4,
                     admission,
                     this::onRecoveryStepDone));
     metrics.setGauge("custody_keys", custody::getKeyCount);

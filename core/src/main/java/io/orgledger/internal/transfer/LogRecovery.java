@@ -84,6 +84,10 @@ final class LogRecovery {
   private final CorruptionReporter corruption;
   private final int maxOfferBytes;
   private final Reservation batchMemory;
+
+  /** The budget grants one item of any size, which would leave no memory for the batch's offers. */
+  private final long maxBatchHeapBytes;
+
   private final long startNanos;
   private final Runnable onStepDone;
 
@@ -102,6 +106,7 @@ final class LogRecovery {
   private @Nullable LogImage image;
   private long imageBytes;
   private int unlistedKeyCount;
+  private boolean isAdmitted;
   private boolean closed;
   private View offeredView = View.EMPTY;
   private int overdueCount;
@@ -167,6 +172,7 @@ final class LogRecovery {
       CorruptionReporter corruption,
       int maxOfferBytes,
       Reservation batchMemory,
+      long maxBatchHeapBytes,
       LongPredicate admission,
       Runnable onStepDone) {
     this.logId = logId;
@@ -180,6 +186,7 @@ final class LogRecovery {
     this.corruption = corruption;
     this.maxOfferBytes = maxOfferBytes;
     this.batchMemory = batchMemory;
+    this.maxBatchHeapBytes = maxBatchHeapBytes;
     startNanos = scheduler.getNanos();
     lastProgressNanos = startNanos;
     nextTrimNanos = startNanos;
@@ -302,9 +309,13 @@ final class LogRecovery {
       return;
     }
     List<ByteString> encodedKeys = sealed.getEncodedKeys();
-    if (!admission.test(sealed.getMemoryBytes() + (long) ENTRY_HEAP_BYTES * encodedKeys.size())) {
+    // A listing after a trim replaces the previous one, whose heap is still counted.
+    if (!isAdmitted
+        && !admission.test(
+            sealed.getMemoryBytes() + (long) ENTRY_HEAP_BYTES * encodedKeys.size())) {
       return;
     }
+    isAdmitted = true;
     setImage(sealed);
     unlistedKeyCount = encodedKeys.size();
     finishStepInSlices(encodedKeys, slice -> slice.forEach(key -> listKey(sealed, key)));
@@ -385,8 +396,9 @@ final class LogRecovery {
     long heapBytes = ReadReservation.estimateHeapBytes(readBytes);
     if (isFirstKey) {
       batchMemory.resize(heapBytes);
+      return true;
     }
-    return batchMemory.tryResize(heapBytes);
+    return heapBytes <= maxBatchHeapBytes && batchMemory.tryResize(heapBytes);
   }
 
   private int offerBatch(List<Entry> batch) {

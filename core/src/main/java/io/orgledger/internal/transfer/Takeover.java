@@ -61,6 +61,9 @@ final class Takeover {
 
   private static final long SHARD_RETRY_NANOS = SECONDS.toNanos(1);
 
+  /** Lets a read of a failing log finish in its slot if it needs only readable runs. */
+  private static final long UNRESERVED_READ_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+
   /** For this long after a failure, a large key yields its memory to the other keys. */
   private static final long FAILURE_AGE_NANOS = SECONDS.toNanos(5);
 
@@ -352,17 +355,37 @@ final class Takeover {
       unresolvedRound = Math.max(unresolvedRound, attemptRound);
       retryFailingKey();
     }
-    // The slots also bound the memory of small heads and records.
-    if (hasSlot && isStepFailing() && tryReserveStep()) {
+    if (hasSlot && isStepFailing()) {
+      releaseFailingSlot();
+    }
+    if ((state == State.IDLE || state == State.FORWARDING)
+        && scheduler.getNanos() - activityNanos > IDLE_TIMEOUT_NANOS) {
+      finish(null, router::route);
+    }
+  }
+
+  /** The slots also bound the memory of small heads and records. */
+  private void releaseFailingSlot() {
+    if (tryReserveStep()) {
       setSlot(false);
       if (readLogId != 0) {
         // The records are not in the heap yet, and takeOver reserves again.
         releaseHeadMemory();
       }
+    } else if (readLogId != 0
+        && scheduler.getNanos() - stepStartNanos >= UNRESERVED_READ_TIMEOUT_NANOS) {
+      abandonLogRead();
     }
-    if ((state == State.IDLE || state == State.FORWARDING)
-        && scheduler.getNanos() - activityNanos > IDLE_TIMEOUT_NANOS) {
+  }
+
+  /** Frees the slot and the records. The next attempt queues behind the requests that wait now. */
+  private void abandonLogRead() {
+    activityNanos = scheduler.getNanos();
+    if (calls.isEmpty()) {
+      // The custodian repeats its offer.
       finish(null, router::route);
+    } else {
+      retryFailingKey();
     }
   }
 

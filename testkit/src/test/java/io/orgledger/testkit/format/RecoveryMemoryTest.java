@@ -161,16 +161,7 @@ class RecoveryMemoryTest {
     SimulatedReplica holder = startReplica("a");
     writeKeys(holder);
     holder.getProcess().crash();
-    String runPrefix = ObjectNames.getRunPrefix(holder.getLogId());
-    Set<String> indexedRunNames = new HashSet<>();
-    bucket
-        .world
-        .getStore()
-        .setFaultSelector(
-            request ->
-                request.isGet(runPrefix) && !indexedRunNames.add(request.name())
-                    ? StoreFault.FAIL
-                    : StoreFault.NONE);
+    failRecordReads(holder);
     SimulatedReplica successor = startReplica("b");
 
     bucket.world.runFor(Duration.ofSeconds(70));
@@ -185,16 +176,62 @@ class RecoveryMemoryTest {
     bucket.world.waitUntil(() -> successor.getHeldKeyCount() == KEY_COUNT, Duration.ofMinutes(1));
   }
 
+  @Test
+  void createsKeysWhileTakeoversOfAFailingRunFillTheirAccount() {
+    SimulatedReplica holder = startReplica("a");
+    int keyCount = 3000;
+    writeKeys(holder, keyCount, 3000);
+    holder.getProcess().crash();
+    failRecordReads(holder);
+    SimulatedReplica successor = bucket.startReplica("b", 12 << 20, APPLICATION);
+    bucket.world.runFor(Duration.ofSeconds(70));
+
+    int newKeyCount = 10;
+    for (int index = 0; index < newKeyCount; index++) {
+      long startNanos = bucket.world.getNanos();
+      writeKey(successor, "new-" + index, 1);
+      assertThat(Duration.ofNanos(bucket.world.getNanos() - startNanos))
+          .isLessThan(Duration.ofSeconds(2));
+      bucket.world.runFor(Duration.ofSeconds(1));
+    }
+
+    bucket.world.getStore().setFaultSelector(request -> StoreFault.NONE);
+    bucket.world.waitUntil(
+        () -> successor.getHeldKeyCount() == keyCount + newKeyCount, Duration.ofMinutes(1));
+  }
+
+  /** Fails each get of a run of {@code holder} after the first, which reads the index. */
+  private void failRecordReads(SimulatedReplica holder) {
+    String runPrefix = ObjectNames.getRunPrefix(holder.getLogId());
+    Set<String> indexedRunNames = new HashSet<>();
+    bucket
+        .world
+        .getStore()
+        .setFaultSelector(
+            request ->
+                request.isGet(runPrefix) && !indexedRunNames.add(request.name())
+                    ? StoreFault.FAIL
+                    : StoreFault.NONE);
+  }
+
   private SimulatedReplica startReplica(String name) {
     return bucket.startReplica(name, MEMORY_BYTES, APPLICATION);
   }
 
   private void writeKeys(SimulatedReplica replica) {
-    for (int index = 0; index < KEY_COUNT; index++) {
-      var write = Write.of("org-" + index, RequestId.of("id"), PUT_VALUE, VALUE_BYTES);
-      assertThat(bucket.submitRequest(replica, Messages.encodeWrite(write)).getStatus())
-          .isEqualTo(Status.STATUS_SAVED);
+    writeKeys(replica, KEY_COUNT, VALUE_BYTES);
+  }
+
+  private void writeKeys(SimulatedReplica replica, int keyCount, long valueBytes) {
+    for (int index = 0; index < keyCount; index++) {
+      writeKey(replica, "org-" + index, valueBytes);
     }
+  }
+
+  private void writeKey(SimulatedReplica replica, String key, long valueBytes) {
+    var write = Write.of(key, RequestId.of("id"), PUT_VALUE, valueBytes);
+    assertThat(bucket.submitRequest(replica, Messages.encodeWrite(write)).getStatus())
+        .isEqualTo(Status.STATUS_SAVED);
   }
 
   private HeldRequest holdHeadPut(SimulatedReplica replica) {

@@ -7,6 +7,7 @@ import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Write;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.proto.Request;
@@ -32,6 +33,7 @@ class SurvivorMemoryTest {
 
   private final GoldenBucket bucket = new GoldenBucket(1);
   private boolean hasTimerFired;
+  private int firedTimerCount;
   private int requestCount;
 
   private final Command<Long, Long> add =
@@ -45,6 +47,7 @@ class SurvivorMemoryTest {
           Codec.LONG,
           (transaction, input) -> {
             hasTimerFired = true;
+            firedTimerCount++;
             return 0L;
           });
   private final Command<Long, Long> setTimer =
@@ -54,7 +57,7 @@ class SurvivorMemoryTest {
           Codec.LONG,
           Codec.LONG,
           (transaction, input) -> {
-            transaction.setTimerAfter("timer", Duration.ofSeconds(1), fire, input);
+            transaction.setTimerAfter("timer", Duration.ofSeconds(input), fire, input);
             return 0L;
           });
   private final Application application =
@@ -134,6 +137,46 @@ class SurvivorMemoryTest {
     String key = keys.stream().filter(survivor::holdsKey).findFirst().orElseThrow();
     assertThat(bucket.submitRequest(survivor, createWrite(key, add)).getStatus())
         .isEqualTo(Status.STATUS_SAVED);
+  }
+
+  @Test
+  void doesNotTrimAnUnchangedLogAgain() {
+    writeKeysAndCrash(4);
+    bucket.startReplica("survivor", SURVIVOR_BYTES, application);
+    bucket.world.runFor(Duration.ofSeconds(200));
+    List<String> runNames = listRunNames();
+
+    bucket.world.runFor(Duration.ofSeconds(30));
+
+    assertThat(listRunNames()).isNotEmpty().isSubsetOf(runNames);
+  }
+
+  @Test
+  @ExpectedFailure(message = "fired timers of sealed logs")
+  void firesTheTimersOfLogsThatWaitForMemory() {
+    int timerCount = 60;
+    long delaySeconds = 120;
+    SimulatedReplica first = bucket.startReplica("first", DEFAULT_BYTES, application);
+    for (int index = 0; index < timerCount; index++) {
+      var write = Write.of("timer-" + index, RequestId.of("id"), setTimer, delaySeconds);
+      assertThat(bucket.submitRequest(first, Messages.encodeWrite(write)).getStatus())
+          .isEqualTo(Status.STATUS_SAVED);
+    }
+    first.getProcess().crash();
+    writeKeysAndCrash(4);
+    assertThat(firedTimerCount).isZero();
+
+    bucket.startReplica("survivor", SURVIVOR_BYTES / 2, application);
+    bucket.world.runFor(Duration.ofSeconds(200));
+
+    assertThat(firedTimerCount).as("fired timers of sealed logs").isEqualTo(timerCount);
+  }
+
+  private List<String> listRunNames() {
+    return bucket.objects.keySet().stream()
+        .filter(name -> name.startsWith(ObjectNames.LOG_PREFIX))
+        .filter(name -> ObjectNames.parseRunId(name).isPresent())
+        .toList();
   }
 
   private List<String> writeKeysAndCrash(int holderCount) {
