@@ -12,6 +12,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.epoll.Epoll;
 import io.netty.util.NetUtil;
 import io.orgledger.api.StoreLocation;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.ObjectStore.Absent;
@@ -291,6 +292,27 @@ class S3ResponseTest {
         };
 
     assertThat(getObject(store)).isEqualTo(new Absent());
+  }
+
+  @Test
+  @ExpectedFailure(message = "connection count")
+  void opensAtMost512ConnectionsForUnexpiredRequests() throws Exception {
+    ObjectStore store =
+        createStore(newLocation("http://127.0.0.1:" + startServer(new HttpServerOptions())));
+    setResponse(404, NO_SUCH_KEY);
+    getObject(store);
+    AtomicInteger requestCount = new AtomicInteger();
+    handler = request -> requestCount.incrementAndGet();
+    var countAtFirstTimeout = new CompletableFuture<Integer>();
+
+    for (int index = 0; index < 600; index++) {
+      store.get(
+          GetRequest.of("a" + index), result -> countAtFirstTimeout.complete(requestCount.get()));
+    }
+
+    int connectionCount = countAtFirstTimeout.get();
+    assumeThat(connectionCount).as("requests that arrived within the timeout").isGreaterThan(511);
+    assertThat(connectionCount).as("connection count").isEqualTo(512);
   }
 
   @Test
