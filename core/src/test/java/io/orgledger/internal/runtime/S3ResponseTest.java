@@ -311,7 +311,6 @@ class S3ResponseTest {
     }
 
     int connectionCount = countAtFirstTimeout.get();
-    assumeThat(connectionCount).as("requests that arrived within the timeout").isGreaterThan(511);
     assertThat(connectionCount).as("connection count").isEqualTo(512);
   }
 
