@@ -19,11 +19,14 @@ Nothing stored shows that erasure, so the 404 stays. These options were rejected
 | Rewrite within the search's eight slots | It would delay the erasures that the search finds, and take all three merge permits |
 | Hide the results in `IdReader.scan` | An import carries a vacant key's rejections over as recent ids, which need their errors |
 
-## Still open
+## An export before the first takeover
 
 A head of an earlier release has no confirmed time, so an export takes its newest run as recent, however old it is. With 0ae465f stopped just after it dropped the erase request's id,
 this release's export had the invoice; after a replica had held the key, it did not. The exporter's own clocks would drop live ids during a jump (`bug-clock-jump-expires-ids.md`).
 A `searched_version` above all runs looked like proof that a later run had expired, but an import by 0ae465f sets one too.
+
+The export now keeps such an id as recent, and omits only its result, if the search has selected its run and both the exporter's clock and the store's have passed its 24 hours.
+The retry is then [answered as erased](bug-format1-export-restores-erased-answer.md). If both clocks are a day ahead, a live id loses its answer, but is not applied again.
 
 ## Cost
 
@@ -31,4 +34,4 @@ One rewrite of each such run, also in keys that were never erased, and one more 
 
 ## Tests
 
-`ExpiredResultRemovalTest`, `Format1ErasureTest` (`scansExpiredRunAsOldBeforeFirstCheckpoint` is expected to fail), and `ReusedIdImportTest.exportsResultOnlyWithinTheWindowOfItsId`.
+`ExpiredResultRemovalTest`, `Format1ErasureTest`, and `ReusedIdImportTest.exportsResultOnlyWithinTheWindowOfItsId`.

@@ -10,6 +10,7 @@ import io.orgledger.api.Timer;
 import io.orgledger.backup.Totals.Count;
 import io.orgledger.json.JsonFields;
 import io.orgledger.json.JsonWriter;
+import io.orgledger.ledger.Format1Results;
 import io.orgledger.ledger.value.InvalidInputException;
 import java.time.Instant;
 import java.util.Base64;
@@ -145,7 +146,13 @@ final class SnapshotFormat {
   private static void restoreItem(
       JsonFields item, long format, ImportTransaction transaction, Totals totals) {
     if (item.has("request")) {
-      transaction.restoreRequest(parseRequest(item));
+      SavedRequest request = parseRequest(item);
+      if (format == 1) {
+        transaction.restoreFormat1Request(
+            request, Format1Results.isErased(transaction, request.result()));
+      } else {
+        transaction.restoreRequest(request);
+      }
       totals.addCount(Count.REQUEST_IDS, 1);
     } else if (item.has("timer")) {
       transaction.restoreTimer(parseTimer(item));

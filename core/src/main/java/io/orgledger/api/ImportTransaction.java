@@ -44,6 +44,15 @@ public interface ImportTransaction extends Transaction {
   /** Restores an exported request id. Its 24 hours start again. */
   void restoreRequest(SavedRequest request);
 
+  /**
+   * Like {@link #restoreRequest}, for all ids from an export of format 1, in the order of the file.
+   * That format kept erased results, so the import omits those that may precede an erasure, and
+   * their retries get {@link ErrorCodes#ERASED}.
+   *
+   * @param isErased whether the result shows that the key was erased after this request
+   */
+  void restoreFormat1Request(SavedRequest request, boolean isErased);
+
   /** Restores an entry of {@link KeyVisitor#onEntry}. */
   void restoreEntry(Entry entry);
 

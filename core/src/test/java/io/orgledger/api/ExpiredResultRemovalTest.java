@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.direct.DirectStoreReader;
 import io.orgledger.internal.direct.StoreWorkers;
 import io.orgledger.internal.embedded.ClockAdvancer;
 import io.orgledger.internal.embedded.EmbeddedReplica;
 import io.orgledger.internal.embedded.InMemoryEnvironment;
 import io.orgledger.internal.proto.Head;
+import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.runtime.EventLoop;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
@@ -21,10 +23,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Takes over keys whose heads lack {@code format1_erasure_searched}, as those of 0ae465f do. */
 @Timeout(30)
@@ -53,7 +58,7 @@ class ExpiredResultRemovalTest {
           .advanceClock(Duration.ofDays(10).toMillis());
     }
     for (String key : keys) {
-      clearSearchedFlag(ObjectNames.getHeadName(key));
+      rewriteSnapshot(key, snapshot -> snapshot.getBufferBuilder().clearFormat1ErasureSearched());
     }
     assertThat(countPagesWithExpiredResult()).isEqualTo(keys.size());
 
@@ -70,6 +75,50 @@ class ExpiredResultRemovalTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {23, 25})
+  void exportsIdWithoutExpiredResultBeforeFirstTakeover(int runAgeHours) throws Exception {
+    RequestId invoiceId = RequestId.of("invoice");
+    try (EmbeddedReplica replica = startReplica("first")) {
+      replica.submit("key", invoiceId, Counters.ADD, EXPIRED_RESULT).join();
+      replica.submit("key", RequestId.of("event", Instant.now()), Counters.ADD, 1L).join();
+      new ClockAdvancer(environment, workers, List.of(replica))
+          .advanceClock(Duration.ofDays(10).toMillis());
+    }
+    long flushSeconds = Instant.now().minus(Duration.ofHours(runAgeHours)).getEpochSecond();
+    rewriteSnapshot(
+        "key",
+        snapshot -> {
+          snapshot.clearConfirmedSeconds().getBufferBuilder().clearFormat1ErasureSearched();
+          snapshot
+              .getIdRunsBuilder(0)
+              .setFirstFlushSeconds(flushSeconds)
+              .setLastFlushSeconds(flushSeconds);
+        });
+
+    List<SavedRequest> exported = SavedRequests.scanRequests(new DirectStoreReader(workers), "key");
+
+    boolean isExpired = runAgeHours > 24;
+    assertThat(exported)
+        .filteredOn(request -> request.result().length > 0)
+        .hasSize(isExpired ? 1 : 2);
+    try (InMemoryCluster restored = InMemoryCluster.start(Counters.APPLICATION, 1)) {
+      restored
+          .getStoreWriter()
+          .importKey(
+              "key",
+              content -> {
+                content.restoreVersion(2);
+                exported.forEach(content::restoreRequest);
+              })
+          .join();
+      WriteResult<Long> retry =
+          restored.getReplica(0).submit("key", invoiceId, Counters.ADD, EXPIRED_RESULT).join();
+      assertThat(retry.status()).isEqualTo(WriteResult.Status.DUPLICATE);
+      assertThat(retry.errorCode()).isEqualTo(isExpired ? ErrorCodes.ERASED : "");
+    }
+  }
+
   private EmbeddedReplica startReplica(String name) {
     ReplicaBuilder builder =
         new ReplicaBuilder()
@@ -81,9 +130,10 @@ class ExpiredResultRemovalTest {
     return replica;
   }
 
-  private void clearSearchedFlag(String name) throws Exception {
+  private void rewriteSnapshot(String key, Consumer<Snapshot.Builder> editor) throws Exception {
+    String name = ObjectNames.getHeadName(key);
     Head.Builder head = ObjectFormat.HEAD.decode(name, readObject(name), Head.parser()).toBuilder();
-    head.getSnapshotBuilder().getBufferBuilder().clearFormat1ErasureSearched();
+    editor.accept(head.getSnapshotBuilder());
     var result = new CompletableFuture<>();
     store.put(name, ObjectFormat.HEAD.encode(head.build()), PutCondition.NONE, result::complete);
     result.join();

@@ -143,29 +143,6 @@ class ReusedIdImportTest {
   }
 
   private List<SavedRequest> scanRequests(String key) {
-    List<SavedRequest> requests = new ArrayList<>();
-    KeyVisitor visitor =
-        new KeyVisitor() {
-          @Override
-          public void onStart(long round, long version, boolean paused, long requestFloorMillis) {
-            requests.clear();
-          }
-
-          @Override
-          public void onEntry(Entry entry) {}
-
-          @Override
-          public void onTimer(Timer timer) {}
-
-          @Override
-          public void onOutboxEntry(OutboxEntry entry) {}
-
-          @Override
-          public void onRequest(SavedRequest request) {
-            requests.add(request);
-          }
-        };
-    cluster.getReplica(0).getStoreReader().scanKey(key, visitor).join();
-    return requests;
+    return SavedRequests.scanRequests(cluster.getReplica(0).getStoreReader(), key);
   }
 }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** Streams one version of a key to a visitor, reading each batch after the last is consumed. */
 final class KeyScan {
@@ -134,18 +135,29 @@ final class KeyScan {
 
   /** An expired id stays stored while it shares a run with one that has not expired. */
   private RequestBatch omitExpiredResults(RequestBatch batch) {
-    if (!batch.old()) {
-      return batch;
-    }
     long expiredMillis = stored.state.getExpiredTimestampMillis();
+    // These clocks may have jumped together, so their verdict removes only the result, not the id.
+    boolean isExpiredByClocks = batch.resultExpiryMillis() < getEarlierClockMillis();
+    UnaryOperator<StoredRequest> mapper =
+        request -> {
+          if (batch.old()) {
+            return request.timestampMillis() < expiredMillis ? request.withoutResult() : request;
+          }
+          return isExpiredByClocks && !request.hasTimestamp()
+              ? request.markResultRemoved()
+              : request;
+        };
     return new RequestBatch(
-        batch.requests().stream()
-            .map(
-                request ->
-                    request.timestampMillis() < expiredMillis ? request.withoutResult() : request)
-            .toList(),
-        /* old= */ true,
+        batch.requests().stream().map(mapper).toList(),
+        batch.old(),
+        batch.resultExpiryMillis(),
         batch.nextCursor());
+  }
+
+  private long getEarlierClockMillis() {
+    long wallMillis = operation.scheduler.getWallMillis();
+    long storeMillis = operation.session.client.getClockMillis();
+    return storeMillis == 0 ? wallMillis : Math.min(wallMillis, storeMillis);
   }
 
   private void finish() {

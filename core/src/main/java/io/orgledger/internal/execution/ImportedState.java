@@ -19,6 +19,7 @@ import io.orgledger.api.SavedRequest;
 import io.orgledger.api.Timer;
 import io.orgledger.internal.proto.ErasureMark;
 import io.orgledger.internal.state.EntryNames;
+import io.orgledger.internal.state.Format1ResultFilter;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.Mutation;
 import io.orgledger.internal.state.PagePins;
@@ -34,7 +35,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Spliterators;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -53,8 +56,10 @@ public final class ImportedState extends StateTransaction implements ImportTrans
   /** The objects of an entry, besides the bytes of its name and value. */
   private static final int ENTRY_HEAP_BYTES = 200;
 
+  private final long importMillis;
   private final SortedRequests requests;
   private final SortedRequests oldRequests;
+  private final Format1ResultFilter format1Results = new Format1ResultFilter();
 
   private long version = 1;
   private long maxRequestVersion;
@@ -106,6 +111,7 @@ public final class ImportedState extends StateTransaction implements ImportTrans
       SortedRequests requests,
       SortedRequests oldRequests) {
     super(key, emptyState, new PagePins(), nowMillis, () -> false);
+    this.importMillis = nowMillis;
     this.requests = requests;
     this.oldRequests = oldRequests;
   }
@@ -161,6 +167,15 @@ public final class ImportedState extends StateTransaction implements ImportTrans
 
   @Override
   public void restoreRequest(SavedRequest request) {
+    addRequest(request);
+  }
+
+  @Override
+  public void restoreFormat1Request(SavedRequest request, boolean isErased) {
+    format1Results.addRequest(addRequest(request), isErased);
+  }
+
+  private StoredRequest addRequest(SavedRequest request) {
     checkSize("result", request.result().length, Limits.MAX_COMMAND_RESULT_BYTES);
     if (request.version() < 1) {
       throw new IllegalArgumentException(
@@ -184,6 +199,7 @@ public final class ImportedState extends StateTransaction implements ImportTrans
     } else if (id.timestampMillis() != null) {
       oldRequests.add(stored);
     }
+    return stored;
   }
 
   @Override
@@ -293,6 +309,7 @@ public final class ImportedState extends StateTransaction implements ImportTrans
     }
     ImportedRecords.moveToOutboxQueues(this);
     long nextDueMillis = computeNextDueMillis();
+    UnaryOperator<StoredRequest> requestMapper = format1Results.createMapper(version, importMillis);
     close();
     List<StateEntry> entries = listWrittenEntries();
     if (maxRequestVersion > version) {
@@ -319,7 +336,7 @@ public final class ImportedState extends StateTransaction implements ImportTrans
                 Math.max(version, minVersion),
                 nextDueMillis,
                 entries.iterator(),
-                mergeRequests(rejections),
+                mapRequests(mergeRequests(rejections), requestMapper),
                 oldRequests.iterator(),
                 requestFloorMillis,
                 erasure,
@@ -351,6 +368,13 @@ public final class ImportedState extends StateTransaction implements ImportTrans
     return Stream.concat(
             StreamSupport.stream(first.spliterator(), false),
             StreamSupport.stream(second.spliterator(), false))
+        .iterator();
+  }
+
+  private static Iterator<StoredRequest> mapRequests(
+      Iterator<StoredRequest> source, UnaryOperator<StoredRequest> mapper) {
+    return StreamSupport.stream(Spliterators.spliteratorUnknownSize(source, 0), false)
+        .map(mapper)
         .iterator();
   }
 

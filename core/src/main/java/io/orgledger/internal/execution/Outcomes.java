@@ -30,16 +30,14 @@ final class Outcomes {
   }
 
   static Outcome createErasedAnswer(
-      Response.Builder response, RequestLookup.Duplicate duplicate, long erasedVersion) {
+      Response.Builder response, RequestLookup.Duplicate duplicate, String reason) {
     response
         .setRejected(duplicate.rejected())
         .setErrorCode(ErrorCodes.ERASED)
         .setErrorMessage(
-            "the request was %s at version %d, and its answer was erased at version %d"
+            "the request was %s at version %d, and its answer %s"
                 .formatted(
-                    duplicate.rejected() ? "rejected" : "applied",
-                    duplicate.version(),
-                    erasedVersion));
+                    duplicate.rejected() ? "rejected" : "applied", duplicate.version(), reason));
     return new Completed(response.build(), null);
   }
 

@@ -13,9 +13,11 @@ import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.PageMissException;
 import io.orgledger.internal.state.PagePins;
 import io.orgledger.internal.state.RequestLookup;
+import io.orgledger.internal.state.StoredRequest;
 import io.orgledger.internal.state.WriteRefusedException;
 import io.orgledger.internal.state.WriteTooLargeException;
-import java.util.Optional;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -63,12 +65,25 @@ final class RequestRunner {
       lookup = state.findRequest(request, nowMillis, pins);
     }
     if (lookup instanceof RequestLookup.Conflict) {
-      lookup = findUnderOtherName(state, request, nowMillis, pins).orElse(lookup);
+      // The id may have been saved under another command name, or have lost its result.
+      for (long hash : listStoredHashes(request)) {
+        if (findWithHash(state, request, hash, nowMillis, pins)
+            instanceof RequestLookup.Duplicate duplicate) {
+          lookup = duplicate;
+          break;
+        }
+        if (findWithHash(state, request, StoredRequest.toRemovedResultHash(hash), nowMillis, pins)
+            instanceof RequestLookup.Duplicate removed) {
+          return Outcomes.createErasedAnswer(
+              Outcomes.newResponse(Status.STATUS_DUPLICATE, round, removed.version()),
+              removed,
+              "had expired or was erased before a restore");
+        }
+      }
     }
     boolean matchesAnyHash = lookup instanceof RequestLookup.Conflict;
     if (matchesAnyHash) {
-      Request anyContent = request.toBuilder().setRequestHash(SavedRequest.ANY_HASH).build();
-      lookup = state.findRequest(anyContent, nowMillis, pins);
+      lookup = findWithHash(state, request, SavedRequest.ANY_HASH, nowMillis, pins);
     }
     if (lookup instanceof RequestLookup.Duplicate duplicate) {
       long version = duplicate.version();
@@ -83,7 +98,8 @@ final class RequestRunner {
             .setErrorMessage("the write of version " + version + " did not store its result");
       }
       return version < state.getErasure().getVersion()
-          ? Outcomes.createErasedAnswer(response, duplicate, state.getErasure().getVersion())
+          ? Outcomes.createErasedAnswer(
+              response, duplicate, "was erased at version " + state.getErasure().getVersion())
           : Outcomes.createWriteAnswer(response, duplicate.result(), duplicate.rejected());
     }
     if (lookup instanceof RequestLookup.Conflict conflict) {
@@ -125,18 +141,19 @@ final class RequestRunner {
         .anyMatch(lookup -> !(lookup instanceof RequestLookup.OutsideWindow));
   }
 
-  /** Matches an id that was saved under another command name. */
-  private Optional<RequestLookup> findUnderOtherName(
-      KeyState state, Request request, long nowMillis, PagePins pins) {
+  /** Returns the hashes that {@code request} has under the names of its command. */
+  private Set<Long> listStoredHashes(Request request) {
+    Set<Long> hashes = new LinkedHashSet<>();
     for (long hash : renamedCommands.listRequestHashes(request)) {
-      long storedHash = Messages.toStoredHash(hash, !request.getDiscardsResult());
-      Request renamed = request.toBuilder().setRequestHash(storedHash).build();
-      if (state.findRequest(renamed, nowMillis, pins)
-          instanceof RequestLookup.Duplicate duplicate) {
-        return Optional.of(duplicate);
-      }
+      hashes.add(Messages.toStoredHash(hash, !request.getDiscardsResult()));
     }
-    return Optional.empty();
+    hashes.add(request.getRequestHash());
+    return hashes;
+  }
+
+  private static RequestLookup findWithHash(
+      KeyState state, Request request, long hash, long nowMillis, PagePins pins) {
+    return state.findRequest(request.toBuilder().setRequestHash(hash).build(), nowMillis, pins);
   }
 
   /** Runs the command for a new request id, and saves its result or rejection under that id. */

@@ -144,7 +144,7 @@ final class IdReader {
    * Returns the page with index {@code cursor}, counted over all runs, or else the buffer. The
    * newest run is first, since a merge replaces a run the sooner the smaller it is.
    */
-  RequestBatch scan(long cursor, PagePins pins) {
+  RequestBatch scan(long cursor, @Nullable ExpiredResultRuns expiredResultRuns, PagePins pins) {
     long pageIndex = cursor;
     for (int index = runs.size() - 1; index >= 0; index--) {
       IdRun run = runs.get(index);
@@ -154,12 +154,15 @@ final class IdReader {
         return new RequestBatch(
             listRequests((IdRecords) pages.get(address, pins, false)),
             index < recentRuns.firstRunIndex,
+            expiredResultRuns != null && expiredResultRuns.containsRun(run)
+                ? IdWindows.getRecentUntilMillis(run.getLastFlushSeconds())
+                : Long.MAX_VALUE,
             OptionalLong.of(cursor + 1));
       }
       pageIndex -= run.getPagesCount();
     }
     return new RequestBatch(
-        listRequests(buffer.getRecords()), /* old= */ false, OptionalLong.empty());
+        listRequests(buffer.getRecords()), /* old= */ false, Long.MAX_VALUE, OptionalLong.empty());
   }
 
   private List<StoredRequest> listRequests(IdRecords records) {

@@ -264,8 +264,14 @@ public interface KeyState {
    * Request ids, possibly none, and the cursor of the next batch unless this is the last.
    *
    * @param old whether all were saved more than 24 hours ago
+   * @param resultExpiryMillis the epoch time at which those without a timestamp expire, if their
+   *     results may precede an unknown erasure of format 1; else {@link Long#MAX_VALUE}
    */
-  record RequestBatch(List<StoredRequest> requests, boolean old, OptionalLong nextCursor) {}
+  record RequestBatch(
+      List<StoredRequest> requests,
+      boolean old,
+      long resultExpiryMillis,
+      OptionalLong nextCursor) {}
 
   /** The outcome of {@link #loadPages}. */
   sealed interface LoadResult permits Loaded, PageFailure {}

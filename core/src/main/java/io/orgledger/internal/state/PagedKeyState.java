@@ -530,7 +530,7 @@ final class PagedKeyState implements KeyState {
   public RequestBatch scanRequests(long cursor, PagePins pins) {
     beginRead(pins);
     searchFormat1Erasure(pins);
-    return idReader.scan(cursor, pins);
+    return idReader.scan(cursor, expiredResultRuns, pins);
   }
 
   @Override

@@ -19,6 +19,14 @@ public record StoredRequest(
     boolean rejected) {
   public static final long NO_TIMESTAMP = Long.MIN_VALUE;
 
+  /** Part of the stored format; "removed" in ASCII. */
+  private static final long REMOVED_RESULT_MASK = 0x72656d6f766564L;
+
+  /** Returns the hash that replaces {@code requestHash} in {@link #markResultRemoved}. */
+  public static long toRemovedResultHash(long requestHash) {
+    return requestHash ^ REMOVED_RESULT_MASK;
+  }
+
   /** Returns the argument of {@link KeyState#applyWrite} for {@code request}. */
   public static StoredRequest of(Request request, ByteString result) {
     return of(request, result, false);
@@ -39,6 +47,20 @@ public record StoredRequest(
   /** Returns this request without its result if its version is below {@code erasedVersion}. */
   StoredRequest hideErasedResult(long erasedVersion) {
     return version >= erasedVersion ? this : withoutResult();
+  }
+
+  public boolean hasTimestamp() {
+    return timestampMillis != NO_TIMESTAMP;
+  }
+
+  /**
+   * Returns this request without its result, and with a hash by which a retry is answered as erased
+   * although the key has no erasure mark. An earlier release answers it with a conflict.
+   */
+  public StoredRequest markResultRemoved() {
+    long hash = result.isEmpty() ? requestHash : toRemovedResultHash(requestHash);
+    return new StoredRequest(
+        idHigh, idLow, hash, timestampMillis, version, ByteString.EMPTY, rejected);
   }
 
   /** Returns this request with an empty result. */

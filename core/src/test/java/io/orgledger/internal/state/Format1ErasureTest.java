@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.proto.Request;
@@ -242,36 +241,6 @@ class Format1ErasureTest {
     assertThat(removeExpiredResults(state)).isEqualTo(RewriteStatus.FINISHED);
     fixture.saveCheckpoint(state, ROUND);
     assertThat(isStored(RESULT)).isFalse();
-  }
-
-  @Test
-  @ExpectedFailure(message = "expiry of the exported run")
-  void scansExpiredRunAsOldBeforeFirstCheckpoint() {
-    Snapshot snapshot = createSharedRun(createEvent(), /* isSearched= */ false);
-    fixture.advanceClocks(Duration.ofDays(10));
-    fixture.startReplica();
-    KeyState exported = fixture.openCold(snapshot.toBuilder().clearConfirmedSeconds().build());
-
-    assertThat(fixture.read(exported, pins -> exported.scanRequests(0, pins)).old())
-        .as("expiry of the exported run")
-        .isTrue();
-  }
-
-  /** An export of format 1 has no {@code old} flags, so all of its ids are imported as recent. */
-  @Test
-  @ExpectedFailure(message = "expired result after the import")
-  void removesExpiredResultAfterImportOfFormat1Export() {
-    Snapshot snapshot = createSharedRun(createEvent(), /* isSearched= */ false);
-    fixture.advanceClocks(Duration.ofDays(10));
-    var exported = fixture.listRequests(fixture.openCold(snapshot));
-    var image = new StateImage(3, 0, Collections.emptyIterator(), exported.iterator(), 0);
-    KeyState imported = fixture.openCold(fixture.build(ROUND, image));
-
-    assertThat(removeExpiredResults(imported)).isEqualTo(RewriteStatus.FINISHED);
-
-    assertThat(fixture.listRequests(imported))
-        .as("expired result after the import")
-        .noneMatch(request -> request.result().equals(RESULT));
   }
 
   private void assertResultsStartAt(KeyState state, int firstVersion) {
