@@ -9,6 +9,7 @@ import io.orgledger.backup.Totals.Count;
 import io.orgledger.json.JsonFields;
 import io.orgledger.ledger.Format1Audit;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
@@ -110,7 +111,7 @@ final class ImportPass {
     try {
       file.readParts(org, applyPart);
     } catch (IOException e) {
-      throw new Abort(org.first().formatProblem(e.getMessage()));
+      throw new UncheckedIOException("cannot be read from the file: " + e.getMessage(), e);
     }
     transaction.forEachEntry(orgTotals::addEntry);
     if (org.first().kind() == Part.Kind.SNAPSHOT && org.first().checksum() == null) {
@@ -138,7 +139,8 @@ final class ImportPass {
     } else {
       String problem = String.valueOf(cause.getMessage());
       reportProblem(
-          Count.BAD_LINES, cause instanceof Abort ? problem : first.formatProblem(problem));
+          cause instanceof UncheckedIOException ? Count.UNREADABLE_ORGS : Count.BAD_LINES,
+          cause instanceof Abort ? problem : first.formatProblem(problem));
     }
   }
 

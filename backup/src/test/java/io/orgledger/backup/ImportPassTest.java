@@ -28,6 +28,7 @@ class ImportPassTest {
 
   @TempDir private Path directory;
   private int startedCount;
+  private Consumer<ImportTransaction> lastContent;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 256})
@@ -87,6 +88,21 @@ class ImportPassTest {
     assertThat(totals.getCount(Count.UNREADABLE_ORGS)).isEqualTo(ORG_COUNT);
   }
 
+  @Test
+  void countsNoBadLineIfFileCannotBeReadAgain() throws IOException {
+    Totals totals =
+        importOrgs(
+            1,
+            index -> {
+              var unused = directory.resolve("orgs.jsonl").toFile().delete();
+              return CompletableFuture.runAsync(() -> lastContent.accept(null), Runnable::run)
+                  .thenApply(none -> ImportStatus.CREATED);
+            });
+
+    assertThat(totals.getCount(Count.BAD_LINES)).isZero();
+    assertThat(totals.getCount(Count.UNREADABLE_ORGS)).isEqualTo(ORG_COUNT);
+  }
+
   private static OrgledgerException createFailure(Reason reason) {
     return new OrgledgerException(reason, "injected failure", null, /* limitedToKey= */ true);
   }
@@ -102,6 +118,7 @@ class ImportPassTest {
           @Override
           public CompletableFuture<ImportStatus> importKey(
               String key, long expectedBytes, Consumer<ImportTransaction> content) {
+            lastContent = content;
             return outcomes.apply(startedCount++);
           }
 

@@ -25,6 +25,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
@@ -220,6 +221,39 @@ class CallbackFailureTest {
   @ExpectedFailure(message = "thread of the listener")
   void discardedListenerRuns() throws Exception {
     checkListenerThread(new ThreadPoolExecutor.DiscardPolicy(), pool -> pool);
+  }
+
+  @Test
+  void executorHasResultOfWriteAfterCloseWhenSubmissionReturns() {
+    Replica replica = cluster.addReplica(builder -> builder.addCommand(ADD));
+    replica.close();
+    AtomicInteger resultCount = new AtomicInteger();
+
+    for (int writeCount = 1; writeCount <= 200; writeCount++) {
+      replica.submitAll(
+          List.of(Write.of("acme", RequestId.random(), ADD, 1L)),
+          TIMEOUT,
+          Runnable::run,
+          (index, result) -> resultCount.incrementAndGet());
+      assertThat(resultCount.get()).isEqualTo(writeCount);
+    }
+  }
+
+  @Test
+  void writesAfterCloseReturnWhileTheirExecutorBlocks() {
+    try (var pool = new BlockingPool()) {
+      Replica replica =
+          cluster.addReplica(builder -> builder.addCommand(ADD).setCallbackExecutor(pool));
+      replica.close();
+
+      var results =
+          IntStream.range(0, 100)
+              .mapToObj(index -> replica.submit("acme", RequestId.random(), ADD, 1L))
+              .toArray(CompletableFuture<?>[]::new);
+
+      pool.releaseThread();
+      assertThat(CompletableFuture.allOf(results)).succeedsWithin(10, SECONDS);
+    }
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.orgledger.internal.base;
 
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
@@ -9,14 +10,19 @@ import java.util.function.Consumer;
  * is already queued is not queued again. Each started task must lead to one {@link #finishTask}.
  */
 public final class ConcurrencyLimiter<T> {
-  private final Scheduler scheduler;
+  private final Executor executor;
   private final int limit;
   private final Consumer<T> starter;
   private final Set<T> waitingTasks = new LinkedHashSet<>();
   private int runningCount;
 
   public ConcurrencyLimiter(Scheduler scheduler, int limit, Consumer<T> starter) {
-    this.scheduler = scheduler;
+    this(limit, starter, scheduler::execute);
+  }
+
+  /** {@code executor} runs a task in a later event of the caller's thread. */
+  public ConcurrencyLimiter(int limit, Consumer<T> starter, Executor executor) {
+    this.executor = executor;
     this.limit = limit;
     this.starter = starter;
   }
@@ -48,7 +54,7 @@ public final class ConcurrencyLimiter<T> {
   public void finishTask() {
     runningCount--;
     if (!waitingTasks.isEmpty()) {
-      scheduler.execute(this::startNextTask);
+      executor.execute(this::startNextTask);
     }
   }
 

@@ -2,6 +2,7 @@ package io.orgledger.internal.runtime;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -14,8 +15,10 @@ import java.util.concurrent.ThreadPoolExecutor;
 public final class CallbackDispatcher {
   private static final String THREAD_NAME = "orgledger-dispatcher";
   private static final int IDLE_TIMEOUT_SECONDS = 10;
+  private static final int FLUSH_TIMEOUT_SECONDS = 1;
 
   private final Executor dispatchQueue;
+  private volatile boolean hasFlushTimedOut;
 
   public CallbackDispatcher() {
     ClassLoader classLoader = Thread.currentThread().getContextClassLoader();
@@ -43,11 +46,25 @@ public final class CallbackDispatcher {
   }
 
   /**
+   * Waits until the executors have received the earlier tasks. An executor may be waiting for the
+   * caller, so this times out, and then never waits again.
+   */
+  void flushTasks() {
+    if (hasFlushTimedOut || isDispatcherThread()) {
+      return;
+    }
+    var isFlushed = CompletableFuture.supplyAsync(() -> true, dispatchQueue);
+    if (!isFlushed.completeOnTimeout(false, FLUSH_TIMEOUT_SECONDS, SECONDS).join()) {
+      hasFlushTimedOut = true;
+    }
+  }
+
+  /**
    * A task that a full pool runs on the dispatcher moves to another thread, since it may wait for a
    * later result. That of a direct executor stays, since its user relies on serial execution.
    */
   private static void runTask(Runnable task) {
-    if (Thread.currentThread().getName().equals(THREAD_NAME) && isInRejectionPolicy()) {
+    if (isDispatcherThread() && isInRejectionPolicy()) {
       Callbacks.executeOnOverflowPool(() -> Callbacks.run(task));
     } else {
       task.run();
@@ -58,5 +75,9 @@ public final class CallbackDispatcher {
     return StackWalker.getInstance(StackWalker.Option.SHOW_HIDDEN_FRAMES)
         .walk(
             frames -> frames.anyMatch(frame -> frame.getMethodName().equals("rejectedExecution")));
+  }
+
+  private static boolean isDispatcherThread() {
+    return Thread.currentThread().getName().equals(THREAD_NAME);
   }
 }

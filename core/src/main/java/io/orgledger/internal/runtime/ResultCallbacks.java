@@ -28,23 +28,30 @@ public final class ResultCallbacks {
   private final Map<Thread, Integer> nestingDepths = new ConcurrentHashMap<>();
 
   private final UnaryOperator<Executor> executorWrapper;
+  private final Runnable flusher;
   private volatile boolean closed;
 
   /** Calls each executor directly, so none may be the application's. */
   public ResultCallbacks() {
     executorWrapper = UnaryOperator.identity();
+    flusher = () -> {};
   }
 
   public ResultCallbacks(CallbackDispatcher dispatcher) {
     executorWrapper = dispatcher::wrapExecutor;
+    flusher = dispatcher::flushTasks;
   }
 
   /**
    * Like {@link Callbacks#execute}. A close does not wait for later calls, since a callback that
-   * resubmits each refused request would block it forever.
+   * resubmits each refused request would block it forever. Such a call waits until {@code executor}
+   * has the task instead, since its caller may shut that down next.
    */
   public void execute(Executor executor, Runnable callback) {
     Callbacks.execute(executorWrapper.apply(executor), closed ? callback : addTask(callback));
+    if (closed) {
+      flusher.run();
+    }
   }
 
   /** Continues the current callback in a task of its own, which a close then waits for as well. */

@@ -42,14 +42,17 @@ final class S3Exchange {
 
   private static final int MAX_INITIAL_BUFFER_BYTES = 256 << 20;
 
-  /** These bound the connections that stay open after a timeout. */
-  static final int MAX_EXPIRED_WRITE_COUNT = 4096;
+  /** These bound the connections that stay open after a timeout, each with about 8 KB of heap. */
+  static final int MAX_EXPIRED_WRITE_COUNT =
+      (int) Math.min(4096, Runtime.getRuntime().maxMemory() / (56 << 10));
 
   private static final long EXPIRED_WRITE_TIMEOUT_MILLIS = 60_000;
 
   private final ContextInternal context;
   private final HttpClient client;
   private final HostAddresses addresses;
+  private final RequestLimiter limiter;
+  private final boolean isUrgent;
   private final Promise<Reply> promise = Promise.promise();
   private HostAddresses.@Nullable Attempt attempt;
   private @Nullable HttpClientRequest request;
@@ -74,10 +77,17 @@ final class S3Exchange {
       boolean framed,
       ByteString body) {}
 
-  S3Exchange(ContextInternal context, HttpClient client, HostAddresses addresses) {
+  S3Exchange(
+      ContextInternal context,
+      HttpClient client,
+      HostAddresses addresses,
+      RequestLimiter limiter,
+      boolean isUrgent) {
     this.context = context;
     this.client = client;
     this.addresses = addresses;
+    this.limiter = limiter;
+    this.isUrgent = isUrgent;
   }
 
   /** Prepares a new connection for exchanges. */
@@ -136,7 +146,7 @@ final class S3Exchange {
   /** Repeats the GET, and then releases the hedge permit. A failure of the hedge is ignored. */
   private void sendHedge(SdkHttpRequest signed, Object requestKey, long baseTimeoutMillis) {
     hedgeSender = null;
-    S3Exchange hedge = new S3Exchange(context, client, addresses);
+    S3Exchange hedge = new S3Exchange(context, client, addresses, limiter, isUrgent);
     hedge.isHedge = true;
     hedge
         .sendRequest(signed, requestKey, ByteString.EMPTY, baseTimeoutMillis)
@@ -169,7 +179,9 @@ final class S3Exchange {
       return Future.failedFuture("the deadline passed during the DNS lookup");
     }
     attempt = started;
-    return client.request(started.setServer(options));
+    return limiter
+        .acquireSlot(started.getAddress(), isUrgent, promise.future())
+        .compose(unused -> client.request(started.setServer(options)));
   }
 
   private void writeRequest(HttpClientRequest opened, ByteString body, long baseTimeoutMillis) {

@@ -38,7 +38,6 @@ import software.amazon.awssdk.utils.http.SdkHttpUtils;
  * thread. A response that is not exactly a documented outcome is {@link Failed}.
  */
 final class S3ObjectStore implements ObjectStore {
-  private static final int MAX_CONNECTION_COUNT = 512;
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
   private static final long OBJECT_TIMEOUT_MILLIS = 3_000;
   private static final long BATCH_TIMEOUT_MILLIS = 10_000;
@@ -51,6 +50,7 @@ final class S3ObjectStore implements ObjectStore {
   private final S3Signer signer;
   private final HttpClient client;
   private final HostAddresses addresses;
+  private final RequestLimiter limiter;
   private final SdkHttpRequest bucketRequest;
   private final String objectPathPrefix;
   private final ServerClock clock = new ServerClock();
@@ -95,10 +95,12 @@ final class S3ObjectStore implements ObjectStore {
             // The connection of an expired write counts until it is closed.
             .with(
                 new PoolOptions()
-                    .setHttp1MaxSize(MAX_CONNECTION_COUNT + S3Exchange.MAX_EXPIRED_WRITE_COUNT))
+                    .setHttp1MaxSize(
+                        RequestLimiter.MAX_REQUEST_COUNT + S3Exchange.MAX_EXPIRED_WRITE_COUNT))
             .withConnectHandler(S3Exchange::configureConnection)
             .build();
     addresses = new HostAddresses(this::resolveHost, loop::getNanos);
+    limiter = new RequestLimiter(task -> loop.getStoreContext().runOnContext(unused -> task.run()));
     getCounter = metrics.getCounter("store_requests_total{method=\"GET\"}");
     putCounter = metrics.getCounter("store_requests_total{method=\"PUT\"}");
     listCounter = metrics.getCounter("store_requests_total{method=\"LIST\"}");
@@ -199,8 +201,7 @@ final class S3ObjectStore implements ObjectStore {
         putCounter,
         new PutKey(name, condition),
         OBJECT_TIMEOUT_MILLIS,
-        // A root that stops advancing gets its replica sealed, and a group waits for each segment.
-        ObjectNames.isRootName(name) || ObjectNames.isSlotName(name) ? loop::executeUrgently : loop,
+        isCommitName(name) ? loop::executeUrgently : loop,
         () -> {
           SdkHttpRequest.Builder builder = newObjectRequest(name).method(SdkHttpMethod.PUT);
           if (condition.ifMatch() != null) {
@@ -282,7 +283,8 @@ final class S3ObjectStore implements ObjectStore {
   CompletableFuture<Failed> announcePut(String name, long sizeBytes) {
     CompletableFuture<Failed> refusal = new CompletableFuture<>();
     ContextInternal context = loop.getStoreContext();
-    S3Exchange exchange = new S3Exchange(context, client, addresses);
+    S3Exchange exchange =
+        new S3Exchange(context, client, addresses, limiter, /* isUrgent= */ false);
     context.runOnContext(
         unused ->
             Future.succeededFuture(newObjectRequest(name).method(SdkHttpMethod.PUT).build())
@@ -304,6 +306,11 @@ final class S3ObjectStore implements ObjectStore {
                       }
                     }));
     return refusal;
+  }
+
+  /** A root that stops advancing gets its replica sealed, and a group waits for each segment. */
+  private static boolean isCommitName(String name) {
+    return ObjectNames.isRootName(name) || ObjectNames.isSlotName(name);
   }
 
   private Future<List<InetAddress>> resolveHost() {
@@ -331,7 +338,8 @@ final class S3ObjectStore implements ObjectStore {
       Consumer<T> callback) {
 
     ContextInternal context = loop.getStoreContext();
-    S3Exchange exchange = new S3Exchange(context, client, addresses);
+    boolean isUrgent = requestKey instanceof PutKey put && isCommitName(put.name());
+    S3Exchange exchange = new S3Exchange(context, client, addresses, limiter, isUrgent);
     boolean isRootPut = requestKey instanceof PutKey put && ObjectNames.isRootName(put.name());
     long sentNanos = loop.getNanos();
     // Inside compose and map, an exception becomes a failure, so the callback always runs.

@@ -12,8 +12,8 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.epoll.Epoll;
 import io.netty.util.NetUtil;
 import io.orgledger.api.StoreLocation;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.ObjectStore.Absent;
 import io.orgledger.internal.store.ObjectStore.DeleteResult;
@@ -49,6 +49,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -276,7 +277,7 @@ class S3ResponseTest {
         createStore(newLocation("http://127.0.0.1:" + startServer(new HttpServerOptions())));
     AtomicInteger putCount = new AtomicInteger();
     handler = request -> putCount.incrementAndGet();
-    while (putCount.get() < 512) {
+    while (putCount.get() < RequestLimiter.MAX_REQUEST_COUNT) {
       var expired = new CountDownLatch(256);
       for (int index = 0; index < 256; index++) {
         store.put("a" + index, ByteString.EMPTY, PutCondition.NONE, result -> expired.countDown());
@@ -295,7 +296,6 @@ class S3ResponseTest {
   }
 
   @Test
-  @ExpectedFailure(message = "connection count")
   void opensAtMost512ConnectionsForUnexpiredRequests() throws Exception {
     ObjectStore store =
         createStore(newLocation("http://127.0.0.1:" + startServer(new HttpServerOptions())));
@@ -312,6 +312,31 @@ class S3ResponseTest {
 
     int connectionCount = countAtFirstTimeout.get();
     assertThat(connectionCount).as("connection count").isEqualTo(512);
+  }
+
+  @Test
+  void sendsRootPutAheadOfQueuedRequestsAndThenEachOfThem() throws Exception {
+    ObjectStore store =
+        createStore(newLocation("http://127.0.0.1:" + startServer(new HttpServerOptions())));
+    var rootPutReceived = new CompletableFuture<Void>();
+    handler =
+        request -> {
+          if (request.method().name().equals("PUT")) {
+            rootPutReceived.complete(null);
+          }
+          var unused =
+              rootPutReceived.thenRun(() -> request.response().setStatusCode(404).end(NO_SUCH_KEY));
+        };
+    var results = new LinkedBlockingQueue<GetResult>();
+
+    for (int index = 0; index < 600; index++) {
+      store.get(GetRequest.of("a" + index), results::add);
+    }
+    store.put(ObjectNames.getRootName(1), ByteString.EMPTY, PutCondition.NONE, result -> {});
+
+    for (int index = 0; index < 600; index++) {
+      assertThat(results.take()).isEqualTo(new Absent());
+    }
   }
 
   @Test
