@@ -21,3 +21,14 @@ A later review, by another model, covered the checks that changed with the [refu
 | --- | --- | --- |
 | `HistoryChecker` | Any `void` could get `confirmation_required` | Only after a saved `declined` of that invoice. Mutant `void-always-requires-confirmation` |
 | The simulator's late payments | No unanswered invoice was voided any more, so none was paid late | A confirmed `void` precedes some late answers. Mutant `late-payment-of-void-invoice-is-dropped` |
+
+A third review, by a model that wrote none of the changes, covered six more. The restored forms pass with no change of the product.
+
+| Check | Finding | Now |
+| --- | --- | --- |
+| The acceptance `Checker` | Organizations with a settlement were not replayed, so a wrong number, total or status passed | `InvoiceModel` has settlements. Four new defects in `CheckerTest` |
+| `deletesMergeOutputsOfUnloadedState` | Garbage could be deleted 10 s late. The old assertion was wrong, since it counted an output that awaits its checkpoint | Each unreachable page must be published |
+| `ClockStepScenarioTest` | The two cases no longer stepped the holder's clock alone | Both forms |
+| `StreamScenarioTest` | One test no longer counted the slots, and one had only the case with an extra tombstone | Exact counts, and both cases |
+| `UnloadedKeyScenarioTest.skipTime` | As strict. A step of the wall clocks must not expire ids, and `ClusterClockTest` covers elapsed time | Unchanged |
+| `AdmissionScenarioTest`, the last second | The same bound and load as at 0ae465f | Unchanged |

@@ -45,10 +45,9 @@ public final class Checker {
         new OrgHistory(orgCalls, new RequestIdCheck(findings, lastRound).findSavedWrites(orgCalls));
     new OrderCheck(findings, history).checkOrder();
     new SubmissionCheck(findings, history).checkSubmissions();
+    new ReplayCheck(findings, history).replayHistory();
     if (history.hasSettlements()) {
       new SettlementCheck(findings, history).checkSettlements();
-    } else {
-      new ReplayCheck(findings, history).replayHistory();
     }
     new WebhookCheck(findings, history).checkWebhooks();
     new JobCheck(findings, history).checkJobs();

@@ -21,7 +21,7 @@ record InvoiceLineCheck(Findings findings, UsageModel usage, Call call) {
   Map<String, Sum> billUsage() {
     JsonNode requested = call.request().body().path("usage");
     JsonNode prices = requested.path("unit_prices");
-    Instant before = Json.getTime(requested, "before");
+    Instant before = requested.isMissingNode() ? Instant.EPOCH : Json.getTime(requested, "before");
     Map<String, Sum> billed = new TreeMap<>();
     Map<String, Instant> deferred = new TreeMap<>();
     for (String meter : usage.getMeterNames()) {

@@ -29,6 +29,9 @@ final class InvoiceModel {
     String status = "open";
     String webhookId = "";
 
+    /** An operator has ended a collection under {@link #webhookId}. */
+    boolean isSettled;
+
     /** The text of {@code usage.written_off}, which only a void invoice has. */
     String writtenOff = "";
 
@@ -61,6 +64,7 @@ final class InvoiceModel {
   /** The workload's period ends are in the past, or further ahead than any delay of a request. */
   static boolean hasFuturePeriod(Call call) {
     return call.getKind() == Kind.CREATE_INVOICE
+        && call.request().body().has("usage")
         && Json.getTime(call.request().body().path("usage"), "before").toEpochMilli()
             > call.endMicros() / 1000 + FUTURE_MARGIN.toMillis();
   }
@@ -81,7 +85,9 @@ final class InvoiceModel {
     JsonNode actual = call.response();
     findings.checkEqual(INVOICES, "number", ++lastNumber, actual.path("number").asInt(), call);
     for (String name : List.of("id", "currency", "metadata")) {
-      findings.checkEqual(INVOICES, name, request.path(name), actual.path(name), call);
+      JsonNode expected =
+          request.has(name) || !actual.has(name) ? request.path(name) : Json.newObject();
+      findings.checkEqual(INVOICES, name, expected, actual.path(name), call);
     }
     if (request.path("collect").asBoolean() && isCollectable(invoice)) {
       startCollection(invoice, call);
@@ -95,8 +101,14 @@ final class InvoiceModel {
       checkErrorCode("not_found", call);
       return;
     }
+    if (call.getKind() == Kind.SETTLE) {
+      settleCollection(invoice, call);
+      return;
+    }
     if (call.getOutcome().isSuccess()) {
       endCollection(invoice, call);
+    } else {
+      applyLatePayment(invoice, call);
     }
     boolean isAllowed =
         invoice.status.equals("open") && (call.getKind() != Kind.COLLECT || isCollectable(invoice));
@@ -107,6 +119,20 @@ final class InvoiceModel {
         case VOID -> voidInvoice(invoice, call.request().body().path("write_off").asBoolean());
         default -> invoice.status = "paid";
       }
+      checkInvoice(call.response(), call);
+    }
+  }
+
+  /**
+   * A rejection is always allowed, since the history does not show when an attempt is in flight.
+   */
+  private void settleCollection(Invoice invoice, Call call) {
+    boolean isSaved = call.getOutcome().isSuccess();
+    checkErrorCode(isSaved && invoice.status.equals("collecting") ? "" : "invalid_status", call);
+    if (isSaved) {
+      applyDeclinedResend(invoice, call.response(), call);
+      invoice.status = getStatusAfter(call.request().body());
+      invoice.isSettled = true;
       checkInvoice(call.response(), call);
     }
   }
@@ -176,6 +202,10 @@ final class InvoiceModel {
       return;
     }
     String status = Json.getText(actual, "status");
+    applyDeclinedResend(invoice, actual, call);
+    if (status.equals("paid")) {
+      applyLatePayment(invoice, call);
+    }
     if (!status.equals("collecting")) {
       endCollection(invoice, call);
     }
@@ -196,9 +226,10 @@ final class InvoiceModel {
 
   private void startCollection(Invoice invoice, Call call) {
     String webhookId = getWebhookId(call.response());
+    invoice.isSettled &= webhookId.equals(invoice.webhookId);
     findings.checkThat(
         COLLECTIONS,
-        !webhookId.isEmpty() && !webhookId.equals(invoice.webhookId),
+        invoice.isSettled || (!webhookId.isEmpty() && !webhookId.equals(invoice.webhookId)),
         "a new webhook_id for each collection",
         call);
     invoice.status = "collecting";
@@ -207,12 +238,43 @@ final class InvoiceModel {
 
   /** Applies the provider's decision, if the provider had given it before {@code call} ended. */
   private void endCollection(Invoice invoice, Call call) {
-    Call answer = firstAnswersByWebhookId.get(invoice.webhookId);
-    if (invoice.status.equals("collecting")
-        && answer != null
-        && answer.startMicros() < call.endMicros()) {
-      invoice.status = Json.getText(answer.response(), "status").equals("paid") ? "paid" : "open";
+    if (invoice.status.equals("collecting")) {
+      String status = getDecidedStatus(invoice, call);
+      if (!invoice.isSettled || status.equals("paid")) {
+        invoice.status = status;
+      }
     }
+  }
+
+  private void applyLatePayment(Invoice invoice, Call call) {
+    if (invoice.isSettled
+        && invoice.status.equals("open")
+        && getDecidedStatus(invoice, call).equals("paid")) {
+      invoice.status = "paid";
+    }
+  }
+
+  /** One collection under a new id follows a resend that the provider declines. */
+  private void applyDeclinedResend(Invoice invoice, JsonNode actual, Call call) {
+    if (invoice.isSettled
+        && invoice.status.equals("collecting")
+        && !getWebhookId(actual).equals(invoice.webhookId)
+        && getDecidedStatus(invoice, call).equals("open")) {
+      invoice.webhookId = getWebhookId(actual);
+      invoice.isSettled = false;
+    }
+  }
+
+  /** Returns "collecting" unless the provider had answered before {@code call} ended. */
+  private String getDecidedStatus(Invoice invoice, Call call) {
+    Call answer = firstAnswersByWebhookId.get(invoice.webhookId);
+    return answer != null && answer.startMicros() < call.endMicros()
+        ? getStatusAfter(answer.response())
+        : "collecting";
+  }
+
+  private static String getStatusAfter(JsonNode decision) {
+    return Json.getText(decision, "status").equals("paid") ? "paid" : "open";
   }
 
   private void checkErrorCode(String expectedCode, Call call) {

@@ -49,7 +49,6 @@ record OrgHistory(List<Call> calls, List<SavedWrite> writes) {
     return calls.stream().filter(OrgHistory::isObservation).toList();
   }
 
-  /** If so, {@link SettlementCheck} takes the place of the {@link InvoiceModel}. */
   boolean hasSettlements() {
     return calls.stream().anyMatch(call -> call.getKind() == Kind.SETTLE);
   }

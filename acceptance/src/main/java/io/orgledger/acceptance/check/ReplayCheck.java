@@ -59,7 +59,7 @@ final class ReplayCheck {
       case TRANSACTION -> entries.applyTransaction(call);
       case LIST_ENTRIES, STORE_ENTRIES -> entries.checkListing(call);
       case CREATE_INVOICE -> invoices.createInvoice(call);
-      case PAY, VOID, COLLECT -> invoices.changeStatus(call);
+      case PAY, VOID, COLLECT, SETTLE -> invoices.changeStatus(call);
       case ERASE -> {
         usage.eraseMeters();
         invoices.eraseInvoices();

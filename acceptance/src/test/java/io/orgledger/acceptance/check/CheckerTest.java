@@ -197,6 +197,10 @@ final class CheckerTest {
             "settled invoices",
             "/invoices/0/collection/payments",
             "[]"),
+        inResponse(INVOICES, "number", "settled collection", "/number", "2"),
+        inResponse(INVOICES, "the invoice", "settled invoices", "/invoices/0/total", "9"),
+        inResponse(COLLECTIONS, "status and webhook_id", "settlement", "/status", "'collecting'"),
+        inResponse(COLLECTIONS, "status and webhook_id", "resend", "/status", "'open'"),
         inRequest(COLLECTIONS, "saved collection", "charge", "/data/invoice/total", "9"),
         new Defect(
             COLLECTIONS,

@@ -18,10 +18,11 @@ class ClockStepScenarioTest {
   private final Scenario scenario = new Scenario(ClusterSettings.DEFAULT);
   private final SimulatedReplica holder = scenario.startReplica("a");
 
-  @Test
-  void firesTimerAfterItsDelayWhenClockReturns() {
-    setTimerWithClockAhead();
-    scenario.world.advanceWallClocks(Duration.ofDays(-1));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void firesTimerAfterItsDelayWhenClockReturns(boolean stepsAllClocks) {
+    setTimerWithClockAhead(stepsAllClocks);
+    stepClocks(stepsAllClocks, Duration.ofDays(-1));
 
     scenario.world.runFor(Duration.ofMillis(2_900));
     assertThat(scenario.audit.getSavedDueMillis(KEY)).isPositive();
@@ -29,11 +30,12 @@ class ClockStepScenarioTest {
     assertThat(scenario.audit.getSavedDueMillis(KEY)).isZero();
   }
 
-  @Test
-  void firesTimerAtSuccessorWhoseClockIsRight() {
-    setTimerWithClockAhead();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void firesTimerAtSuccessorWhoseClockIsRight(boolean stepsAllClocks) {
+    setTimerWithClockAhead(stepsAllClocks);
     holder.getProcess().crash();
-    scenario.world.advanceWallClocks(Duration.ofDays(-1));
+    stepClocks(stepsAllClocks, Duration.ofDays(-1));
     scenario.startReplica("b");
 
     scenario.waitUntil(() -> scenario.audit.getSavedDueMillis(KEY) == 0);
@@ -110,8 +112,16 @@ class ClockStepScenarioTest {
         .isPositive();
   }
 
-  private void setTimerWithClockAhead() {
-    scenario.world.advanceWallClocks(Duration.ofDays(1));
+  private void stepClocks(boolean stepsAllClocks, Duration offset) {
+    if (stepsAllClocks) {
+      scenario.world.advanceWallClocks(offset);
+    } else {
+      holder.getProcess().jumpClock(offset);
+    }
+  }
+
+  private void setTimerWithClockAhead(boolean stepsAllClocks) {
+    stepClocks(stepsAllClocks, Duration.ofDays(1));
     scenario.saveWrite(
         holder, scenario.cluster.createWrite(KEY, Action.Kind.SET_TIMER, 0, 3_000, false));
   }

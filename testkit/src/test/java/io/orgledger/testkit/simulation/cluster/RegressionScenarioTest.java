@@ -56,9 +56,12 @@ class RegressionScenarioTest {
       scenario.world.runFor(Duration.ofSeconds(1));
     }
 
-    // The output of the last merge waits for its checkpoint. Nothing collects an abandoned one.
-    scenario.waitUntil(
-        () -> new GarbageCheck(scenario.cluster).listUnreachablePages(KEY).isEmpty());
+    GarbageCheck garbage = new GarbageCheck(scenario.cluster);
+    List<String> unreachablePages = garbage.listUnreachablePages(KEY);
+    scenario.waitUntil(() -> garbage.listUnreachablePages(KEY).isEmpty());
+    assertThat(unreachablePages)
+        .as("merge outputs that a checkpoint has since published")
+        .allMatch(scenario.store.getObjects()::containsKey);
   }
 
   @Test

@@ -235,6 +235,7 @@ class StreamScenarioTest {
     group.writer().getProcess().crash();
     world.waitUntil(
         () -> new GarbageCheck(cluster).findLogGarbage() == null, Duration.ofSeconds(30));
+    assertThat(listSlots()).as("tombstones").hasSize(ObjectNames.RESERVED_SLOT_COUNT);
     Map<String, Found> objects = new TreeMap<>(store.getObjects());
 
     objects.put(name, segment);
@@ -243,12 +244,14 @@ class StreamScenarioTest {
         .containsExactly(new Finding(Finding.Kind.COLLECTABLE, name, "no root names its stream"));
   }
 
-  @Test
-  void keepsSegmentsOfDeadWriterUntilItsHolderIsSealed() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsSegmentsOfDeadWriterUntilItsHolderIsSealed(boolean hasFencePastReservedSlots) {
     Group group = startAttachedGroup(RARE_ROOTS);
-    // A fence can reach past the reserved slots.
-    putTombstone(
-        ObjectNames.getSlotName(group.writer().getLogId(), 1, ObjectNames.RESERVED_SLOT_COUNT));
+    if (hasFencePastReservedSlots) {
+      putTombstone(
+          ObjectNames.getSlotName(group.writer().getLogId(), 1, ObjectNames.RESERVED_SLOT_COUNT));
+    }
     Runnable allowSeal = failRootPuts(group.holder());
     group.holder().getProcess().crash();
     group.writer().getProcess().crash();
@@ -260,7 +263,9 @@ class StreamScenarioTest {
 
     world.waitUntil(
         () -> new GarbageCheck(cluster).findLogGarbage() == null, Duration.ofSeconds(30));
-    assertThat(listSlots()).as("tombstones").hasSize(ObjectNames.RESERVED_SLOT_COUNT + 1);
+    assertThat(listSlots())
+        .as("tombstones")
+        .hasSize(ObjectNames.RESERVED_SLOT_COUNT + (hasFencePastReservedSlots ? 1 : 0));
   }
 
   @Test
