@@ -1,17 +1,35 @@
-# A clock jump at the first upgraded start drops live request ids
+# A clock jump at the first upgraded start dropped live request ids
 
-**Open. No fix has been tried:** the time that was left did not suffice to change the cluster's clock safely. Found by the erasure tester, a model.
+Found by the erasure tester, a model.
 
 **Symptom.** 0ae465f saved a transaction that adds 1. The first replica of this release ran for 10 s while its clock and the store's were 48 hours ahead.
 After their correction, a retry under a minute after the first answer made the counter 2. On a store without `Date`, the replica's clock sufficed.
-The counter stayed 1 with only one of two clocks ahead, or if the object `clock` already existed. All 2,000 events stayed duplicates.
 
-**Cause.** `ClusterClock.pollObject` creates the object from the jumped clocks, and its time counts at once. A checkpoint then drops a run without events.
-Since [the removal of expired results](bug-expired-results-kept.md), `IdCompactor.removeExpiredResults` also rewrites a run with events without its ids that have no timestamp, in that same first start.
-Before that change, the events kept such a run, so it widened this bug.
+**Cause.** `ClusterClock.pollObject` created the object `clock` from the jumped clocks, and its time counted at once. A checkpoint then dropped a run without events,
+and [the removal of expired results](bug-expired-results-kept.md) rewrote one with events. The same held after an import into a new cluster, and after a deletion of the object.
 
-**The tester's idea, not tried.** Let a clock object that is created in an existing cluster drop nothing for its first 24 hours.
+**Fix.** The initial time is a step like any other: each of the object's two times is provisional for its first period. At the period's end it moves to the lowest offset of the store's clock,
+so a wrong time that was corrected is never confirmed.
 
-**Until then.** The changelog has an upgrade step: check both clocks first. It and the docs had claimed that no jump expires an id early.
+- While the time for 35 days is provisional, no timestamp expires.
+- While the time for 24 hours is provisional, it counts only as far as the key shows (`Layout.getConfirmedTime`). That is `confirmed_seconds`, or for a head of 0ae465f its latest timestamp minus an hour.
+  The ages of format 1 are monotonic, so they count in full.
+- A result that has expired only by the provisional time may be one that format 1 erased. Its retry gets `unavailable`, which is right with and without a jump.
 
-**Test.** `ClusterClockTest.keepsIdIfClockObjectIsCreatedDuringStep` is expected to fail. It covers a key without events.
+These options were rejected on paper:
+
+| Option | Why not |
+| --- | --- |
+| Confirm no time at all for 24 hours, the tester's idea | After every upgrade, each write would search up to 35 days of filters |
+| Defer only deletions, and let lookups follow the clocks | A retry during the jump is applied twice |
+| Take the time from the key's last flush | 0ae465f stamps a flush with the later clock. In a rolling upgrade beside a store that is ahead, that is the jumped time |
+| Keep taking it from new events | A client on a host that has jumped would confirm the jump |
+| Only in a cluster that exists already | A restore fills a new cluster before its first replica starts |
+
+**Cost.** Once for each cluster: the bucket has up to 70 days of event ids, lookups need up to 24 more hours of filters on the first day, and an idle key gets up to two more checkpoints.
+Expired results within a day of a key's latest event stay for 24 more hours. Erasures that have a mark do not wait, and ids do not count toward a key's size limit. The object has one more field; 0ae465f does not read it.
+
+**Limit.** The fix trusts what the earlier release accepted. If its holder's clock was ahead too, and it saved an event that a client had dated as far ahead, that event confirms the jump for its key.
+With the store ahead as well, that holder has then dropped the ids itself.
+
+**Tests.** `ProvisionalClockTest`, `ClusterClockTest.keepsIdIfClockObjectIsCreatedDuringStep`. Three cases of `ClusterClockTest` and `Scenario.skipTime` relied on a new object counting at once, and now use a confirmed one.

@@ -107,6 +107,14 @@ final class RequestRunner {
           ErrorCodes.ID_CONFLICT,
           "the id was used at version " + conflict.version() + " with different content");
     }
+    if (lookup instanceof RequestLookup.Undecided) {
+      return Outcomes.createError(
+          Status.STATUS_UNAVAILABLE,
+          round,
+          state,
+          ErrorCodes.UNAVAILABLE,
+          "the id was saved over 24 hours ago by the holder's time, which the cluster's clock has not confirmed yet");
+    }
     if (lookup instanceof RequestLookup.OutsideWindow outside
         && isInWindowByOtherClock(state, request, pins)) {
       return Outcomes.createError(

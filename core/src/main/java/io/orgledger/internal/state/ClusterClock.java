@@ -89,7 +89,16 @@ public final class ClusterClock {
     return new TimeBounds(
         Math.min(earliestMillis, retentionMillis),
         earliestMillis,
-        Math.max(maxMillis, recentMillis + SteadyTime.getPendingStepMillis(record.getRecent())));
+        Math.max(maxMillis, recentMillis + SteadyTime.getPendingStepMillis(record.getRecent())),
+        getProvisionalMillis(record.getRetention(), IdWindows.RETENTION_PERIOD_MILLIS),
+        getProvisionalMillis(record.getRecent(), IdWindows.RECENT_PERIOD_MILLIS));
+  }
+
+  /** Returns for how long {@code time} stays provisional, or 0. */
+  private long getProvisionalMillis(ClockRecord.Time time, long periodMillis) {
+    // One poll ends the period, and another reads that update.
+    long pollMillis = 2 * NANOSECONDS.toMillis(pollIntervalNanos);
+    return time.getProvisional() ? periodMillis - time.getPeriodElapsedMillis() + pollMillis : 0;
   }
 
   /** Returns the epoch time from which {@link KeyState#findIdExpiryDelayMillis} counts. */
@@ -147,7 +156,7 @@ public final class ClusterClock {
             long storeMillis = getStoreMillis();
             // Only the earlier of the two times has certainly passed.
             ClockRecord.Time time =
-                SteadyTime.startPeriod(
+                SteadyTime.createTime(
                     Math.min(scheduler.getWallMillis(), storeMillis), storeMillis);
             putRecord(ClockRecord.newBuilder().setRecent(time).setRetention(time), null);
           } else if (latest == null || !latest.etag().equals(found.etag())) {

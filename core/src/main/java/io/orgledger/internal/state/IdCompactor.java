@@ -67,7 +67,7 @@ final class IdCompactor {
         tryStartMerge(round, erasedVersion, List.of(run), IdMerge::writeSingleRun);
       }
     }
-    TimeBounds now = pages.readTime();
+    TimeBounds now = layout.getConfirmedTime(pages.readTime());
     List<IdRun> oldRuns = runs.subList(0, IdWindows.countOldRuns(runs, now.getEarliestSeconds()));
     List<IdRun> recentRuns = runs.subList(oldRuns.size(), runs.size());
     for (int end = recentRuns.size(); end >= MIN_INPUT_COUNT; end--) {
@@ -95,7 +95,9 @@ final class IdCompactor {
       return RewriteStatus.RUNNING;
     }
     List<IdRun> runs = layout.idRuns();
-    int oldCount = IdWindows.countOldRuns(runs, pages.readTime().getEarliestSeconds());
+    int oldCount =
+        IdWindows.countOldRuns(
+            runs, layout.getConfirmedTime(pages.readTime()).getEarliestSeconds());
     for (int index = 0; index < runs.size(); index++) {
       IdRun run = runs.get(index);
       if (selected.containsRun(run) && !isInput(run)) {

@@ -73,10 +73,30 @@ record Layout(
         root, idRuns, floorMillis, collisions, idBufferStartSeconds, confirmedSeconds);
   }
 
+  /**
+   * Returns the times by which these ids may expire. A provisional time counts only as far as this
+   * layout shows that it has passed. See journal/bug-clock-jump-at-first-upgraded-start.md.
+   */
+  TimeBounds getConfirmedTime(TimeBounds now) {
+    return new TimeBounds(
+        now.retentionProvisionalMillis() == 0 ? now.retentionMillis() : 0,
+        now.earliestProvisionalMillis() == 0
+            ? now.earliestMillis()
+            : Math.min(now.earliestMillis(), findPassedMillis()),
+        now.latestMillis());
+  }
+
+  /** Flush times are no evidence, since one clock that is ahead suffices to raise them. */
+  private long findPassedMillis() {
+    return confirmedSeconds != 0
+        ? SECONDS.toMillis(confirmedSeconds)
+        : idRuns.stream().mapToLong(IdWindows::getMinFlushMillis).reduce(1, Math::max);
+  }
+
   /** Returns a time that has passed. Without the cluster's clock, only this layout shows one. */
   long getEarliestSeconds(TimeBounds now) {
     if (now.isKnown()) {
-      return now.getEarliestSeconds();
+      return getConfirmedTime(now).getEarliestSeconds();
     }
     return confirmedSeconds != 0
         ? Math.min(confirmedSeconds, now.getLatestSeconds())
@@ -86,7 +106,10 @@ record Layout(
   /**
    * Adds the times that a snapshot lacks, and lowers those that a wrong clock set in the future.
    */
-  Layout withTimes(Delta buffer, long nowSeconds) {
+  Layout withTimes(Delta buffer, TimeBounds now) {
+    long nowSeconds = now.getLatestSeconds();
+    // The ages of format 1 are monotonic, so they hold relative to now even if that is wrong.
+    boolean hasAges = idRuns.stream().anyMatch(run -> !run.hasLastFlushSeconds());
     long startSeconds = idBufferStartSeconds == 0 ? nowSeconds : idBufferStartSeconds;
     return new Layout(
         root,
@@ -94,7 +117,7 @@ record Layout(
         idFloorMillis,
         collisions,
         buffer.hasIds() ? Math.min(startSeconds, nowSeconds) : 0,
-        confirmedSeconds);
+        hasAges ? now.getEarliestSeconds() : confirmedSeconds);
   }
 
   private static IdRun withFlushTimes(IdRun run, Delta buffer, long nowSeconds) {
@@ -139,6 +162,14 @@ record Layout(
    * else the largest value. Work that a checkpoint may leave unfinished is at most a day overdue.
    */
   long findExpiryDelayMillis(TimeBounds now) {
+    long delayMillis = computeExpiryDelayMillis(now);
+    long confirmationMillis = now.getConfirmationDelayMillis();
+    return confirmationMillis == 0 || delayMillis >= confirmationMillis
+        ? delayMillis
+        : Math.min(confirmationMillis, computeExpiryDelayMillis(getConfirmedTime(now)));
+  }
+
+  private long computeExpiryDelayMillis(TimeBounds now) {
     long delayMillis =
         idBufferStartSeconds == 0
             ? Long.MAX_VALUE

@@ -77,10 +77,7 @@ final class PagedKeyState implements KeyState {
     this.pages = pages;
     this.lifecycle = lifecycle;
     TimeBounds now = pages.readTime();
-    this.layout =
-        Layout.decode(headName, snapshot)
-            .withTimes(buffer, now.getLatestSeconds())
-            .withValidFloor(now);
+    this.layout = Layout.decode(headName, snapshot).withTimes(buffer, now).withValidFloor(now);
     this.layoutHeapBytes = layout.computeHeapBytes();
     this.entries = new EntryBuffer(replayed.items(), buffer.getCleared());
     this.ids = new IdBuffer(replayed.ids());
@@ -478,7 +475,24 @@ final class PagedKeyState implements KeyState {
             duplicate.version(), ByteString.EMPTY, duplicate.rejected());
       }
     }
-    return lookup;
+    return lookup instanceof RequestLookup.Duplicate duplicate
+            && !duplicate.result().isEmpty()
+            && (format1Search != null || hasExpiredResults())
+            && isProvisionallyExpired(request, nowMillis, pins)
+        ? new RequestLookup.Undecided()
+        : lookup;
+  }
+
+  /** Returns whether the recognized id of {@code request} has expired by the provisional time. */
+  private boolean isProvisionallyExpired(Request request, long nowMillis, PagePins pins) {
+    TimeBounds now = pages.readTime();
+    if (now.earliestProvisionalMillis() == 0) {
+      return false;
+    }
+    var reader = new IdReader(key, pages, ids);
+    reader.setRuns(layout.idRuns(), now.getEarliestSeconds());
+    return reader.findRequest(layout.idFloorMillis(), request, nowMillis, pins)
+        instanceof RequestLookup.New;
   }
 
   @Override
@@ -616,7 +630,7 @@ final class PagedKeyState implements KeyState {
     CheckpointWriter.Capture capture =
         new CheckpointWriter.Capture(
             layout.withRoot(getVisibleRoot(layout)).withValidFloor(now),
-            now,
+            layout.getConfirmedTime(now),
             getErasure().getVersion(),
             entries.captureItems(),
             entries.selectNewestValues(lifecycle.getRetainedLimitBytes()),

@@ -13,6 +13,9 @@ public sealed interface RequestLookup {
   /** The write with {@code version} has this id and another request hash. */
   record Conflict(long version) implements RequestLookup {}
 
+  /** The id is stored, but may have expired, and format 1 may then have erased its result. */
+  record Undecided() implements RequestLookup {}
+
   /** The id's timestamp is too old or too far in the future; {@code reason} names the bound. */
   record OutsideWindow(String reason) implements RequestLookup {}
 }

@@ -9,7 +9,12 @@ import io.orgledger.internal.proto.ClockRecord.Time;
 final class SteadyTime {
   private SteadyTime() {}
 
-  static Time startPeriod(long millis, long referenceMillis) {
+  /** Returns a time whose initial value is treated as a step, and so is provisional. */
+  static Time createTime(long millis, long referenceMillis) {
+    return startPeriod(millis, referenceMillis).toBuilder().setProvisional(true).build();
+  }
+
+  private static Time startPeriod(long millis, long referenceMillis) {
     return Time.newBuilder()
         .setMillis(millis)
         .setMinOffsetMillis(referenceMillis - millis)
@@ -30,7 +35,7 @@ final class SteadyTime {
   static Time advanceTime(Time time, long elapsedMillis, long referenceMillis, long periodMillis) {
     long millis = getMillis(time, elapsedMillis, referenceMillis);
     Time next =
-        Time.newBuilder()
+        time.toBuilder()
             .setMillis(millis)
             .setPeriodElapsedMillis(time.getPeriodElapsedMillis() + elapsedMillis)
             .setMinOffsetMillis(Math.min(time.getMinOffsetMillis(), referenceMillis - millis))
@@ -39,7 +44,11 @@ final class SteadyTime {
     if (next.getPeriodElapsedMillis() < periodMillis) {
       return next;
     }
-    long stepMillis = getPendingStepMillis(next) + Math.min(0, next.getMaxOffsetMillis());
+    // A provisional time is confirmed only as far as every reading of the reference supported it.
+    long stepMillis =
+        next.getProvisional()
+            ? next.getMinOffsetMillis()
+            : getPendingStepMillis(next) + Math.min(0, next.getMaxOffsetMillis());
     return startPeriod(millis + stepMillis, referenceMillis);
   }
 }

@@ -49,7 +49,6 @@ class ClusterClockTest {
   }
 
   @Test
-  @ExpectedFailure(message = "Duplicate")
   void keepsIdIfClockObjectIsCreatedDuringStep() {
     Request request = saveRequest(fixture.createRequest().build());
     // An earlier release stores no such object.
@@ -134,6 +133,7 @@ class ClusterClockTest {
 
   @Test
   void dropsEventAfter35Days() {
+    runUntilClockIsConfirmed();
     Request event = saveRequest(createEvent(Duration.ZERO));
 
     fixture.runReplicas(Duration.ofDays(35).plusMinutes(1));
@@ -166,7 +166,7 @@ class ClusterClockTest {
     assertLookup(request, Duplicate.class);
     assertThat(fixture.objects.remove(ObjectNames.CLOCK)).isEqualTo(corrupt);
 
-    fixture.runReplicas(Duration.ofMinutes(1));
+    fixture.runReplicas(Duration.ofMillis(IdWindows.RECENT_PERIOD_MILLIS).plusMinutes(2));
     flushAndReopen();
     assertLookup(request, New.class);
   }
@@ -204,6 +204,7 @@ class ClusterClockTest {
 
   @Test
   void keepsValidFloorWhileClocksAreBehindIt() {
+    runUntilClockIsConfirmed();
     Request event = saveRequest(createEvent(Duration.ofDays(-34)));
     fixture.runReplicas(Duration.ofDays(2));
     flushAndReopen();
@@ -213,6 +214,10 @@ class ClusterClockTest {
     flushAndReopen();
 
     assertThat(state.getRequestFloorMillis()).isEqualTo(event.getIdTimestampMillis() + 1);
+  }
+
+  private void runUntilClockIsConfirmed() {
+    fixture.runReplicas(Duration.ofMillis(IdWindows.RETENTION_PERIOD_MILLIS));
   }
 
   private void openWithFloorInFuture() {

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
+import io.orgledger.internal.proto.ClockRecord;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.LogState;
+import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.testkit.audit.StoreAudit;
 import io.orgledger.testkit.simulation.SimulatedStore;
 import io.orgledger.testkit.simulation.SimulatedWorld;
@@ -75,7 +78,7 @@ final class Scenario {
     world.waitUntil(condition, TIMEOUT);
   }
 
-  /** Advances the wall clocks, and makes {@code replica} restart the cluster's clock with them. */
+  /** Advances the wall clocks, and the cluster's clock at the next poll of {@code replica}. */
   void skipTime(SimulatedReplica replica, Duration duration) {
     boolean[] skipped = {false};
     runAtRequest(
@@ -84,8 +87,14 @@ final class Scenario {
                 && request.name().equals(ObjectNames.CLOCK),
         0,
         () -> {
-          store.getObjects().remove(ObjectNames.CLOCK);
           world.advanceWallClocks(duration);
+          var time = ClockRecord.Time.newBuilder().setMillis(replica.getProcess().getWallMillis());
+          var record = ClockRecord.newBuilder().setRecent(time).setRetention(time).build();
+          store
+              .getObjects()
+              .put(
+                  ObjectNames.CLOCK,
+                  new Found(ObjectFormat.CLOCK.encode(record), "skip-" + time.getMillis()));
           skipped[0] = true;
         });
     world.waitUntil(() -> skipped[0], Duration.ofMinutes(2));

@@ -1,0 +1,192 @@
+package io.orgledger.internal.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.proto.IdRun;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Snapshot;
+import io.orgledger.internal.state.RequestLookup.Duplicate;
+import io.orgledger.internal.state.RequestLookup.New;
+import io.orgledger.internal.state.RequestLookup.Undecided;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The request ids of an earlier release, after the first upgraded replica creates the clock. */
+class ProvisionalClockTest {
+  private static final ByteString RESULT = ByteString.copyFromUtf8("result");
+
+  private final StateFixture fixture = new StateFixture(1, StateSettings.TINY);
+  private PagedStateStore replica = fixture.createStore();
+  private KeyState state = fixture.open(replica, Snapshot.getDefaultInstance());
+
+  /** Two ids that share a run. */
+  private record SavedIds(Request transaction, Request event) {}
+
+  @ParameterizedTest
+  @CsvSource({"2, true", "2, false", "400, true", "-400, true"})
+  void keepsIdsDuringAndAfterStep(int stepDays, boolean storeHasClock) {
+    SavedIds saved = saveRun();
+    fixture.storeHasClock = storeHasClock;
+
+    upgradeReplica(createEarlierSnapshot(), Duration.ofDays(stepDays));
+    // The client's clock has stepped too.
+    saveRun();
+    runReplica(Duration.ofHours(23));
+    assertThat(fixture.findRequest(state, saved.transaction())).isNotInstanceOf(New.class);
+    stepClocks(Duration.ofDays(-stepDays));
+    runReplica(Duration.ofMinutes(1));
+
+    assertLookup(saved.transaction(), Duplicate.class);
+    assertLookup(saved.event(), Duplicate.class);
+  }
+
+  @Test
+  void keepsIdIfEarlierReleaseFlushedWhileStoreWasAhead() {
+    SavedIds saved = saveRun();
+    fixture.storeMillis += Duration.ofDays(2).toMillis();
+    saveRun();
+    Snapshot.Builder snapshot = createEarlierSnapshot();
+    fixture.wallMillis = fixture.storeMillis;
+
+    upgradeReplica(snapshot, Duration.ZERO);
+    stepClocks(Duration.ofDays(-2));
+
+    assertLookup(saved.transaction(), Duplicate.class);
+  }
+
+  @Test
+  void keepsEventThroughStepThatLastsForDays() {
+    SavedIds saved = saveRun();
+
+    upgradeReplica(createEarlierSnapshot(), Duration.ofDays(400));
+    runReplica(Duration.ofDays(5));
+    stepClocks(Duration.ofDays(-400));
+
+    assertLookup(saved.event(), Duplicate.class);
+  }
+
+  @Test
+  void confirmsNoInitialTimeThatWasCorrected() {
+    upgradeReplica(createEarlierSnapshot(), Duration.ofDays(400));
+    stepClocks(Duration.ofDays(-400));
+    runReplica(Duration.ofDays(36));
+    SavedIds saved = saveRun();
+    runReplica(Duration.ofDays(2));
+
+    stepClocks(Duration.ofDays(400));
+    runReplica(Duration.ofMinutes(1));
+    stepClocks(Duration.ofDays(-400));
+
+    assertLookup(saved.event(), Duplicate.class);
+  }
+
+  @Test
+  void searchesOnlyTheRunsOfTheLastDayOfEvents() {
+    List<SavedIds> days = new ArrayList<>();
+    for (int day = 0; day < 3; day++) {
+      fixture.advanceClocks(Duration.ofHours(26));
+      days.add(saveRun());
+    }
+
+    upgradeReplica(createEarlierSnapshot(), Duration.ZERO);
+
+    assertLookup(days.get(0).transaction(), New.class);
+    assertLookup(days.get(1).transaction(), New.class);
+    assertLookup(days.get(2).transaction(), Duplicate.class);
+  }
+
+  @Test
+  void expiresIdByItsAgeOfFormat1() {
+    SavedIds saved = saveRun();
+    Snapshot.Builder snapshot = createEarlierSnapshot();
+    snapshot.getBufferBuilder().setAgeSeconds(Duration.ofHours(25).toSeconds());
+    for (IdRun.Builder run : snapshot.getIdRunsBuilderList()) {
+      run.clearFirstFlushSeconds().clearLastFlushSeconds();
+    }
+
+    upgradeReplica(snapshot, Duration.ofDays(400));
+    assertLookup(saved.transaction(), New.class);
+    stepClocks(Duration.ofDays(-400));
+    assertLookup(saved.event(), Duplicate.class);
+  }
+
+  @Test
+  void withholdsExpiredResultUntilTheTimeIsConfirmed() {
+    SavedIds saved = saveRun();
+
+    upgradeReplica(createEarlierSnapshot(), Duration.ofDays(10));
+    assertLookup(saved.transaction(), Undecided.class);
+    assertLookup(saved.event(), Duplicate.class);
+
+    runReplica(Duration.ofHours(25));
+    assertLookup(saved.transaction(), New.class);
+    assertThat(fixture.listRequests(state)).hasSize(1);
+  }
+
+  @Test
+  void schedulesCheckpointsOfIdleKeyAtTheConfirmations() {
+    saveRun();
+    upgradeReplica(createEarlierSnapshot(), Duration.ofDays(400));
+
+    for (int expectedDays : new int[] {1, 34}) {
+      Duration delay = Duration.ofMillis(state.findIdExpiryDelayMillis().orElseThrow());
+      assertThat(delay.toDays()).isEqualTo(expectedDays);
+      runReplica(delay);
+    }
+
+    assertThat(fixture.listRequests(state)).isEmpty();
+  }
+
+  private SavedIds saveRun() {
+    var saved =
+        new SavedIds(
+            fixture.createRequest().build(),
+            fixture.createRequest().setIdTimestampMillis(fixture.wallMillis).build());
+    for (Request request : List.of(saved.transaction(), saved.event())) {
+      state.applyWrite(
+          List.of(), List.of(StoredRequest.of(request, RESULT)), fixture.wallMillis, 0);
+    }
+    state.requestIdFlush();
+    fixture.saveCheckpoint(state, 1);
+    return saved;
+  }
+
+  private Snapshot.Builder createEarlierSnapshot() {
+    Snapshot.Builder snapshot = state.encodeSnapshot().toBuilder().clearConfirmedSeconds();
+    snapshot.getBufferBuilder().clearFormat1ErasureSearched();
+    return snapshot;
+  }
+
+  private void upgradeReplica(Snapshot.Builder snapshot, Duration step) {
+    state.discard();
+    stepClocks(step);
+    replica = fixture.startReplica();
+    state = fixture.open(replica, snapshot.build());
+    runReplica(Duration.ZERO);
+  }
+
+  /** After {@code duration}, runs each kind of work that drops ids. */
+  private void runReplica(Duration duration) {
+    fixture.runReplicas(duration);
+    fixture.listRequests(state);
+    for (int count = 0; count < 3; count++) {
+      state.removeExpiredResults(1);
+      fixture.runUntilIdle();
+      fixture.saveCheckpoint(state, 1);
+    }
+  }
+
+  private void stepClocks(Duration step) {
+    fixture.wallMillis += step.toMillis();
+    fixture.storeMillis += step.toMillis();
+  }
+
+  private void assertLookup(Request request, Class<? extends RequestLookup> expected) {
+    assertThat(fixture.findRequest(state, request)).isInstanceOf(expected);
+  }
+}
