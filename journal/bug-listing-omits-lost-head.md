@@ -1,10 +1,14 @@
-# Listings omit an organization whose head is deleted (open)
+# Listings omit an organization whose head is deleted
 
 **Found by** the tools tester, a model. `orgs`, `jobs` and `resume --all` exited with 0 and never named it, while `fsck` and `export` report it.
 
 **Cause.** A listing reads the names under `heads/`, one page at a time. Only the logs still show the key.
 
-**Not fixed.** `export` compares all heads with the indexes of all logs once. A page of a listing has no such state, so each would have to read every index of the fleet.
-No attempt was built.
+**Fix.** Each command, and `Pauses.forEachPage`, ends with the search of `export`. A command that has only a URL gets it from `GET /v1/lost-heads`, and warns if an earlier release lacks that path.
 
-**Test.** `DeletedHeadExportTest.listingNamesOrganization`, an expected failure.
+**Rejected on paper.** A search in every page would read each index of the fleet again and again. A search in the last page lists all heads, which with a million organizations outlasts the timeouts of existing callers.
+So the three HTTP listings themselves still omit such an organization.
+
+**Cost.** One more listing of the heads and one read of each log's index for each command, and 30 s for each log that the store does not serve.
+
+**Test.** `DeletedHeadExportTest.listingReportsOrganization`.

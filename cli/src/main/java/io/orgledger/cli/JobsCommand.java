@@ -95,6 +95,7 @@ final class JobsCommand implements Callable<Integer> {
                 + ", parked collections skipped "
                 + (skippedCount + writer.getUnconfirmedCount()));
       }
+      unreadableCount += api.reportLostHeads(err, Set.of());
       return outcome.failureCount() + unreadableCount == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
     }
   }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -33,19 +34,20 @@ final class OrgsCommand implements Callable<Integer> {
             options.jsonRequested,
             "orgs",
             List.of("org", "round", "version", "paused"));
-    options
-        .openApi()
-        .readPages(
-            "/v1/orgs",
-            "",
-            page -> {
-              for (JsonNode org : page.path("orgs")) {
-                if (!pausedOnly || org.path("paused").asBoolean(true)) {
-                  printer.printItem(org);
-                }
-              }
-            });
+    ReplicaApi api = options.openApi();
+    api.readPages(
+        "/v1/orgs",
+        "",
+        page -> {
+          for (JsonNode org : page.path("orgs")) {
+            if (!pausedOnly || org.path("paused").asBoolean(true)) {
+              printer.printItem(org);
+            }
+          }
+        });
     printer.endListing();
-    return ExitCode.OK;
+    return api.reportLostHeads(spec.commandLine().getErr(), Set.of()) == 0
+        ? ExitCode.OK
+        : ExitCode.SOFTWARE;
   }
 }

@@ -21,8 +21,15 @@ import java.util.concurrent.CompletionException;
 
 /** Resumes keys through the store and the replicas' peer port, so a fleet needs no HTTP API. */
 final class PeerResumer implements AutoCloseable {
-  private static final Query<Empty, Long> GET_VERSION =
-      Query.of("version", 1, Codec.EMPTY, Codec.LONG, (view, none) -> view.getVersion());
+  private static final Query<Empty, PauseState> GET_PAUSE_STATE =
+      Query.of(
+          "pause_state",
+          1,
+          Codec.EMPTY,
+          Codec.of(
+              state -> Codec.STRING.encode(state.name()),
+              bytes -> PauseState.valueOf(Codec.STRING.decode(bytes))),
+          (view, none) -> PauseState.of(view.getVersion(), view.isPaused()));
 
   private final OrgledgerClient client;
   private final StoreReader reader;
@@ -74,13 +81,12 @@ final class PeerResumer implements AutoCloseable {
     return new BulkWriter.Outcome(successCount, failureCount);
   }
 
-  /** Returns whether {@code key} has had no write. An unreadable key counts as present. */
-  boolean isAbsent(String key) {
+  PauseState readPauseState(String key) {
     try {
-      return reader.query(key, GET_VERSION, Empty.INSTANCE).join().requireValue() == 0;
+      return reader.query(key, GET_PAUSE_STATE, Empty.INSTANCE).join().requireValue();
     } catch (CompletionException e) {
       if (e.getCause() instanceof OrgledgerException failure && failure.isLimitedToKey()) {
-        return false;
+        return PauseState.UNREADABLE;
       }
       throw e;
     }

@@ -1,10 +1,14 @@
 package io.orgledger.cli;
 
+import io.orgledger.api.Application;
 import io.orgledger.api.Quarantine;
 import io.orgledger.json.JsonWriter;
+import io.orgledger.ledger.Ledger;
 import io.orgledger.server.json.ClusterJson;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -83,11 +87,13 @@ final class QuarantineCommand implements Callable<Integer> {
       String item = describeItem(key, operation);
       switch (action) {
         case LIST -> printItems(out, quarantine.listItems());
-        case ADD ->
-            out.println(
-                quarantine.addItem(key, operation, reason)
-                    ? "quarantined " + item
-                    : item + " is already quarantined");
+        case ADD -> {
+          out.println(
+              quarantine.addItem(key, operation, reason)
+                  ? "quarantined " + item
+                  : item + " is already quarantined");
+          warnIfUnknown();
+        }
         case RELEASE -> {
           if (!quarantine.releaseItem(key, operation)) {
             throw new IllegalArgumentException("the quarantine has no item for " + item);
@@ -97,6 +103,25 @@ final class QuarantineCommand implements Callable<Integer> {
       }
     }
     return ExitCode.OK;
+  }
+
+  /**
+   * The bucket does not record the operations of an embedding application, so any name is valid.
+   */
+  private void warnIfUnknown() {
+    Application ledger = Ledger.newApplication();
+    Set<String> names = new TreeSet<>();
+    ledger.getCommands().forEach(command -> names.add(command.getName()));
+    ledger.getCommands().forEach(command -> names.addAll(command.getAliases()));
+    ledger.getQueries().forEach(query -> names.add(query.getName()));
+    ledger.getOutboxes().forEach(binding -> names.add("outbox:" + binding.outbox().name()));
+    if (!names.contains(operation)) {
+      spec.commandLine()
+          .getErr()
+          .printf(
+              "warning: the ledger has no operation %s, so this item stops nothing unless your application defines it. The ledger's operations: %s%n",
+              TextOutput.escapeText(operation), String.join(", ", names));
+    }
   }
 
   private void printItems(PrintWriter out, List<Quarantine.Item> items) {

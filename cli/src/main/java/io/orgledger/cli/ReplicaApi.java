@@ -7,12 +7,14 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,9 @@ final class ReplicaApi {
   private static final int MAX_ATTEMPT_COUNT = 6;
   private static final long FIRST_BACKOFF_MILLIS = 100;
   private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
+
+  /** That request has no pages, so its duration grows with the number of organizations. */
+  private static final Duration LOST_HEADS_TIMEOUT = Duration.ofMinutes(30);
 
   private final HttpClient http;
   private final String baseUrl;
@@ -88,6 +93,33 @@ final class ReplicaApi {
       handler.handlePage(page);
       cursor = page.path("next_cursor").textValue();
     }
+  }
+
+  /** Returns the organizations that the fleet listings omit, because their heads are deleted. */
+  List<String> listLostHeads(PrintWriter err) throws IOException, InterruptedException {
+    try {
+      JsonNode answer =
+          sendRequest(newRequest("/v1/lost-heads").timeout(LOST_HEADS_TIMEOUT).build());
+      return answer.path("orgs").valueStream().map(JsonNode::asText).toList();
+    } catch (ProblemException e) {
+      if (!e.code.equals("not_found")) {
+        throw e;
+      }
+      err.println(
+          "warning: " + baseUrl + " runs an earlier release, which does not report deleted heads");
+      return List.of();
+    }
+  }
+
+  /** Prints {@link #listLostHeads} without {@code excludedOrgs}, and returns their count. */
+  int reportLostHeads(PrintWriter err, Set<String> excludedOrgs)
+      throws IOException, InterruptedException {
+    List<String> orgs =
+        listLostHeads(err).stream().filter(org -> !excludedOrgs.contains(org)).toList();
+    orgs.forEach(
+        org ->
+            err.println(TextOutput.escapeText(org) + ": its head is absent, but a log lists it"));
+    return orgs.size();
   }
 
   private HttpRequest.Builder newRequest(String path) {

@@ -100,7 +100,7 @@ final class ResumeCommand implements Callable<Integer> {
     try (var resumer =
         new PeerResumer(store.getLocation(), client, excluded, spec.commandLine().getErr())) {
       for (String org : excludedOrgs) {
-        checkExcludedOrg(org, resumer.isAbsent(org));
+        checkExcludedOrg(org, resumer.readPauseState(org));
       }
       return allRequested ? resumer.resumeAll() : resumer.resumeKeys(orgs);
     }
@@ -111,7 +111,7 @@ final class ResumeCommand implements Callable<Integer> {
     ReplicaApi api = options.openApi();
     checkCluster(api);
     for (String org : excludedOrgs) {
-      checkExcludedOrg(org, isAbsent(api, org));
+      checkExcludedOrg(org, readPauseState(api, org));
     }
     try (BulkWriter writer = new BulkWriter(api, spec.commandLine().getErr())) {
       if (allRequested) {
@@ -139,7 +139,9 @@ final class ResumeCommand implements Callable<Integer> {
         }
         resumeIfPaused(writer, org, excluded);
       }
-      return writer.awaitOutcome();
+      BulkWriter.Outcome outcome = writer.awaitOutcome();
+      int lostCount = allRequested ? api.reportLostHeads(spec.commandLine().getErr(), excluded) : 0;
+      return new BulkWriter.Outcome(outcome.successCount(), outcome.failureCount() + lostCount);
     }
   }
 
@@ -158,8 +160,15 @@ final class ResumeCommand implements Callable<Integer> {
   }
 
   /** A misspelled exception would resume the organization that must stay paused. */
-  private static void checkExcludedOrg(String org, boolean isAbsent) throws IOException {
-    if (isAbsent) {
+  private void checkExcludedOrg(String org, PauseState state) throws IOException {
+    if (state == PauseState.RUNNING) {
+      spec.commandLine()
+          .getErr()
+          .println(
+              "warning: --except "
+                  + TextOutput.escapeText(org)
+                  + " is not paused, so its jobs and webhooks run");
+    } else if (state == PauseState.ABSENT) {
       throw new IOException(
           "--except "
               + TextOutput.escapeText(org)
@@ -167,11 +176,11 @@ final class ResumeCommand implements Callable<Integer> {
     }
   }
 
-  /** An unreadable organization counts as present. */
-  private static boolean isAbsent(ReplicaApi api, String org)
+  private PauseState readPauseState(ReplicaApi api, String org)
       throws IOException, InterruptedException {
     try {
-      return api.getJson(ReplicaApi.formatOrgPath(org)).path("version").asLong() == 0;
+      JsonNode answer = api.getJson(ReplicaApi.formatOrgPath(org));
+      return PauseState.of(answer.path("version").asLong(), answer.path("paused").asBoolean());
     } catch (ReplicaApi.ProblemException e) {
       if (!e.code.equals(ErrorCodes.UNAVAILABLE)) {
         throw e;
@@ -182,7 +191,9 @@ final class ResumeCommand implements Callable<Integer> {
           "/v1/orgs",
           "",
           page -> isListed.compareAndSet(false, page.findValuesAsText("org").contains(org)));
-      return !isListed.get();
+      return isListed.get() || api.listLostHeads(spec.commandLine().getErr()).contains(org)
+          ? PauseState.UNREADABLE
+          : PauseState.ABSENT;
     }
   }
 

@@ -4,8 +4,9 @@ import static io.orgledger.cli.TestDeployment.expectJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.orgledger.harness.ExpectedFailure;
+import io.orgledger.api.Replica;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.ledger.webhook.WebhookHandler;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -17,6 +18,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The head of {@code acme} is deleted from outside while a log lists its key. */
 @Timeout(60)
@@ -27,7 +30,8 @@ class DeletedHeadExportTest {
   @BeforeEach
   void deleteHead() throws Exception {
     deployment = new TestDeployment(directory);
-    deployment.startReplica();
+    deployment.startReplica(
+        WebhookHandler.UNCONFIGURED, Replica.newBuilder().setApiToken(TestDeployment.TOKEN));
     assertThat(deployment.postEvent("acme", "e", 1, Instant.now())).isEqualTo("saved");
     assertThat(deployment.postEvent("other", "e", 1, Instant.now())).isEqualTo("saved");
     var shard = deployment.getLocation().getShards().get(0);
@@ -57,12 +61,25 @@ class DeletedHeadExportTest {
     assertThat(deployment.runCommand("get", "acme").exitCode()).as("exit code of get").isEqualTo(1);
   }
 
-  @Test
-  @ExpectedFailure(message = "output of orgs")
-  void listingNamesOrganization() {
-    CommandResult result = deployment.runCommand("orgs");
+  @ParameterizedTest
+  @ValueSource(strings = {"orgs", "jobs", "resume --all", "resume --all --store=s3://ledger/test"})
+  void listingReportsOrganization(String arguments) throws Exception {
+    deployment.sendRequest("POST", "/v1/orgs/other/pause", "");
 
-    assertThat(result.out()).contains("other");
-    assertThat(result.out() + result.err()).as("output of orgs").contains("acme");
+    CommandResult result = deployment.runCommand(arguments.split(" "));
+
+    assertThat(result.err()).contains("acme: ", "absent, but a log lists").doesNotContain("other");
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(deployment.requestJson("GET", "/v1/orgs/other", "").get("paused").asBoolean())
+        .isEqualTo(!arguments.startsWith("resume"));
+  }
+
+  @Test
+  void resumeAcceptsOrganizationAsException() throws Exception {
+    expectJson(0, deployment.runCommand("resume", "--json", "--all", "--except=acme"));
+    expectJson(
+        0,
+        deployment.runCommand(
+            "resume", "--json", "--all", "--except=acme", "--store=s3://ledger/test"));
   }
 }

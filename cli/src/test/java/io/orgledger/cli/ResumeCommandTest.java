@@ -47,6 +47,19 @@ class ResumeCommandTest extends RestoreFixture {
     assertThat(listPausedOrgs()).hasSize(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"--json", "--store=s3://ledger/test"})
+  void warnsOfExceptionThatIsNotPaused(String flag) throws Exception {
+    target.startReplica();
+    target.sendRequest("POST", "/v1/orgs/acme/resume", "");
+
+    CommandResult result =
+        target.runCommand("resume", "--all", "--except=acme", "--except=globex", flag);
+
+    assertThat(result.err()).contains("--except acme is not paused").doesNotContain("globex");
+    assertThat(listPausedOrgs()).containsExactly("globex");
+  }
+
   @Test
   void sendsNothingToAnotherClusterAtAMembersAddress() throws IOException {
     expectJson(0, source.importText(LINE.formatted("acme")));

@@ -1,5 +1,6 @@
 package io.orgledger.api;
 
+import io.orgledger.internal.log.ListingSearch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -88,6 +89,11 @@ public final class Pauses {
       consumer.accept(selectPaused(reader, page.keys(), onUnreadable));
       cursor = page.nextCursor();
     } while (cursor != null);
+    for (String key : reader.listKeysWithoutHead().join()) {
+      String problem = "cannot read key " + key + ": " + ListingSearch.describeMissingHead(key);
+      onUnreadable.accept(
+          key, new OrgledgerException(OrgledgerException.Reason.CORRUPT, problem, null));
+    }
   }
 
   /** Reads {@code keys} in parallel, and returns the paused ones. Blocks. */

@@ -70,7 +70,8 @@ public final class DirectStoreReader implements StoreReader {
   @Override
   public CompletableFuture<List<String>> listKeysWithoutHead() {
     return workers.submit(
-        "compare the logs with the heads", operation -> new MissingHeadSearch(operation).start());
+        "compare the logs with the heads",
+        operation -> operation.runCancellable(new MissingHeadSearch(operation)::start));
   }
 
   @Override

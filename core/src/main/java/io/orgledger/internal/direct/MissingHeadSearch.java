@@ -31,7 +31,7 @@ final class MissingHeadSearch {
 
   MissingHeadSearch(StoreOperation<List<String>> operation) {
     this.operation = operation;
-    store = operation.session.client;
+    store = operation.session.client.createScopedClient(operation::isActive);
   }
 
   /** Like {@link StoredKey#load}, but fails if {@code key} has no head and a log lists it. */
@@ -96,9 +96,15 @@ final class MissingHeadSearch {
             listHeads(page.continuationToken());
             return;
           }
-          sortedHeadHashes = listedHashes.build().sorted().toArray();
-          ListingSearch.listLogIds(store, logIds -> checkLogs(logIds.iterator()));
+          // A replica runs this search on its protocol thread.
+          operation.scheduler.computeAsync(
+              () -> listedHashes.build().sorted().toArray(), this::listLogs);
         });
+  }
+
+  private void listLogs(long[] headHashes) {
+    sortedHeadHashes = headHashes;
+    ListingSearch.listLogIds(store, logIds -> checkLogs(logIds.iterator()));
   }
 
   private void checkLogs(Iterator<Long> logIds) {
@@ -118,11 +124,14 @@ final class MissingHeadSearch {
     new LogReader(logIds.next(), store.createScopedClient(read::isActive))
         .readRecords(
             List.of(),
-            result ->
-                onRead.accept(
-                    result instanceof LogReader.Records records
-                        ? listUnseenKeys(records.image())
-                        : List.of()));
+            result -> {
+              read.close();
+              if (result instanceof LogReader.Records records) {
+                operation.scheduler.computeAsync(() -> listUnseenKeys(records.image()), onRead);
+              } else {
+                onRead.accept(List.of());
+              }
+            });
   }
 
   private List<String> listUnseenKeys(LogImage image) {

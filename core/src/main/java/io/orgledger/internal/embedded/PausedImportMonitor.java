@@ -19,6 +19,7 @@ final class PausedImportMonitor {
   private int markerCount;
   private int pollCount;
   private boolean isCountTruncated;
+  private boolean isDeleting;
 
   PausedImportMonitor(Metrics metrics) {
     metrics.getProblems().setSource("paused imports", this::listProblems);
@@ -37,16 +38,18 @@ final class PausedImportMonitor {
                   ObjectNames.parseMarkerNames(ObjectNames.PAUSE_MARKER_PREFIX, page.names());
               markerCount = keys.size();
               isCountTruncated = page.continuationToken() != null;
-              deleteStaleMarkers(
-                  markers,
-                  keys,
-                  keys.isEmpty() ? 0 : Math.floorMod(pollCount++, keys.size()),
-                  () ->
-                      markers
-                          .scheduler()
-                          .schedule(
-                              keys.isEmpty() ? IDLE_POLL_NANOS : POLL_NANOS,
-                              () -> pollMarkers(markers)));
+              markers
+                  .scheduler()
+                  .schedule(
+                      keys.isEmpty() ? IDLE_POLL_NANOS : POLL_NANOS, () -> pollMarkers(markers));
+              if (!keys.isEmpty() && !isDeleting) {
+                isDeleting = true;
+                deleteStaleMarkers(
+                    markers,
+                    keys,
+                    Math.floorMod(pollCount++, keys.size()),
+                    () -> isDeleting = false);
+              }
             });
   }
 

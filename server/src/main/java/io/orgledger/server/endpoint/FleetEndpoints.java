@@ -73,6 +73,48 @@ final class FleetEndpoints {
         .addRoute(
             "GET", "/v1/deliveries", exchange -> listItems(exchange, JobEndpoints.DELIVERY_LISTING))
         .allowParameters("limit", "scan_limit", "cursor", "status");
+    router.addRoute("GET", "/v1/lost-heads", this::listLostHeads);
+  }
+
+  /** The other listings take their names from the heads, so they omit these organizations. */
+  private void listLostHeads(Exchange exchange) {
+    refuseIfUnready();
+    Reservation reservation = reserveScanMemory(MAX_SCAN_LIMIT);
+    CompletableFuture<List<String>> search = replica.getStoreReader().listKeysWithoutHead();
+    CompletableFuture<List<String>> result = search.copy();
+    Consumer<Problem> aborter = result::completeExceptionally;
+    scanAborters.add(aborter);
+    exchange.awaitResult(
+        exchange
+            .limitRead(result)
+            .whenComplete(
+                (orgs, failure) -> {
+                  search.cancel(false);
+                  scanAborters.remove(aborter);
+                  reservation.release();
+                }),
+        orgs ->
+            exchange.renderJson(
+                200,
+                json -> {
+                  json.beginArray("orgs");
+                  orgs.forEach(json::addText);
+                  json.endArray();
+                }));
+  }
+
+  private void refuseIfUnready() {
+    OperationsEndpoints.refuseIfPresent(
+        replica.getUnreadyReason().filter(reason -> !reason.equals(Replica.DRAINING_REASON)));
+  }
+
+  private Reservation reserveScanMemory(int orgCount) {
+    Reservation reservation =
+        scanMemory.tryReserve(FleetScan.MAX_PAGE_BYTES + (long) orgCount * BYTES_PER_LISTED_ORG);
+    if (reservation == null) {
+      throw HttpMemory.newRefusal();
+    }
+    return reservation;
   }
 
   private void listOrgs(Exchange exchange) {
@@ -144,16 +186,11 @@ final class FleetEndpoints {
       Function<String, CompletableFuture<T>> reader,
       BiFunction<String, @Nullable T, OrgItems> renderer,
       BiConsumer<JsonWriter, List<OrgItems>> putMembers) {
-    OperationsEndpoints.refuseIfPresent(
-        replica.getUnreadyReason().filter(reason -> !reason.equals(Replica.DRAINING_REASON)));
+    refuseIfUnready();
     String cursor = Paging.getCursor(exchange);
     int limit =
         exchange.getPositiveParameter("scan_limit", Paging.getLimit(exchange), MAX_SCAN_LIMIT);
-    Reservation reservation =
-        scanMemory.tryReserve(FleetScan.MAX_PAGE_BYTES + (long) limit * BYTES_PER_LISTED_ORG);
-    if (reservation == null) {
-      throw HttpMemory.newRefusal();
-    }
+    Reservation reservation = reserveScanMemory(limit);
     ScheduledExecutorService eventLoop = exchange.getEventLoop();
     long timeoutNanos = exchange.getTimeout().toNanos();
     CompletableFuture<FleetScan.Result> result = new CompletableFuture<>();
