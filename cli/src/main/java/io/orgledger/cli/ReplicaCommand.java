@@ -3,6 +3,7 @@ package io.orgledger.cli;
 import io.orgledger.api.Replica;
 import io.orgledger.api.ReplicaBuilder;
 import io.orgledger.cli.warmup.WarmUp;
+import io.orgledger.internal.embedded.EmbeddedReplica;
 import io.orgledger.ledger.Ledger;
 import io.orgledger.ledger.webhook.WebhookHandler;
 import io.orgledger.server.LedgerServer;
@@ -93,6 +94,9 @@ final class ReplicaCommand implements Callable<Integer> {
               .build();
     } catch (IllegalArgumentException e) {
       throw new ParameterException(spec.commandLine(), String.valueOf(e.getMessage()), e);
+    }
+    if (webhooks != null) {
+      webhooks.setClockCorrection(((EmbeddedReplica) replica)::getClockCorrectionMillis);
     }
     var stop = GracefulStop.install(Duration.ofSeconds(drainTimeoutSeconds), stopRequest);
     int exitCode = ExitCode.SOFTWARE;

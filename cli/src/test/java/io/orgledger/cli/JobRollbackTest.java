@@ -32,6 +32,7 @@ class JobRollbackTest {
   private static final String BILLED = "/v1/orgs/billed";
   private static final String PAUSED = "/v1/orgs/paused";
   private static final String REVERTED = "/v1/orgs/reverted";
+  private static final String ONE_TIME = "/v1/orgs/one-time";
   private static final String JOB = "/jobs/fee";
   private static final String FEE = "'currency':'USD','lines':[{'amount':5}]";
   private static final String NEW_FEE = "'currency':'USD','lines':[{'amount':7}]";
@@ -102,11 +103,14 @@ class JobRollbackTest {
     for (String timezone : List.of("UTC", "Etc/GMT+2", "UTC")) {
       putJob(url, REVERTED, timezone);
     }
+    assertThat(putOneTimeJob(url, 3).status()).isLessThan(300);
+    assertThat(putOneTimeJob(url, 4).status()).isEqualTo(200);
   }
 
   private void checkOldHolder(URI url) throws Exception {
     assertThat(createInvoice(url, 4).status()).isEqualTo(409);
     assertRefused(collectInvoice(url), 409, UNKNOWN_STATUS);
+    assertRefused(putOneTimeJob(url, 5), 400, REFUSAL);
     assertRefused(putJob(url, REVERTED, "UTC"), 400, REFUSAL);
     assertRefused(putJob(url, BILLED, "UTC"), 400, REFUSAL);
     assertThat(sendRequest(url, "DELETE", BILLED + JOB, "").status()).isEqualTo(200);
@@ -124,6 +128,7 @@ class JobRollbackTest {
   }
 
   private void retryRefusedRun(URI url) throws Exception {
+    assertThat(putOneTimeJob(url, 5).status()).isEqualTo(200);
     assertThat(putJob(url, PAUSED, "Etc/GMT-2", NEW_FEE).status()).isEqualTo(200);
     sendRequest(url, "POST", PAUSED + "/resume", "");
     sendRequest(url, "POST", PAUSED + JOB + "/retry", "");
@@ -154,6 +159,15 @@ class JobRollbackTest {
         "{'cron':'0 %d,%d * * *','timezone':'%s','action':{'type':'invoice','collect':true,%s}}"
             .formatted(
                 startHour.plusHours(2).getHour(), startHour.plusHours(4).getHour(), timezone, fee));
+  }
+
+  private Exchange putOneTimeJob(URI url, int hour) throws Exception {
+    return sendRequest(
+        url,
+        "PUT",
+        ONE_TIME + JOB,
+        "{'run_at':'%s','action':{'type':'invoice',%s}}"
+            .formatted(startHour.plusHours(hour).toInstant(), FEE));
   }
 
   private Exchange createInvoice(URI url, int hour) throws Exception {

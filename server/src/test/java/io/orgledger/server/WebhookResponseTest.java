@@ -16,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The sender against a receiver that writes raw HTTP responses. */
@@ -146,6 +148,23 @@ class WebhookResponseTest {
     assertThatThrownBy(() -> exchangeOnce(response)).hasMessageContaining("exceeds 10485760 bytes");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, -600", "3, 0", "4, -600"})
+  void alternatesTimestampBetweenClocksThatDisagree(int attempt, long expectedOffsetSeconds)
+      throws Exception {
+    sender.setClockCorrection(() -> -600_000);
+    long startSeconds = Instant.now().getEpochSecond();
+    var unused = sendCollection(attempt);
+
+    try (Socket socket = listener.accept()) {
+      String request = writeResponse(socket, formatResponse("", "\"amount\":1"));
+      long timestamp =
+          Long.parseLong(request.replaceAll("(?s).*webhook-timestamp: ([0-9]+).*", "$1"));
+      assertThat(timestamp - expectedOffsetSeconds)
+          .isBetween(startSeconds, Instant.now().getEpochSecond());
+    }
+  }
+
   private long exchangeOnce(String response) throws Exception {
     CompletableFuture<CollectionAnswer> answer = sendCollection();
     try (Socket socket = listener.accept()) {
@@ -155,9 +174,13 @@ class WebhookResponseTest {
   }
 
   private CompletableFuture<CollectionAnswer> sendCollection() {
+    return sendCollection(1);
+  }
+
+  private CompletableFuture<CollectionAnswer> sendCollection(int attempt) {
     Webhook webhook = Webhook.newBuilder().setInvoice(Invoice.newBuilder().setId("a")).build();
     return sender
-        .collectInvoice(new Delivery<>("acme", "msg", 1, 1, webhook))
+        .collectInvoice(new Delivery<>("acme", "msg", 1, attempt, webhook))
         .toCompletableFuture();
   }
 
@@ -170,8 +193,8 @@ class WebhookResponseTest {
     return "HTTP/1.1 200 OK\r\n" + headers + "content-length: " + body.length() + "\r\n\r\n" + body;
   }
 
-  /** Waits for the end of a request's JSON body first. */
-  private static void writeResponse(Socket socket, String response) throws IOException {
+  /** Waits for the end of a request's JSON body first, and returns that request. */
+  private static String writeResponse(Socket socket, String response) throws IOException {
     socket.setSoTimeout(30_000);
     var request = new StringBuilder();
     while (request.indexOf("}}}}") < 0) {
@@ -181,5 +204,6 @@ class WebhookResponseTest {
     }
     assertThat(request).containsIgnoringCase("host: receiver.test:");
     socket.getOutputStream().write(response.getBytes(ISO_8859_1));
+    return request.toString();
   }
 }

@@ -69,6 +69,12 @@ public final class EmbeddedReplica implements Replica {
     resultCallbacks = new ResultCallbacks(dispatcher);
   }
 
+  /** Returns the time of commands minus that of the wall clock, which is normally 0. */
+  public long getClockCorrectionMillis() {
+    RunningReplica replica = running;
+    return replica == null ? 0 : replica.clock.getCorrectionMillis();
+  }
+
   /** Returns the budget that a server in front of this replica shares, also before the start. */
   public MemoryBudget getMemoryBudget() {
     return memory;

@@ -71,7 +71,7 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
   private final StoreWorker storeWorker;
   private final QuarantineRecorder quarantine;
   private final Watchdog watchdog;
-  private final ExecutionClock clock;
+  final ExecutionClock clock;
   private final CompletableFuture<Void> started = new CompletableFuture<>();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();

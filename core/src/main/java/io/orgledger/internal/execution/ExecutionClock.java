@@ -56,6 +56,7 @@ public final class ExecutionClock {
   private boolean haveClocksAgreed;
 
   private boolean hasUnconfirmedGap;
+  private volatile long correctionMillis;
 
   /** {@code storeClock} returns the store's time in epoch milliseconds, or 0 if it is unknown. */
   public ExecutionClock(Scheduler scheduler, LongSupplier storeClock) {
@@ -126,12 +127,20 @@ public final class ExecutionClock {
     }
     long expectedMillis = lastMillis == 0 ? referenceMillis : lastMillis + elapsedMillis;
     lastMillis = corrected ? referenceMillis : wallMillis;
+    if (corrected || wasCorrected) {
+      correctionMillis = lastMillis - wallMillis;
+    }
     if (Math.abs(lastMillis - expectedMillis) > TOLERANCE_MILLIS) {
       beforeJumpMillis = expectedMillis;
       jumpMonotonicMillis = monotonicMillis;
     }
     lastMonotonicMillis = monotonicMillis;
     return lastMillis;
+  }
+
+  /** Returns the latest reading minus the wall clock's at that time. Thread-safe. */
+  public long getCorrectionMillis() {
+    return correctionMillis;
   }
 
   /** The cluster's time has passed, so a clock that is behind it is wrong. */

@@ -18,6 +18,7 @@ final class JobGuard {
   static boolean isRequired(Job job) {
     return JobPeriods.hasMovedRuns(job)
         || job.hasLastPeriodMillis()
+        || RunMoves.hasPendingMove(job)
         || job.getEarlierRunsList().stream()
             .anyMatch(runs -> runs.hasNominalRunMillis() || runs.hasActionNumber());
   }

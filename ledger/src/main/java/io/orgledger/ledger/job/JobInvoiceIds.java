@@ -60,10 +60,11 @@ public final class JobInvoiceIds {
     Job job = id.job();
     if (id.hasPeriodTime()) {
       String periodId = formatId(job.getDefinition(), id.time());
-      boolean isRun =
+      // The schedules of past runs are not stored.
+      boolean mayBeRun =
           findPeriodTime(job.getDefinition(), job.getPeriodMapping(), id.time()).isPresent()
-              || id.time().toEpochMilli() == job.getLastRunAtMillis();
-      return isRun || JobPeriods.hasMovedRuns(job) || isPendingPeriod(transaction, periodId)
+              || id.time().toEpochMilli() <= job.getLastRunAtMillis();
+      return mayBeRun || JobPeriods.hasMovedRuns(job) || isPendingPeriod(transaction, periodId)
           ? List.of(periodId)
           : List.of();
     }

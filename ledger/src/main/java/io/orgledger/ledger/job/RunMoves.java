@@ -26,6 +26,11 @@ final class RunMoves {
     job.clearRunMoves().addAllRunMoves(moves);
   }
 
+  static boolean hasPendingMove(Job job) {
+    return job.getRunMovesList().stream()
+        .anyMatch(move -> move.getCurrentMillis() > job.getLastRunAtMillis());
+  }
+
   /** Returns the period ids that the next run of {@code job} had before its moves. */
   static List<String> listFormerPeriodIds(Job job) {
     return job.getRunMovesList().stream()

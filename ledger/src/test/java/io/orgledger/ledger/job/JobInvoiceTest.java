@@ -226,6 +226,15 @@ class JobInvoiceTest {
   }
 
   @Test
+  void refusesPeriodIdOfPastRunAfterEditOfDates() {
+    state.fireUntil(2);
+    state.putJob("0 9-11 15 * *", "UTC", 1);
+
+    assertThatThrownBy(() -> state.createInvoice(formatId("09:00") + "_", 1))
+        .hasMessageContaining("already has the invoice");
+  }
+
+  @Test
   void acceptsBothIdsOfTimeWithoutRun() {
     state.createInvoice(formatId("03:00"), 1);
     state.createInvoice(formatId("03:00") + "_", 1);

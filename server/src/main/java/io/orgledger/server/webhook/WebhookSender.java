@@ -37,6 +37,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import javax.net.ssl.SSLException;
 
 /**
@@ -74,6 +75,7 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
   private final HostAddresses addresses;
   private final Semaphore lateConnectionPermits = new Semaphore(MAX_LATE_CONNECTION_COUNT);
   private final AnswerReader answerReader = new AnswerReader();
+  private volatile LongSupplier clockCorrectionMillis = () -> 0;
 
   /** The status, and the body of a 2xx response to a collection. */
   private record Answer(int status, Buffer body) {}
@@ -120,6 +122,11 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
     addresses =
         new HostAddresses(
             () -> resolver.apply(vertx, host), System::nanoTime, ADDRESS_LIFETIME.toNanos());
+  }
+
+  /** {@code correctionMillis} returns the replica's time minus that of the wall clock. */
+  public void setClockCorrection(LongSupplier correctionMillis) {
+    clockCorrectionMillis = correctionMillis;
   }
 
   @Override
@@ -179,7 +186,9 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
 
   private Future<Answer> postBody(Delivery<Webhook> delivery, JsonWriter json, long startNanos) {
     byte[] body = json.endObject().endObject().toByteArray();
-    long timestampSeconds = Instant.now().getEpochSecond();
+    // A receiver refuses a wrong timestamp, and either clock may be the wrong one.
+    long correctionMillis = delivery.attempt() % 2 == 0 ? clockCorrectionMillis.getAsLong() : 0;
+    long timestampSeconds = Instant.now().plusMillis(correctionMillis).getEpochSecond();
     RequestOptions options =
         new RequestOptions()
             .setMethod(HttpMethod.POST)
