@@ -10,6 +10,6 @@ would be shorter, but a restore repeats the edit before the invoice.
 The first version also counted a `PUT` after a cancellation as a move. A tester of the fix, a model, showed that the next fee was then never invoiced
 (`invoicesOneTimeRunThatFollowsCancellation`).
 
-**Cost.** Up to 20 records in a job. A holder of 0ae465f keeps and ignores them, and bills such a run as it did before.
+**Cost.** Up to 20 records in a job. A holder of 0ae465f [refuses that run](bug-old-holder-repeats-moved-one-time-run.md).
 
 **Test.** `JobInvoiceTest.replacesMovedOneTimeRunButNoLaterOne`.

@@ -42,7 +42,15 @@ final class InvoicePeriods {
             .filter(candidate -> findInvoice(transaction, candidate) == null)
             .findFirst()
             .orElse(candidates.isEmpty() ? id : candidates.get(0));
-    Invoice other = findInvoice(transaction, periodId);
+    checkNotInvoiced(transaction, id, periodId);
+    for (String otherId : JobInvoiceIds.listMovedRunIds(transaction, id)) {
+      checkNotInvoiced(transaction, id, otherId);
+    }
+    return periodId;
+  }
+
+  private static void checkNotInvoiced(StateView view, String id, String periodId) {
+    Invoice other = findInvoice(view, periodId);
     if (other != null) {
       throw new RejectedException(
           Rejections.ALREADY_EXISTS,
@@ -51,7 +59,6 @@ final class InvoicePeriods {
               + " already has the invoice "
               + InvalidInputException.quoteText(other.getId()));
     }
-    return periodId;
   }
 
   /** Gives the unused {@code periodId} to the invoice {@code number}, which has another id. */

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -131,13 +132,33 @@ public final class JobInvoiceIds {
    * schedule without corresponding runs resets the periods, and an edit back does not restore them.
    */
   static List<String> listFormerPeriodIds(Job job) {
-    List<String> ids = new ArrayList<>(RunMoves.listFormerPeriodIds(job));
+    List<String> ids = new ArrayList<>(RunMoves.listFormerPeriodIds(job, job.getNextRunAtMillis()));
     Instant run = Instant.ofEpochMilli(job.getNextRunAtMillis());
     for (var former : job.getFormerSchedulesList()) {
       findPeriodTime(former.getDefinition(), former.getPeriodMapping(), run)
           // The invoice of an earlier period may be that of a past run.
           .filter(time -> time.toEpochMilli() > JobPeriods.getLastPeriodMillis(job))
           .ifPresent(time -> ids.add(formatId(job.getDefinition(), time)));
+    }
+    return ids;
+  }
+
+  /** Returns the period ids that name the same moved one-time run as {@code invoiceId}. */
+  public static List<String> listMovedRunIds(StateView view, String invoiceId) {
+    ParsedId id = parseId(view, invoiceId).orElse(null);
+    if (id == null || id.job().getRunMovesCount() == 0) {
+      return List.of();
+    }
+    Job job = id.job();
+    Instant run = id.time();
+    OptionalLong movedMillis = RunMoves.findPendingRun(job, run.toEpochMilli());
+    if (movedMillis.isPresent() && !isPendingPeriod(view, formatId(job.getDefinition(), run))) {
+      run = Instant.ofEpochMilli(movedMillis.getAsLong());
+    }
+    List<String> ids = new ArrayList<>(RunMoves.listFormerPeriodIds(job, run.toEpochMilli()));
+    ids.removeIf(periodId -> isPendingPeriod(view, periodId));
+    if (!ids.isEmpty()) {
+      ids.add(formatId(job.getDefinition(), run));
     }
     return ids;
   }

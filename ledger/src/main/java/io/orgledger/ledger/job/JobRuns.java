@@ -62,6 +62,7 @@ final class JobRuns {
     } else {
       job.setLastPeriodMillis(periodTime.toEpochMilli());
     }
+    RunMoves.removeEndedMoves(job, run.toEpochMilli(), periodTime.toEpochMilli());
     job.setRunCount(job.getRunCount() + 1);
     if (job.getEarlierRunsCount() == 0) {
       setLastRun(job, schedule, run);

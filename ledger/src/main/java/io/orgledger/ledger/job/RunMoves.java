@@ -4,6 +4,7 @@ import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.proto.RunMove;
 import java.time.Instant;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /** The former times of a one-time job's run, under which a caller may have invoiced it. */
@@ -26,15 +27,40 @@ final class RunMoves {
     job.clearRunMoves().addAllRunMoves(moves);
   }
 
+  /**
+   * Removes the moves that the completed run at {@code runMillis} ends. A former time that it has
+   * reached no longer names a later run, since its invoice may be that of a completed one.
+   */
+  static void removeEndedMoves(Job.Builder job, long runMillis, long periodMillis) {
+    long reachedMillis = Math.max(runMillis, periodMillis);
+    List<RunMove> moves =
+        job.getRunMovesList().stream()
+            .filter(move -> move.getCurrentMillis() >= runMillis)
+            .filter(
+                move ->
+                    move.getCurrentMillis() == runMillis || move.getFormerMillis() > reachedMillis)
+            .toList();
+    job.clearRunMoves().addAllRunMoves(moves);
+  }
+
   static boolean hasPendingMove(Job job) {
     return job.getRunMovesList().stream()
         .anyMatch(move -> move.getCurrentMillis() > job.getLastRunAtMillis());
   }
 
-  /** Returns the period ids that the next run of {@code job} had before its moves. */
-  static List<String> listFormerPeriodIds(Job job) {
+  /** Returns the time of the pending run that was last moved from {@code formerMillis}. */
+  static OptionalLong findPendingRun(Job job, long formerMillis) {
     return job.getRunMovesList().stream()
-        .filter(move -> move.getCurrentMillis() == job.getNextRunAtMillis())
+        .filter(move -> move.getFormerMillis() == formerMillis)
+        .mapToLong(RunMove::getCurrentMillis)
+        .filter(millis -> millis > job.getLastRunAtMillis())
+        .findFirst();
+  }
+
+  /** Returns the period ids that the run at {@code runMillis} had before its moves. */
+  static List<String> listFormerPeriodIds(Job job, long runMillis) {
+    return job.getRunMovesList().stream()
+        .filter(move -> move.getCurrentMillis() == runMillis)
         .map(move -> Instant.ofEpochMilli(move.getFormerMillis()))
         .map(time -> JobInvoiceIds.formatId(job.getDefinition(), time))
         .toList();

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.Timeout.ThreadMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The invoices of a job with moved runs, across restores and holders of commit 0ae465f. */
@@ -202,6 +203,56 @@ class JobInvoiceTest {
     assertThat(oneTime.listInvoices())
         .extracting(Invoice::getId)
         .containsExactly(formatId("09:00"), formatId("12:00"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void invoicesRunsAtBothTimesOfEarlierMove(boolean usesCron) {
+    JobState oneTime = createMovedRun();
+    if (usesCron) {
+      oneTime.putJob(CRON, "UTC", 1);
+    } else {
+      oneTime.cancelJob();
+      oneTime.putOneTimeJob(parseTime("02-01T09:00"));
+      oneTime.fireUntil(1);
+      oneTime.putOneTimeJob(parseTime("02-01T10:00"));
+    }
+
+    oneTime.fireUntil(2);
+
+    assertThat(oneTime.listInvoices())
+        .extracting(Invoice::getId)
+        .containsExactly(formatId("09:00"), formatId("10:00"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"09:00, 10:00, 0", "09:00, 10:00, 1", "10:00, 09:00, 0"})
+  void refusesSecondInvoiceOfMovedOneTimeRun(String firstTime, String secondTime, int runCount) {
+    JobState oneTime = createMovedRun();
+    oneTime.createInvoice(formatId(firstTime), 1);
+    oneTime.fireUntil(runCount);
+
+    assertThatThrownBy(() -> oneTime.createInvoice(formatId(secondTime), 1))
+        .hasMessageContaining("already has the invoice");
+  }
+
+  @Test
+  void acceptsInvoicesOfTwoRunsAtTimesOfEarlierMove() {
+    JobState job = createMovedRun();
+    job.putJob(CRON, "UTC", 1);
+
+    job.createInvoice(formatId("09:00"), 7);
+    job.createInvoice(formatId("10:00"), 7);
+    job.fireUntil(2);
+
+    assertThat(job.listInvoices()).extracting(Invoice::getTotal).containsExactly(7L, 7L);
+  }
+
+  private static JobState createMovedRun() {
+    var oneTime = new JobState(parseTime("02-01T00:00"));
+    oneTime.putOneTimeJob(parseTime("02-01T09:00"));
+    oneTime.putOneTimeJob(parseTime("02-01T10:00"));
+    return oneTime;
   }
 
   @Test
