@@ -29,6 +29,9 @@ final class EntryBuffer {
   /** Null unless the key has come near its size limit since its last checkpoint. */
   private @Nullable ReplacedBytes replacedBytes;
 
+  /** The leaves of which a scan has found every name in this buffer, or null if there is none. */
+  private @Nullable Set<PageAddress> hiddenLeaves;
+
   private long changePackedBytes;
   private long changeStateBytes;
   private long changeOverheadBytes;
@@ -107,6 +110,7 @@ final class EntryBuffer {
     clearVersion = version;
     base = ChunkedItems.EMPTY;
     replacedBytes = null;
+    hiddenLeaves = null;
     changes.clear();
     newest = null;
     changePackedBytes = 0;
@@ -116,6 +120,25 @@ final class EntryBuffer {
 
   boolean hidesTree() {
     return clearVersion != NOT_CLEARED;
+  }
+
+  boolean hidesLeaf(PageAddress address) {
+    return hiddenLeaves != null && hiddenLeaves.contains(address);
+  }
+
+  /** Records the leaf for {@link #hidesLeaf} and returns true, if this buffer has all its names. */
+  boolean tryHideLeaf(PageAddress address, Node leaf) {
+    ItemCursor items = leaf.items().openCursor(ScanRange.ALL);
+    for (Item item = items.readNext(); item != null; item = items.readNext()) {
+      if (find(item.name()) == null) {
+        return false;
+      }
+    }
+    if (hiddenLeaves == null) {
+      hiddenLeaves = new HashSet<>();
+    }
+    hiddenLeaves.add(address);
+    return true;
   }
 
   boolean isClearedAfter(long version) {
@@ -238,6 +261,7 @@ final class EntryBuffer {
     clearVersion = NOT_CLEARED;
     base = newBase;
     replacedBytes = null;
+    hiddenLeaves = null;
     for (Iterator<Change> iterator = changes.values().iterator(); iterator.hasNext(); ) {
       Change change = iterator.next();
       if (change.version <= version) {

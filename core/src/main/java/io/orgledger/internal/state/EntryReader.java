@@ -129,12 +129,26 @@ final class EntryReader {
             if (child == null) {
               return null;
             }
-            current = openCursor(getChild(node, child, children));
+            current = openChild(node, child, children);
             item = current.readNext();
           }
           return item;
         }
       };
+    }
+
+    /** Skips and unpins hidden leaves, since the scan's limit does not bound their number. */
+    private ItemCursor openChild(Node parent, Item child, ItemCursor siblings) {
+      PageAddress address = parent.getAddress(key, child);
+      if (buffer.hidesLeaf(address)) {
+        return () -> null;
+      }
+      Node node = getChild(parent, child, siblings);
+      if (node.isLeaf() && pins.find(address) != null && buffer.tryHideLeaf(address, node)) {
+        pins.unpin(address);
+        return () -> null;
+      }
+      return openCursor(node);
     }
 
     /**
@@ -157,7 +171,10 @@ final class EntryReader {
         if (sibling == null) {
           break;
         }
-        pages.find(parent.getAddress(key, sibling), pins, false);
+        PageAddress address = parent.getAddress(key, sibling);
+        if (!buffer.hidesLeaf(address)) {
+          pages.find(address, pins, false);
+        }
         entryCount += sibling.getReference().getEntryCount();
       }
       throw new PageMissException();

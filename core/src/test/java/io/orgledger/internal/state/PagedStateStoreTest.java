@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -80,6 +81,32 @@ class PagedStateStoreTest {
         .isEqualTo(new RequestLookup.New());
     assertThat(state.get(formatName(25), pins)).isEqualTo(createValue(1000));
     assertThat(fixture.getCounter(READS) - readCount).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ASCENDING, 0, 19000", "DESCENDING, 1000, 999"})
+  void pinsFewLeavesInScanPastDeletedEntries(
+      Direction direction, int firstDeletedIndex, int expectedIndex) {
+    KeyState state = fixture.openCold(buildState(20_000, 1000, 0));
+    fixture.write(
+        state,
+        fixture.createRequest().build(),
+        IntStream.range(firstDeletedIndex, firstDeletedIndex + 19_000)
+            .mapToObj(index -> new Mutation(formatName(index), null))
+            .toArray(Mutation[]::new));
+    Function<PagePins, String> readFirstName =
+        pins -> {
+          assertThat(pins.getRequiredBytes()).isLessThan(4 << 20);
+          return state.scan("", null, direction, 1, pins).get(0).name();
+        };
+
+    assertThat(fixture.read(state, readFirstName)).isEqualTo(formatName(expectedIndex));
+
+    fixture.write(
+        state, fixture.createRequest().build(), new Mutation(formatName(5000), createValue(1)));
+    assertThat(fixture.read(state, readFirstName)).isEqualTo(formatName(5000));
+    fixture.saveCheckpoint(state, 2);
+    assertThat(fixture.read(state, readFirstName)).isEqualTo(formatName(5000));
   }
 
   @ParameterizedTest
