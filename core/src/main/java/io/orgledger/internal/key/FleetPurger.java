@@ -157,8 +157,22 @@ final class FleetPurger {
           }
           if (!running.remainingLogIds().isEmpty()) {
             sendRequests(running, attempt);
+            if (attempt % RETRIES_PER_ROOT_READ == 0) {
+              requestTrims(running.remainingLogIds(), logIds);
+            }
           }
         });
+  }
+
+  /** Any log that has answered, this one too, may be the recoverer of one that has not. */
+  private void requestTrims(Set<Long> awaitedLogIds, Set<Long> listedLogIds) {
+    for (long logId : listedLogIds) {
+      if (!awaitedLogIds.contains(logId)) {
+        outbox
+            .getMessage(logId, Long.BYTES * awaitedLogIds.size())
+            .addAllAwaitedLogIds(awaitedLogIds);
+      }
+    }
   }
 
   void onMessage(long senderLogId, OwnershipMessage message) {

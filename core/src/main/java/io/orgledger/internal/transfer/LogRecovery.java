@@ -475,7 +475,8 @@ final class LogRecovery {
   private boolean isTrimDue() {
     return entriesByKey.size() < trimmedKeyCount
         && scheduler.getNanos() - nextTrimNanos >= 0
-        && (overdueCount == entriesByKey.size() || (isInherited && isStalled()))
+        && (overdueCount == entriesByKey.size()
+            || ((isInherited || trimSupport.isAwaited(logId)) && isStalled()))
         && requireNonNull(image).getRoot().getState() == LogState.LOG_STATE_SEALED;
   }
 

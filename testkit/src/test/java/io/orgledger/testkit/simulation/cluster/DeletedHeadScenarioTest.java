@@ -102,6 +102,34 @@ class DeletedHeadScenarioTest {
         .isNull();
   }
 
+  /** The erased key's next holder lists the logs again, and so waits for the second one too. */
+  @ParameterizedTest
+  @ValueSource(strings = {"e", "f", "g", "h"})
+  void completesErasureWhileSecondLogIsSealedWithDeletedHead(String survivorName) {
+    SimulatedReplica survivor = scenario.startReplica(survivorName);
+    SimulatedReplica a = scenario.startReplica("a");
+    SimulatedReplica b = scenario.startReplica("b");
+    SimulatedReplica c = scenario.startReplica("c");
+    String firstKey = Scenario.findKeys("a", survivorName, "b", "c").findFirst().orElseThrow();
+    String secondKey = Scenario.findKeys("b", survivorName, "a", "c").findFirst().orElseThrow();
+    String erasedKey = Scenario.findKeys("c", survivorName, "a", "b").findFirst().orElseThrow();
+    saveLargeWrites(survivor, List.of(firstKey, secondKey, erasedKey));
+    scenario.store.getObjects().remove(ObjectNames.getHeadName(firstKey));
+    a.drain(Scenario.TIMEOUT);
+    scenario.waitForLogState(a.getLogId(), LogState.LOG_STATE_SEALED);
+    scenario.saveWrite(survivor, cluster.createWrite(erasedKey, Action.Kind.ERASE, 0, 0, false));
+    long startNanos = scenario.world.getNanos();
+
+    scenario.world.runFor(Duration.ofSeconds(55));
+    scenario.store.getObjects().remove(ObjectNames.getHeadName(secondKey));
+    b.drain(Duration.ofSeconds(1));
+    scenario.waitForLogState(b.getLogId(), LogState.LOG_STATE_SEALED);
+    c.drain(Scenario.TIMEOUT);
+    scenario.world.runFor(Duration.ofMinutes(2).minusNanos(scenario.world.getNanos() - startNanos));
+
+    assertThat(cluster.getErasures().findPendingErasure(List.of(erasedKey))).isNull();
+  }
+
   /** The name decides whether the restarted replica is the key's successor, or the recoverer. */
   @ParameterizedTest
   @ValueSource(strings = {"c", "d", "e", "f", "g", "h"})
