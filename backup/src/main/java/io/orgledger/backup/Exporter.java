@@ -1,5 +1,6 @@
 package io.orgledger.backup;
 
+import io.orgledger.api.ConsecutiveTimeouts;
 import io.orgledger.api.KeyPage;
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.StoreReader;
@@ -37,11 +38,14 @@ public final class Exporter {
   private final Path partialFile;
   private final Path checkpointFile;
   private final BlockingQueue<FinishedScan> finishedScans = new LinkedBlockingQueue<>();
+  private final ConsecutiveTimeouts timeouts = new ConsecutiveTimeouts();
+  private long startedScanCount;
 
   /** Whether the scan of an organization has timed out. The checkpoint then stays before it. */
   private boolean hasTimedOutOrg;
 
-  private record FinishedScan(String org, SnapshotSpool spool, @Nullable Throwable failure) {}
+  private record FinishedScan(
+      String org, long position, SnapshotSpool spool, @Nullable Throwable failure) {}
 
   /** A checkpoint follows every {@code pageSize} organizations. */
   public Exporter(
@@ -172,9 +176,13 @@ public final class Exporter {
       FinishedScan scan = finishedScans.take();
       try (SnapshotSpool spool = scan.spool()) {
         if (scan.failure() == null) {
+          timeouts.recordSuccess(scan.position());
           totals.addTotals(spool.writeLines(output));
         } else {
-          reportFailure(scan.org(), scan.failure(), output);
+          boolean isTimeout = reportFailure(scan.org(), scan.failure(), output);
+          if (isTimeout && timeouts.recordTimeout(scan.position())) {
+            throw createOutageError(ConsecutiveTimeouts.createFailure(scan.failure()));
+          }
           totals.addCount(Count.UNREADABLE_ORGS, 1);
         }
       }
@@ -184,15 +192,20 @@ public final class Exporter {
 
   private void startScan(String org) {
     var spool = new SnapshotSpool(org, Objects.requireNonNull(file.getParent()));
+    long position = ++startedScanCount;
     var unused =
         reader
             .scanKey(org, spool)
             .whenComplete(
-                (none, failure) -> finishedScans.add(new FinishedScan(org, spool, failure)));
+                (none, failure) ->
+                    finishedScans.add(new FinishedScan(org, position, spool, failure)));
   }
 
-  /** Damage to one organization must not prevent a backup of the others; an outage ends the run. */
-  private void reportFailure(String org, Throwable failure, ExportOutput output)
+  /**
+   * Damage to one organization must not prevent a backup of the others; an outage ends the run.
+   * Returns whether {@code failure} is a timeout.
+   */
+  private boolean reportFailure(String org, Throwable failure, ExportOutput output)
       throws IOException {
     Throwable cause =
         failure instanceof CompletionException
@@ -200,7 +213,7 @@ public final class Exporter {
             : failure;
     if (cause instanceof UncheckedIOException
         || (cause instanceof OrgledgerException storeError && !storeError.isLimitedToKey())) {
-      throw new IOException(cause.getMessage() + "; continue with --resume", cause);
+      throw createOutageError(cause);
     }
     boolean isTimeout =
         cause instanceof OrgledgerException error
@@ -213,5 +226,10 @@ public final class Exporter {
             + cause.getMessage()
             + (isTimeout ? "; --resume retries it" : ""));
     output.writeLine(SnapshotFormat.formatUnreadableLine(org, String.valueOf(cause.getMessage())));
+    return isTimeout;
+  }
+
+  private static IOException createOutageError(Throwable cause) {
+    return new IOException(cause.getMessage() + "; continue with --resume", cause);
   }
 }

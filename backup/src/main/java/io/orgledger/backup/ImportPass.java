@@ -1,5 +1,6 @@
 package io.orgledger.backup;
 
+import io.orgledger.api.ConsecutiveTimeouts;
 import io.orgledger.api.ImportTransaction;
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.OrgledgerException.Reason;
@@ -130,7 +131,7 @@ final class ImportPass {
       orgTotals.addCount(Count.VALID_ORGS, 1);
       totals.addTotals(orgTotals);
     } else if (cause == null) {
-      timeouts.recordImport(first.lineNumber());
+      timeouts.recordSuccess(first.lineNumber());
       orgTotals.addCount(
           status == ImportStatus.CREATED ? Count.CREATED_ORGS : Count.ALREADY_IMPORTED_ORGS, 1);
       totals.addTotals(orgTotals);
@@ -151,13 +152,7 @@ final class ImportPass {
     }
     reportProblem(Count.UNREADABLE_ORGS, first.formatProblem(error.getMessage()));
     if (error.getReason() == Reason.TIMEOUT && timeouts.recordTimeout(first.lineNumber())) {
-      storeFailure =
-          new OrgledgerException(
-              Reason.TIMEOUT,
-              "the store makes no progress: "
-                  + ConsecutiveTimeouts.LIMIT
-                  + " consecutive organizations timed out",
-              error);
+      storeFailure = ConsecutiveTimeouts.createFailure(error);
     }
   }
 

@@ -98,6 +98,7 @@ final class FsckCommand implements Callable<Integer> {
               MemoryBudget.getLimitForHeap(Runtime.getRuntime().maxMemory()),
               collects,
               onFinding);
+      checker.setNoProgressHandler(result::completeExceptionally);
       loop.execute(
           () -> {
             scheduleProgress(loop, checker);

@@ -3,11 +3,16 @@ package io.orgledger.cli;
 import static io.orgledger.cli.TestDeployment.expectJson;
 import static io.orgledger.cli.TestDeployment.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Entry;
+import io.orgledger.api.Pauses;
+import io.orgledger.api.StoreAccessSettings;
+import io.orgledger.api.StoreReader;
 import io.orgledger.api.StoreWriter;
 import io.orgledger.emulator.admin.FaultRule;
 import io.orgledger.emulator.admin.RequestType;
@@ -19,6 +24,8 @@ import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -173,6 +180,37 @@ class RestoreProcedureTest extends RestoreFixture {
                 .withNamePattern(namePattern));
     return target.runCommand(
         "import", "--json", "--timeout=3s", "--concurrency=1", backup.toString());
+  }
+
+  @Test
+  void stopsTheExportAndTheResumeWhileOnlyStoredHeadsFail() throws IOException {
+    expectJson(
+        0,
+        source.importText(
+            IntStream.range(0, 12)
+                .mapToObj(index -> "{'org':'org" + index + "'}\n")
+                .collect(joining())));
+    // The base64 prefix of these names does not match the probe's name.
+    source
+        .emulator
+        .createAdminClient()
+        .addFault(
+            FaultRule.of(FaultRule.Action.ERROR)
+                .withMethod(RequestType.GET)
+                .withNamePattern("heads/.*-b3Jn[\\w-]+$"));
+
+    try (StoreReader reader =
+        StoreReader.open(
+            source.getLocation(), StoreAccessSettings.DEFAULT.withTimeout(Duration.ofSeconds(4)))) {
+      var search =
+          CompletableFuture.runAsync(
+              () -> Pauses.forEachPage(reader, keys -> {}, (key, failure) -> {}));
+
+      assertThat(source.runCommand("export", "--timeout=4s", backup.toString()).err())
+          .contains("10 consecutive organizations timed out; continue with --resume");
+      assertThat(backup).doesNotExist();
+      assertThatThrownBy(search::join).hasMessageContaining("10 consecutive");
+    }
   }
 
   @Test

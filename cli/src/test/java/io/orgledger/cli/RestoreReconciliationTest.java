@@ -32,13 +32,20 @@ class RestoreReconciliationTest extends RestoreFixture {
       List.of("pending", "paid", "declined", "declined-paid", "recollected", "recollected-early");
 
   /** These begin after the export. */
-  private static final List<String> NEW_ORGS = List.of("new-pending", "new-paid", "new-paused");
+  private static final List<String> NEW_ORGS =
+      List.of("new-pending", "new-paid", "new-paused", "new-recollected");
 
   private static final List<String> DECLINED_ORGS =
       List.of("declined", "declined-paid", "recollected", "recollected-early");
   private static final List<String> PAID_ORGS = List.of("paid", "declined-paid", "new-paid");
   private static final List<String> PENDING_ORGS =
-      List.of("pending", "recollected", "recollected-early", "new-pending", "new-paused");
+      List.of(
+          "pending",
+          "recollected",
+          "recollected-early",
+          "new-pending",
+          "new-paused",
+          "new-recollected");
   private static final String INVOICE =
       "{'id':'x','currency':'USD','lines':[{'amount':5}],'metadata':{'customer':7},'collect':%b}";
 
@@ -94,6 +101,13 @@ class RestoreReconciliationTest extends RestoreFixture {
       waitUntil(() -> !readStatus(target, org).equals("collecting"));
     }
     waitUntil(() -> readStatus(target, "new-pending").equals("paid"));
+    waitUntil(() -> !readStatus(target, "new-recollected").equals("collecting"));
+    JsonNode recreated = readInvoice(target, "new-recollected");
+    if (recreated.get("status").asText().equals("open")
+        && recreated.at("/collection/count").asInt() < 2) {
+      postCommand(target, "new-recollected", "/invoices/x/collect", "");
+      waitUntil(() -> !readStatus(target, "new-recollected").equals("collecting"));
+    }
     assertThat(provider.chargedOrgs)
         .containsExactlyInAnyOrder(
             "paid",
@@ -102,7 +116,8 @@ class RestoreReconciliationTest extends RestoreFixture {
             "pending",
             "recollected",
             "recollected-early",
-            "new-pending");
+            "new-pending",
+            "new-recollected");
     for (String org : provider.chargedOrgs) {
       assertThat(readStatus(target, org)).as(org).isEqualTo("paid");
     }
@@ -124,7 +139,7 @@ class RestoreReconciliationTest extends RestoreFixture {
       createPendingInvoice(org);
     }
     answerCollection("declined", COLLECTION_RESULT_DECLINED);
-    for (String org : List.of("declined-paid", "recollected")) {
+    for (String org : List.of("declined-paid", "recollected", "new-recollected")) {
       answerCollection(org, COLLECTION_RESULT_DECLINED);
       postCommand(source, org, "/invoices/x/collect", "");
     }

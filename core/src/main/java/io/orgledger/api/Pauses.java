@@ -115,16 +115,23 @@ public final class Pauses {
     List<CompletableFuture<QueryResult<Boolean>>> results =
         keys.stream().map(key -> reader.query(key, IS_PAUSED, Empty.INSTANCE)).toList();
     List<String> pausedKeys = new ArrayList<>();
+    var timeouts = new ConsecutiveTimeouts();
     for (int index = 0; index < keys.size(); index++) {
       try {
         if (results.get(index).join().requireValue()) {
           pausedKeys.add(keys.get(index));
         }
+        timeouts.recordSuccess(index + 1L);
       } catch (CompletionException e) {
         if (!(e.getCause() instanceof OrgledgerException failure) || !failure.isLimitedToKey()) {
           throw e;
         }
         onUnreadable.accept(keys.get(index), failure);
+        if (failure.getReason() == OrgledgerException.Reason.TIMEOUT
+            && timeouts.recordTimeout(index + 1L)) {
+          results.forEach(result -> result.cancel(false));
+          throw new CompletionException(ConsecutiveTimeouts.createFailure(failure));
+        }
       }
     }
     return pausedKeys;

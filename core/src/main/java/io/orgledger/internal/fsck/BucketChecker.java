@@ -60,6 +60,13 @@ public final class BucketChecker {
     keys = new KeyChecker(run, logs, memoryBytes);
   }
 
+  /**
+   * {@code handler} gets an error once consecutive heads are unreadable, and should end the check.
+   */
+  public void setNoProgressHandler(Consumer<RuntimeException> handler) {
+    run.unreadableObjects.onNoProgress = handler;
+  }
+
   public void start(Runnable onDone) {
     logs.checkAll(getListingCount(), () -> checkMembers(() -> checkKeys(onDone)));
   }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class CheckRun {
   final Scheduler scheduler;
   final StoreClient store;
-  private final UnreadableObjects unreadableObjects;
+  final UnreadableObjects unreadableObjects;
   private final boolean collects;
   private final Consumer<Finding> onFinding;
   long keyCount;

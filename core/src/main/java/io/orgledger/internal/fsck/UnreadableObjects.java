@@ -1,10 +1,12 @@
 package io.orgledger.internal.fsck;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.api.ConsecutiveTimeouts;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.store.ForwardingObjectStore;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -26,6 +28,13 @@ final class UnreadableObjects extends ForwardingObjectStore {
   private final BiConsumer<String, String> onUnreadable;
   private final Map<String, Long> firstFailureNanosByName = new HashMap<>();
   private final Set<String> unreadableNames = new HashSet<>();
+
+  /** Only heads count, since one key can have any number of unreadable pages. */
+  private final ConsecutiveTimeouts headTimeouts = new ConsecutiveTimeouts();
+
+  private final Map<String, Long> positionsByHeadName = new HashMap<>();
+  private long startedHeadCount;
+  Consumer<RuntimeException> onNoProgress = failure -> {};
 
   /** Passes each such object's name and last failure to {@code onUnreadable}, once. */
   UnreadableObjects(
@@ -61,6 +70,9 @@ final class UnreadableObjects extends ForwardingObjectStore {
 
   private void sendAttempt(GetRequest request, boolean isLast, Consumer<GetResult> callback) {
     String name = request.name();
+    if (ObjectNames.isHeadName(name)) {
+      positionsByHeadName.computeIfAbsent(name, unused -> ++startedHeadCount);
+    }
     delegate.get(
         request,
         result -> {
@@ -72,7 +84,22 @@ final class UnreadableObjects extends ForwardingObjectStore {
           } else {
             firstFailureNanosByName.putIfAbsent(name, scheduler.getNanos());
           }
+          if (!(result instanceof Failed) || isUnreadable(name)) {
+            recordHeadRead(name, result);
+          }
           callback.accept(result);
         });
+  }
+
+  private void recordHeadRead(String name, GetResult result) {
+    Long position = positionsByHeadName.remove(name);
+    if (position == null) {
+      return;
+    }
+    if (!(result instanceof Failed failure)) {
+      headTimeouts.recordSuccess(position);
+    } else if (headTimeouts.recordTimeout(position)) {
+      onNoProgress.accept(ConsecutiveTimeouts.createFailure(new IOException(failure.reason())));
+    }
   }
 }
