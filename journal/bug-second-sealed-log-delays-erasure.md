@@ -14,3 +14,5 @@
 **Cost.** One message to each member every 6 s while an erasure waits. A recovery that stalls meanwhile copies its remaining records.
 
 **Test.** `DeletedHeadScenarioTest.completesErasureWhileSecondLogIsSealedWithDeletedHead`.
+
+A new script for that case did not reach 135 s: its one run took 59 s without the fix. With it, two runs took 11 s and 20 s; the second stopped the other replicas at once.
