@@ -34,6 +34,12 @@ final class Link {
   /** A relay that answered while the current route did not. */
   @Nullable String alternativeRoute;
 
+  /** The relay of the member's last relayed ping, which probably works in both directions. */
+  String inboundRelay = DIRECT;
+
+  /** A message on the current route has been unanswered since that route's last ack. */
+  boolean isRouteSuspected;
+
   long alternativeRouteTick;
   long lastRelaySearchTick = NEVER;
   int relayCursor;
@@ -61,6 +67,10 @@ final class Link {
   /** Returns whether the member answers through a relay, although its address refuses. */
   boolean isFirewalled() {
     return directRefused && isRelayed() && !refused;
+  }
+
+  boolean needsRoute() {
+    return isRouteSuspected || routeSilenceStartTick != NEVER;
   }
 
   boolean isSilent(TickClock clock) {

@@ -13,12 +13,14 @@ import io.orgledger.internal.proto.PeerMessage;
 import io.orgledger.internal.proto.Ping;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Sends messages and pings to members, and routes them through a relay where a link is cut. */
@@ -45,6 +47,12 @@ final class PeerLinks {
 
   private static final int THROTTLED_PROBES_PER_TICK = 2;
 
+  /**
+   * A member that answers only through a relay indicates a cut link, not overload. Each allows this
+   * many more probes, so their rate grows for as long as they find relays.
+   */
+  private static final int PROBES_PER_FOUND_RELAY = 2;
+
   /** Every member may probe the same slow one, so probes are spaced by one tick per this many. */
   private static final int MEMBERS_PER_PROBE_TICK = 32;
 
@@ -69,6 +77,7 @@ final class PeerLinks {
   private final List<String> relayCandidates = new ArrayList<>();
   private long relayCandidatesTick = NEVER;
   private String lastWorkingRelay = Link.DIRECT;
+  private int foundRelayCount;
   private long sentMessageCount;
   private long ackCount;
   private long lastPartitionReportTick = NEVER;
@@ -196,8 +205,11 @@ final class PeerLinks {
       link.lastNeighborPingTick = clock.getTick();
     }
     if (message.getRelayed()) {
-      // The sender may be using a relay because the direct path from here to it is cut.
-      probe(link);
+      link.inboundRelay = pingRelay;
+      if (!link.isRelayed()) {
+        // The sender may be using a relay because the direct path from here to it is cut.
+        probe(link);
+      }
     }
   }
 
@@ -209,10 +221,7 @@ final class PeerLinks {
       pingRoutes(link, isNeighbor);
     }
     if (link.alternativeRoute != null) {
-      if (clock.getTicksSince(link.alternativeRouteTick) >= ROUTE_SWITCH_TICKS) {
-        switchRoute(link, link.alternativeRoute);
-        reportLoss(link);
-      }
+      switchRouteIfDue(link);
     } else if (silentTicks >= RELAY_SEARCH_TICKS
         && clock.getTicksSince(link.lastRelaySearchTick) >= retryTicks) {
       // Every member may probe the same slow one, but it has only four neighbors.
@@ -226,6 +235,7 @@ final class PeerLinks {
       // Under overload every member is reported many times a second.
       return;
     }
+    link.isRouteSuspected = true;
     if (probedLinks.add(link) && link.routeSilenceStartTick == NEVER && !isProbingThrottled()) {
       pingRoutes(link, /* isNeighbor= */ false);
     }
@@ -246,15 +256,44 @@ final class PeerLinks {
     }
     int spacingTicks =
         Math.min(2 * SLOW_INTERVAL_TICKS, table.getRing().size() / MEMBERS_PER_PROBE_TICK);
-    int probeCount = isProbingThrottled() ? THROTTLED_PROBES_PER_TICK : probedLinks.size();
-    for (Link link : probedLinks.stream().limit(probeCount).toList()) {
-      // Moving the link to the end makes the links take turns.
-      probedLinks.remove(link);
-      probedLinks.add(link);
-      if (clock.getTicksSince(link.lastPingTick) >= spacingTicks) {
-        monitor(link, SLOW_INTERVAL_TICKS, /* isNeighbor= */ false);
+    Predicate<Link> isDue = link -> clock.getTicksSince(link.lastPingTick) >= spacingTicks;
+    List.copyOf(probedLinks).forEach(this::switchRouteIfDue);
+    if (isProbingThrottled()) {
+      for (Link link :
+          selectProbes(isDue.and(Link::needsRoute), PROBES_PER_FOUND_RELAY * foundRelayCount)) {
+        pingRoutes(link, /* isNeighbor= */ false);
+        searchRelays(link, 1);
       }
     }
+    foundRelayCount = 0;
+    int probeCount = isProbingThrottled() ? THROTTLED_PROBES_PER_TICK : probedLinks.size();
+    for (Link link : selectProbes(isDue, probeCount)) {
+      monitor(link, SLOW_INTERVAL_TICKS, /* isNeighbor= */ false);
+    }
+  }
+
+  /** Returns up to {@code maxCount} probed links. Those of equal priority take turns. */
+  private List<Link> selectProbes(Predicate<Link> filter, int maxCount) {
+    List<Link> selected =
+        probedLinks.stream()
+            .filter(filter)
+            .sorted(Comparator.comparingInt(this::getProbePriority).reversed())
+            .limit(maxCount)
+            .toList();
+    selected.forEach(probedLinks::remove);
+    probedLinks.addAll(selected);
+    return selected;
+  }
+
+  /** A first search for a relay precedes other probes, and a link that has a relay comes last. */
+  private int getProbePriority(Link link) {
+    if (!link.needsRoute() || link.alternativeRoute != null) {
+      return 0;
+    }
+    boolean awaitsSearch =
+        link.getRouteSilentTicks(clock.getTick()) >= RELAY_SEARCH_TICKS
+            && link.lastRelaySearchTick < link.routeSilenceStartTick;
+    return awaitsSearch ? 2 : 1;
   }
 
   private boolean isProbingThrottled() {
@@ -345,7 +384,7 @@ final class PeerLinks {
         }
       }
     }
-    Set<String> relays = new LinkedHashSet<>(List.of(lastWorkingRelay));
+    Set<String> relays = new LinkedHashSet<>(List.of(lastWorkingRelay, link.inboundRelay));
     for (int count = 0; count < Math.min(relayCount, relayCandidates.size()); count++) {
       relays.add(relayCandidates.get(Math.floorMod(link.relayCursor++, relayCandidates.size())));
     }
@@ -363,7 +402,17 @@ final class PeerLinks {
     }
   }
 
+  private void switchRouteIfDue(Link link) {
+    if (link.alternativeRoute != null
+        && clock.getTicksSince(link.alternativeRouteTick) >= ROUTE_SWITCH_TICKS) {
+      switchRoute(link, link.alternativeRoute);
+      reportLoss(link);
+      foundRelayCount++;
+    }
+  }
+
   private void switchRoute(Link link, String relayAddress) {
+    link.isRouteSuspected = false;
     link.relayAddress = relayAddress;
     link.alternativeRoute = null;
     link.routeSilenceStartTick = NEVER;
