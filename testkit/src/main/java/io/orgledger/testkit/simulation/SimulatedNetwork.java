@@ -45,6 +45,7 @@ public final class SimulatedNetwork {
   private final Set<Link> cutLinks = new HashSet<>();
   private final LongAdder messageCount = new LongAdder();
   private Lognormal latency = new Lognormal(0.3, 2);
+  private long maxLatencyNanos = Long.MAX_VALUE;
   private Faults faults = Faults.NONE;
   private MessageFilter dropFilter = (source, target, message) -> false;
 
@@ -55,6 +56,11 @@ public final class SimulatedNetwork {
 
   public void setLatency(Lognormal latency) {
     this.latency = latency;
+  }
+
+  /** Truncates the latency distribution. One late message delays all later ones of its link. */
+  public void setMaxLatency(Duration maxLatency) {
+    maxLatencyNanos = maxLatency.toNanos();
   }
 
   public void setFaults(Faults faults) {
@@ -123,7 +129,8 @@ public final class SimulatedNetwork {
 
   long sampleLatencyNanos(SimulatedProcess sender) {
     // Turns that run in parallel cannot share a generator.
-    return (long) (1e6 * latency.sampleMillis(sender.hasMachine() ? sender.getRandom() : random));
+    double latencyMillis = latency.sampleMillis(sender.hasMachine() ? sender.getRandom() : random);
+    return Math.min(maxLatencyNanos, (long) (1e6 * latencyMillis));
   }
 
   /** Returns whether both processes have power, and both directions of their link work. */

@@ -16,6 +16,9 @@ public final class Simulation {
   private static final int LEDGER_SEED_PERIOD = 4;
   private static final int STREAM_SEED_PERIOD = 3;
 
+  /** The documented tolerance. A longer stall of a link is a partition, and so a fault. */
+  private static final Duration MAX_HEALTHY_LATENCY = Duration.ofSeconds(1);
+
   private Simulation() {}
 
   /**
@@ -94,6 +97,7 @@ public final class Simulation {
     cluster.getWorld().runFor(sampler.sampleMillis(4000, 25_000));
     workload.stop();
     faults.stop();
+    cluster.getWorld().getNetwork().setMaxLatency(MAX_HEALTHY_LATENCY);
     if (ledger != null) {
       ledger.stop();
     }

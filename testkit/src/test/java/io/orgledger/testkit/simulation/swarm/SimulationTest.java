@@ -38,6 +38,12 @@ class SimulationTest {
     }
   }
 
+  /** After its faults, this seed draws a latency that would be a one-way partition. */
+  @Test
+  void injectsNoPartitionAfterFaultsEnd() {
+    assertThat(Simulation.run(42008087, null).failure()).isNull();
+  }
+
   @Test
   void replaysSeedsExactlyOnOtherThreads() throws Exception {
     List<Simulation.Result> results = new ArrayList<>();
