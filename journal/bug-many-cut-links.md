@@ -21,6 +21,9 @@ Simulated seconds until all cut pairs deliver, one seed each. After that, one re
 | 400 | 1 from 300 | 15.5, 1 false seal | 3.2 | Not comparable | 7.8 |
 | 400 | 1 to 300, one way | 45.4 | 3.0 | 45.0 | 3.6 |
 
+With 36 real processes on four cores, and one cut from 28 by nftables, a batch to 400 keys through that replica took 17.7 s before and 5.1 s after, one run each.
+With only its outbound connections cut, the slowest batch took 4.0 s before and 4.6 s after, also in a fleet mixed with 0ae465f. That delay was not traced. All totals were exact.
+
 **Cost.** During the search, a replica of the fourth row sends 264 membership messages a second instead of 194. `simulate --deploy 100 --restarts 0 --faults pause,third --seed 1` sent 3% more
 peer messages after the loss of a third, and its slowest write took 2.92 s instead of 2.87 s. No message format changes.
 
