@@ -11,6 +11,9 @@ Found by the fault tester, a model.
 A stored floor that is over an hour ahead of every clock, and of the time of the key's last checkpoint, cannot come from a saved id. The takeover lowers it
 to its own time (`bug-lowered-floor-applies-twice.md`).
 
+If the upgrade happened within the same jump, the cluster's clock had the jumped time too, and so made that floor look valid. A developer, a model, found that by reading.
+A [provisional](bug-clock-jump-at-first-upgraded-start.md) time now supports no floor that is a window before it (`ProvisionalClockTest.lowersFloorThatEarlierReleaseSetInTheSameStep`).
+
 **Cost.** None beyond that of the cluster's clock. Events from before the repair stay refused.
 
 **Tests.** `ClusterClockTest`: `keepsBothWindowsAcrossStepAndRestart`, `lowersFloorThatIsInTheFuture`, `keepsValidFloorWhileClocksAreBehindIt`.

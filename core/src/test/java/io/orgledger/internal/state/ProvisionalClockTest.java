@@ -86,6 +86,32 @@ class ProvisionalClockTest {
   }
 
   @Test
+  void lowersFloorThatEarlierReleaseSetInTheSameStep() {
+    long floorMillis = fixture.wallMillis + Duration.ofDays(5).toMillis();
+    Request dropped = fixture.createRequest().setIdTimestampMillis(fixture.wallMillis).build();
+    upgradeReplica(createEarlierSnapshot().setIdFloorMillis(floorMillis), Duration.ofDays(40));
+
+    stepClocks(Duration.ofDays(-40));
+    runReplica(Duration.ofMinutes(1));
+
+    assertLookup(
+        fixture.createRequest().setIdTimestampMillis(fixture.wallMillis).build(), New.class);
+    assertLookup(dropped, RequestLookup.OutsideWindow.class);
+  }
+
+  @Test
+  void keepsLoweredFloorDuringBackwardStep() {
+    long floorMillis = fixture.wallMillis + Duration.ofDays(5).toMillis();
+    upgradeReplica(createEarlierSnapshot().setIdFloorMillis(floorMillis), Duration.ZERO);
+    long loweredMillis = state.getRequestFloorMillis();
+
+    stepClocks(Duration.ofDays(-2));
+    runReplica(Duration.ofMinutes(1));
+
+    assertThat(state.getRequestFloorMillis()).isEqualTo(loweredMillis).isLessThan(floorMillis);
+  }
+
+  @Test
   void searchesOnlyTheRunsOfTheLastDayOfEvents() {
     List<SavedIds> days = new ArrayList<>();
     for (int day = 0; day < 3; day++) {
