@@ -40,13 +40,16 @@ earlier time, and a jump of over a minute disputed the time. That passed `firesN
 **Cost.** A replica that starts with the store over a minute ahead has those refusals for about a minute beside a correct peer, and otherwise until the clock is corrected.
 That includes a wall clock that is behind by less than a stop of all replicas. The object `clock` has one more field; `0ae465f` does not read it.
 
-**What no fix can do.**
+**What no fix can do.** A replica's inputs are its wall clock, its monotonic clock, the store's `Date` and the bucket. In each row, both executions give it the same inputs, with no peer running.
 
-- A jump of both clocks has the readings of a correction until it ends. Any finite wait follows some jump and delays every correction.
-  A replica that starts during a jump has the readings of one that starts after a stop. `firesNoTimerEarlyDuringBriefJumpOfAllClocks` is an expected failure.
-- With no peer, a wall clock at the cluster's time and a store a day later are the readings of a store that is ahead, and of a wall clock that stopped with the replicas.
-  Any time given to a command is wrong in one history, so only the refusal is right in both. `ignoresStoreThatIsAheadAtTheStart` shows the refusal's cause as an expected failure.
-- With no peer, a store that is behind by less than a stop has the readings of a wall clock that is ahead, whose replica must serve with the store's time.
-  `ignoresStoreThatIsBehindByLessThanTheStop` is an expected failure.
+| Inputs | Execution 1 | Execution 2 | Consequence |
+| --- | --- | --- | --- |
+| Both clocks step 30 days ahead, and stay there for 4 s | They were slow, and are now right. The fault case W11 requires the runs by then | They were right, and return after 5 s | The runs of 1 are early in 2. With any other deadline, 2 returns just after it. `firesNoTimerEarlyDuringBriefJumpOfAllClocks` |
+| At the start, the wall clock is at the cluster's time T, and the store at T plus a day | It is T, and the store is ahead | A day has passed, and the wall clock stopped with the replicas | Any time given to a command is wrong in one, so only the refusal is right in both. `ignoresStoreThatIsAheadAtTheStart` |
+
+The tests named there are expected failures. In the second row, a job that is due at T runs, so that one wrong clock does not stop the billing. Its time is right in both executions,
+but its invoice's `created_at` is a day early in the second. Holding the job would avoid that, so this part is a choice.
+
+This list once had a store that is behind by less than a stop. That proof was not sound, and [most of the case is fixed](bug-store-behind-after-stop.md).
 
 **Tests.** `StartupClockTest`, `ClockStepTest`, `ExecutionClockTest`, `ClusterClockTest`.

@@ -10,7 +10,15 @@ Found by the clock tester, a model.
 
 A dropped event with a later timestamp still looks like a new one, which is a known issue. A first attempt set the floor 61 minutes ahead.
 That applies nothing twice, but rejects an hour of current events for good. A retryable refusal would not help, since no later attempt can tell the two apart.
-No exact fix exists: the earlier release deleted the ids, so the bucket is the same whichever event it had saved, and that event's retry and another event's first submission need opposite answers.
+
+**No exact fix exists.** In execution 1, the earlier release saved the event X, dated t, and then deleted its id. In execution 2, it did that with Y, which differs only in its id.
+The buckets are equal, and X now arrives. Saving it counts it twice in 1, and refusing it rejects a valid event in 2.
+
+That does not rule out a safe fix, which would refuse only up to the latest dropped timestamp, as a valid floor does. But the bucket need not have that timestamp.
+Let a library command add 1 under the id X dated t in execution 1, and under Y dated 30 minutes earlier in execution 2. The buckets are equal again, and X arrives at t. The fault case W7 requires `saved` in 2, which applies it twice in 1.
+
+The ledger does store the latest timestamp of its unbilled usage, so a partial fix is possible. It was not built. The takeover would have to ask the application, which takes a new interface and a scan of all meters.
+Also, a jump of over 35 days runs a monthly invoice job, which bills that usage.
 
 **Cost.** An event that was in flight for over 3 s at that takeover is rejected.
 
