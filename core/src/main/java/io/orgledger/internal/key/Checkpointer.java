@@ -202,6 +202,7 @@ final class Checkpointer {
     long nowNanos = scheduler.getNanos();
     long keyCount = keys.size();
     slots.releaseSlotsOfFailingKeys();
+    pageWriteStartNanosByKey.keySet().removeIf(Checkpointer::tryStopClearedRewrite);
     if (backlog.isHalfFull()) {
       pageWriteStartNanosByKey
           .entrySet()
@@ -221,6 +222,12 @@ final class Checkpointer {
       // Reads no state, each of which would cost several cache misses.
       selectLargestKeys(nowNanos).forEach(limiter::submitTask);
     }
+  }
+
+  /** An erasure would otherwise wait for new copies of the erased pages. */
+  private static boolean tryStopClearedRewrite(HeldKey held) {
+    KeyState state = held.getListing().getState();
+    return state != null && state.tryStopClearedRewrite();
   }
 
   private boolean tryAbandonPages(HeldKey held, long elapsedNanos) {

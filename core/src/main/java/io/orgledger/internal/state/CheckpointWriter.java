@@ -38,6 +38,7 @@ final class CheckpointWriter {
   private final Consumer<Result> onWritten;
   private final Consumer<PageFailure> onFailure;
   private BooleanSupplier isAbandoned = () -> false;
+  private boolean isRewriteStopped;
   private Node root;
   private long idFloorMillis;
 
@@ -123,6 +124,15 @@ final class CheckpointWriter {
             : this::finishFlush);
   }
 
+  /**
+   * Fails in place of the next batch, so that no put is left in flight. Returns false, and has no
+   * effect, if the capture has no tree.
+   */
+  boolean tryStopRewrite() {
+    isRewriteStopped = capture.layout().root().items().getCount() > 0;
+    return isRewriteStopped;
+  }
+
   private boolean hasErasedResults() {
     return capture.ids().findFirstResultVersion() < capture.erasedVersion();
   }
@@ -167,6 +177,10 @@ final class CheckpointWriter {
     List<Item> items = readBatch(firstName, capture.newestNames());
     if (items.isEmpty()) {
       finishFlush();
+      return;
+    }
+    if (isRewriteStopped) {
+      failFlush(new PageFailure("the tree was cleared", /* absent= */ false));
       return;
     }
     TreeRewrite rewrite = new TreeRewrite(key, round, pages, settings.pageBytes(), pins);

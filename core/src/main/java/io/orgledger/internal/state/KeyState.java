@@ -236,6 +236,12 @@ public interface KeyState {
   void abandonCheckpointPages();
 
   /**
+   * If a clear has hidden the tree that the running {@link #prepareCheckpoint} rewrites, makes it
+   * fail in place of its next batch, and returns true. The next one has no tree, so it completes.
+   */
+  boolean tryStopClearedRewrite();
+
+  /**
    * Like {@link #prepareCheckpoint}, but needs no page: the head carries the whole buffer, as after
    * a takeover. Returns null during an erasure, or if the buffer is too large for one event or put.
    */

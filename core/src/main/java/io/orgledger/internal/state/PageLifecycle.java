@@ -34,6 +34,9 @@ final class PageLifecycle {
   /** Whether the running checkpoint has stored all its pages. */
   private boolean checkpointPrepared;
 
+  /** The running checkpoint's writer, until it has ended. */
+  private @Nullable CheckpointWriter writer;
+
   private boolean pagesAbandoned;
   private boolean discarded;
   private boolean mayCollect = true;
@@ -119,19 +122,26 @@ final class PageLifecycle {
       Consumer<PageFailure> onFailure) {
     Consumer<CheckpointWriter.Result> finishWrite =
         result -> {
+          writer = null;
           checkpointPrepared = true;
           collectIfAbandoned();
           onWritten.accept(result);
         };
     Consumer<PageFailure> failWrite =
         failure -> {
+          writer = null;
           checkpointing = false;
           getCollector().collectFromHead();
           onFailure.accept(failure);
         };
-    new CheckpointWriter(
-            key, round, scheduler, pages, settings, compactor, capture, finishWrite, failWrite)
-        .start(() -> discarded || pagesAbandoned);
+    writer =
+        new CheckpointWriter(
+            key, round, scheduler, pages, settings, compactor, capture, finishWrite, failWrite);
+    writer.start(() -> discarded || pagesAbandoned);
+  }
+
+  boolean tryStopRewrite() {
+    return writer != null && writer.tryStopRewrite();
   }
 
   void abandonPages() {

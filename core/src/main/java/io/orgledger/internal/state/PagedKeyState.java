@@ -605,6 +605,11 @@ final class PagedKeyState implements KeyState {
   }
 
   @Override
+  public boolean tryStopClearedRewrite() {
+    return entries.hidesTree() && lifecycle.tryStopRewrite();
+  }
+
+  @Override
   public @Nullable Checkpoint prepareCheckpointWithoutPages(long round) {
     if (isErasurePending()
         || entries.countBaseItems() > MAX_REPACKED_ITEM_COUNT

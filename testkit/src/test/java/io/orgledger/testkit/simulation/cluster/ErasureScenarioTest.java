@@ -5,8 +5,10 @@ import static io.orgledger.testkit.simulation.cluster.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.api.ErrorCodes;
+import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Response.Status;
+import io.orgledger.internal.state.StateSettings;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.Uploader;
@@ -16,7 +18,9 @@ import io.orgledger.testkit.simulation.cluster.SimulatedCluster.ClientWrite;
 import io.orgledger.testkit.simulation.model.Action;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -150,6 +154,39 @@ class ErasureScenarioTest {
     scenario.startReplica("e");
 
     assertErasedInTime();
+  }
+
+  @Test
+  void storesNoFurtherBatchOfRunningCheckpoint() {
+    EngineSettings defaults = ClusterSettings.DEFAULT.engine();
+    var engine = new EngineSettings(defaults.log(), defaults.ownership(), StateSettings.TINY);
+    scenario =
+        new Scenario(
+            new ClusterSettings(engine, ClusterSettings.DEFAULT.listInterval(), Duration.ZERO));
+    a = scenario.startReplica("a");
+    saveLargeWrites(a);
+    scenario.world.runFor(Duration.ofSeconds(10));
+    String pagePrefix = ObjectNames.getPagePrefix(KEY);
+    scenario.injectFault(
+        request -> request.name().startsWith(pagePrefix) && request.isPut(request.name()),
+        Integer.MAX_VALUE,
+        StoreFault.FAIL);
+    saveLargeWrites(a);
+    erase(a);
+    scenario.world.runFor(Duration.ofSeconds(1));
+
+    Set<String> valuePageNames = new HashSet<>();
+    scenario.store.setFaultSelector(
+        request -> {
+          if (request.name().startsWith(pagePrefix) && request.body().size() > 10_000) {
+            valuePageNames.add(request.name());
+          }
+          return StoreFault.NONE;
+        });
+    assertErasedInTime();
+
+    assertThat(valuePageNames).hasSize(1);
+    saveLargeWrites(a);
   }
 
   @Test
