@@ -22,7 +22,7 @@ In a further pair of runs, a separate client wrote to another key:
 | 16,384 | 17,000 to 43,000 | 3.0 s |
 | 500 | 35,000 to 46,000 | 0.4 s |
 
-All of that client's writes were saved, and its latency was normal 2 s after the load stopped. No replica exited, and no verified total was wrong. The delay is not fixed.
+All of that client's writes were saved, and its latency was normal 2 s after the load stopped. No replica exited, and no verified total was wrong. The delay was [fixed later](bug-flood-queues-in-kernel.md).
 
 ## By reading
 

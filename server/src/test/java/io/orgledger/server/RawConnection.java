@@ -34,6 +34,10 @@ final class RawConnection implements AutoCloseable {
     return this;
   }
 
+  boolean hasInput() throws IOException {
+    return socket.getInputStream().available() > 0;
+  }
+
   String readHead() throws IOException {
     var head = new StringBuilder();
     while (head.indexOf("\r\n\r\n") < 0) {

@@ -51,6 +51,10 @@ final class EventBatch implements WriteListener<Empty> {
   private final int[] eventIndexByWrite;
   private final boolean streaming;
   private final int[] unsentIndexes;
+
+  /** Null unless the request has one event, since a waiting batch would hold much memory. */
+  private final @Nullable String pacedOrg;
+
   private int unsentCount;
   private int pendingCount;
 
@@ -107,6 +111,7 @@ final class EventBatch implements WriteListener<Empty> {
     eventIndexByWrite = new int[events.size()];
     metrics.addPendingEvents(events.size());
     pendingCount = events.size();
+    pacedOrg = events.size() == 1 ? events.get(0).org() : null;
     streaming = exchange.prefersToJson(NDJSON);
     unsentIndexes = new int[streaming ? events.size() : 0];
   }
@@ -156,6 +161,14 @@ final class EventBatch implements WriteListener<Empty> {
     pendingCount--;
     metrics.recordResult(result.status());
     results[index] = result;
+    if (pacedOrg == null) {
+      sendResult(index);
+    } else {
+      exchange.paceAnswer(pacedOrg, () -> sendResult(index));
+    }
+  }
+
+  private void sendResult(int index) {
     if (streaming) {
       streamResult(index);
       return;

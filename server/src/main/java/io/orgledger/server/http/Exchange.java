@@ -58,6 +58,7 @@ public final class Exchange {
   private final HttpRequest request;
   private final RequestBody body;
   private final ResponseWriter writer;
+  private final AnswerPacer pacer;
   private final HttpMemory memory;
   private final HttpHeaders answerHeaders = HEADERS_FACTORY.newHeaders();
   private final long startNanos = System.nanoTime();
@@ -71,9 +72,15 @@ public final class Exchange {
   private boolean finished;
 
   /** {@code headBytes} is the memory of {@code request}. */
-  Exchange(HttpRequest request, int headBytes, ResponseWriter writer, HttpMemory memory) {
+  Exchange(
+      HttpRequest request,
+      int headBytes,
+      ResponseWriter writer,
+      AnswerPacer pacer,
+      HttpMemory memory) {
     this.request = request;
     this.writer = writer;
+    this.pacer = pacer;
     this.memory = memory;
     body = new RequestBody(memory.createBufferReservation(), headBytes);
   }
@@ -186,6 +193,14 @@ public final class Exchange {
             sendError(failure);
           }
         });
+  }
+
+  /**
+   * Runs {@code sender} once {@code key} has its turn. Its answer must be small, and covered by
+   * {@link #reserveBytes}. Event loop only.
+   */
+  public void paceAnswer(String key, Runnable sender) {
+    pacer.sendAnswer(key, () -> runGuarded(sender));
   }
 
   /** Sends a part of a streamed 200 answer, which {@link #sendResponse} ends. Event loop only. */

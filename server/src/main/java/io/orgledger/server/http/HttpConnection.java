@@ -38,6 +38,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
 
   private final RequestDecoder decoder;
   private final RequestDispatcher dispatcher;
+  private final AnswerPacer pacer;
   private final BooleanSupplier acceptsRequests;
   private final Permit connectionMemory;
   private final BufferReservation inputMemory;
@@ -57,10 +58,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
   HttpConnection(
       RequestDecoder decoder,
       RequestDispatcher dispatcher,
+      AnswerPacer pacer,
       BooleanSupplier acceptsRequests,
       Permit connectionMemory) {
     this.decoder = decoder;
     this.dispatcher = dispatcher;
+    this.pacer = pacer;
     this.acceptsRequests = acceptsRequests;
     this.connectionMemory = connectionMemory;
     inputMemory = dispatcher.getMemory().createBufferReservation();
@@ -188,7 +191,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         REQUEST_OVERHEAD_BYTES
             + 2 * headBytes
             + request.headers().size() * RequestDecoder.HEAP_BYTES_PER_HEADER;
-    Exchange exchange = new Exchange(request, heapBytes, getWriter(), dispatcher.getMemory());
+    Exchange exchange =
+        new Exchange(request, heapBytes, getWriter(), pacer, dispatcher.getMemory());
     receivingExchange = exchange;
     answering = true;
     idleMillis = 0;

@@ -73,6 +73,7 @@ public final class HttpListener {
   private final IdentityHashMap<EventExecutor, Set<HttpConnection>> connectionsByLoop =
       new IdentityHashMap<>();
 
+  private final IdentityHashMap<EventExecutor, AnswerPacer> pacersByLoop = new IdentityHashMap<>();
   private final ConnectionLimiter limiter;
   private volatile @Nullable Channel serverChannel;
   private volatile boolean draining;
@@ -92,6 +93,13 @@ public final class HttpListener {
     for (EventExecutor eventLoop : this.vertx.nettyEventLoopGroup()) {
       Set<HttpConnection> connections = new HashSet<>();
       connectionsByLoop.put(eventLoop, connections);
+      pacersByLoop.put(
+          eventLoop,
+          new AnswerPacer(
+              task -> {
+                Object unusedFuture = eventLoop.schedule(task, 0, MILLISECONDS);
+              },
+              dispatcher.getMemory()::isContended));
       Object unused =
           eventLoop.scheduleWithFixedDelay(
               () -> checkTimeouts(connections, idleTimeout.toMillis()),
@@ -154,7 +162,8 @@ public final class HttpListener {
     channel.pipeline().addLast(decoder, new HttpResponseEncoder());
     Permit permit =
         limiter.addConnection(channel, tls == null ? PLAIN_CONNECTION_BYTES : TLS_CONNECTION_BYTES);
-    var connection = new HttpConnection(decoder, dispatcher, acceptsRequests, permit);
+    AnswerPacer pacer = Objects.requireNonNull(pacersByLoop.get(channel.eventLoop()));
+    var connection = new HttpConnection(decoder, dispatcher, pacer, acceptsRequests, permit);
     channel.pipeline().addLast(connection);
     Set<HttpConnection> connections =
         Objects.requireNonNull(connectionsByLoop.get(channel.eventLoop()));
