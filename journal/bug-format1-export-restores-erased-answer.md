@@ -8,23 +8,25 @@ and an id page still had it. With an export from before the erase request's id w
 **Cause.** An export of format 1 has no `old` flags, so `ImportedState.restoreRequest` takes expired ids as recent, and `Format1ErasureSearch` does not select their run.
 By the code, the key is then marked as searched, so the result stays until the run's events expire or it is partitioned. Nobody waited for that.
 
-**Fix.** The file has two kinds of evidence, and `Format1ResultFilter` uses both.
+**Fix.** The ledger of format 1 deleted an invoice or a job only in an erasure. An answer whose subject is absent therefore precedes one (`Format1Results`), and so do all earlier answers.
+The import omits those results, and keeps their ids with a marked hash. A retry gets `erased`, and other content gets `id_conflict`. The content hash is that of the file, so a repeated import is still recognized.
+An application's `clear()` deleted invoices too, so nothing is omitted if every later version has its id.
 
-- Format 1 deleted an invoice or a job only in an erasure. An answer whose subject is absent therefore precedes one (`Format1Results`).
-- The erase request's id went with a whole run, which left at least two versions without ids between two runs. The earlier runs survived only through an id with a timestamp, and
-  all their timestamps are over 23 hours old. The order of the file shows the extents of the runs and of the buffer, so the gaps that timers and deliveries leave within them do not count.
+**Failed attempt (43cd420d).** The erase request's id went with a whole run, which leaves at least two versions without ids between two runs. I omitted the answers before each such gap if the earlier events
+were over 23 hours old, and guessed that job runs would rarely look the same. A tester, a model, measured it: 155 of 2,864 live answers were lost, in 12 of 120 organizations that were never erased.
 
-The import omits the results up to either point, and keeps the ids with a marked hash. A retry gets `erased`, and other content gets `id_conflict`. The content hash is that of the file, so a repeated import is still recognized.
+**Still open, and without a fix.** These two histories of c3e1efa give the same evidence: a run with events and a transaction, two versions without ids, and a webhook job that has run.
 
-| Rejected on paper | Why |
+| History | The transaction's retry must get |
 | --- | --- |
-| Only the first kind of evidence | It misses the sums of transactions, and a job that was created again |
-| Drop those ids as expired | Two background writes just after a flush leave the same file as a dropped run. A live id would then be applied twice |
-| Set an erasure mark | A dropped run need not have had an erase request, and `GET …/erasure` would report one |
-| Count every gap | An organization with an hourly webhook would lose nearly all its answers |
+| The two versions are the job's run and its delivery | Its first answer |
+| They are an erasure and the job's large `PUT`, whose id run was dropped | `erased` |
 
-**Cost.** In that ambiguous file, the retry of a live id gets `erased` instead of its first answer. No rule can serve both histories. A conflict takes one more lookup, in pages that it has read already.
+The file has no time of a write or of the export. A job's `run_count` does not account for the gaps, since each failed attempt takes a version too. The import keeps such answers, because a live one must not be lost.
 
-An import by an earlier release has already stored such answers as recent, and that is not undone. They are returned for 24 hours from that import. If c3e1efa did it, its next export has only the first kind of evidence.
+An import by an earlier release has already stored erased answers as recent, and that is not undone. They are returned for 24 hours from that import.
 
-**Tests.** `Format1ResultFilterTest` and `ErasedResultImportTest`. They replace an expected failure that gave the state builder neither kind of evidence.
+**Cost.** A conflict takes one more lookup, in pages that it has read already. The import takes 8 bytes of heap for each id of a format 1 organization.
+After an application's `clear()` and a later timer, the answers up to the last cleared invoice are omitted too.
+
+**Tests.** `ErasedResultImportTest` and `Format1ResultFilterTest`, whose `removesResultsThatDoNotShowTheirErasure` is expected to fail.

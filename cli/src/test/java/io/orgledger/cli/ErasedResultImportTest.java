@@ -47,7 +47,8 @@ class ErasedResultImportTest extends RestoreFixture {
     ObjectNode line = (ObjectNode) ReplicaApi.MAPPER.readTree(text);
     line.remove("checksum");
     JsonNode items = line.at("/snapshot/items");
-    ArrayNode keptItems = ((ObjectNode) line.get("snapshot")).put("format", 1).putArray("items");
+    ArrayNode keptItems =
+        ((ObjectNode) line.get("snapshot")).put("format", 1).put("version", 3).putArray("items");
     for (JsonNode item : items) {
       if (item.has("request")) {
         keptItems.add(item);

@@ -1,39 +1,28 @@
 package io.orgledger.api;
 
+import io.orgledger.internal.base.ConsecutiveTimeoutCounter;
+
 /**
  * Tells a pass over many keys when to stop although each timeout is {@linkplain
  * OrgledgerException#isLimitedToKey limited to a key}, as on a store that answers probes but fails
  * all large puts or all reads of stored objects. Thread-safe.
- *
- * <p>Timeouts are consecutive by the positions of their keys in the pass, which start at 1. In the
- * order of completion, those of scattered keys would be consecutive too, since they end long after
- * their neighbors.
  */
 public final class ConsecutiveTimeouts {
-  public static final int LIMIT = 10;
+  private final ConsecutiveTimeoutCounter counter = new ConsecutiveTimeoutCounter();
 
-  private long lastSuccessPosition;
-  private int timeoutCount;
-
-  /** Includes the keys of an earlier pass, so that a rerun gets past the same failures. */
-  public synchronized void recordSuccess(long position) {
-    lastSuccessPosition = Math.max(lastSuccessPosition, position);
-    timeoutCount = 0;
+  /** {@code position} is that of the key in the pass, counted from 1. */
+  public void recordSuccess(long position) {
+    counter.recordSuccess(position);
   }
 
-  /** Returns whether {@link #LIMIT} is reached. */
-  public synchronized boolean recordTimeout(long position) {
-    if (position > lastSuccessPosition) {
-      timeoutCount++;
-    }
-    return timeoutCount >= LIMIT;
+  /** Returns whether the pass should stop. */
+  public boolean recordTimeout(long position) {
+    return counter.recordTimeout(position);
   }
 
-  /** Returns the error that ends a pass at {@link #LIMIT}. It is not limited to a key. */
+  /** Returns the error that stops a pass. It is not limited to a key. */
   public static OrgledgerException createFailure(Throwable lastTimeout) {
     return new OrgledgerException(
-        OrgledgerException.Reason.TIMEOUT,
-        "the store makes no progress: " + LIMIT + " consecutive organizations timed out",
-        lastTimeout);
+        OrgledgerException.Reason.TIMEOUT, ConsecutiveTimeoutCounter.LIMIT_MESSAGE, lastTimeout);
   }
 }

@@ -45,9 +45,9 @@ public interface ImportTransaction extends Transaction {
   void restoreRequest(SavedRequest request);
 
   /**
-   * Like {@link #restoreRequest}, for all ids from an export of format 1, in the order of the file.
-   * That format kept erased results, so the import omits those that may precede an erasure, and
-   * their retries get {@link ErrorCodes#ERASED}.
+   * Like {@link #restoreRequest}, for all ids from an export of format 1. That format kept erased
+   * results, so the import omits those that precede an erasure, and their retries get {@link
+   * ErrorCodes#ERASED}.
    *
    * @param isErased whether the result shows that the key was erased after this request
    */

@@ -1,6 +1,5 @@
 package io.orgledger.api;
 
-import io.orgledger.internal.log.ListingSearch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -90,7 +89,7 @@ public final class Pauses {
       cursor = page.nextCursor();
     } while (cursor != null);
     for (String key : reader.listKeysWithoutHead().join()) {
-      String problem = "cannot read key " + key + ": " + ListingSearch.describeMissingHead(key);
+      String problem = "cannot read key " + key + ": its head is absent, but a log lists it";
       onUnreadable.accept(
           key, new OrgledgerException(OrgledgerException.Reason.CORRUPT, problem, null));
     }

@@ -56,7 +56,6 @@ public final class ImportedState extends StateTransaction implements ImportTrans
   /** The objects of an entry, besides the bytes of its name and value. */
   private static final int ENTRY_HEAP_BYTES = 200;
 
-  private final long importMillis;
   private final SortedRequests requests;
   private final SortedRequests oldRequests;
   private final Format1ResultFilter format1Results = new Format1ResultFilter();
@@ -111,7 +110,6 @@ public final class ImportedState extends StateTransaction implements ImportTrans
       SortedRequests requests,
       SortedRequests oldRequests) {
     super(key, emptyState, new PagePins(), nowMillis, () -> false);
-    this.importMillis = nowMillis;
     this.requests = requests;
     this.oldRequests = oldRequests;
   }
@@ -309,7 +307,7 @@ public final class ImportedState extends StateTransaction implements ImportTrans
     }
     ImportedRecords.moveToOutboxQueues(this);
     long nextDueMillis = computeNextDueMillis();
-    UnaryOperator<StoredRequest> requestMapper = format1Results.createMapper(version, importMillis);
+    UnaryOperator<StoredRequest> requestMapper = format1Results.createMapper(version);
     close();
     List<StateEntry> entries = listWrittenEntries();
     if (maxRequestVersion > version) {

@@ -10,6 +10,7 @@ import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
+import java.io.IOException;
 import java.util.HexFormat;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -63,8 +64,8 @@ public final class BucketChecker {
   /**
    * {@code handler} gets an error once consecutive heads are unreadable, and should end the check.
    */
-  public void setNoProgressHandler(Consumer<RuntimeException> handler) {
-    run.unreadableObjects.onNoProgress = handler;
+  public void setNoProgressHandler(Consumer<IOException> handler) {
+    run.setNoProgressHandler(handler);
   }
 
   public void start(Runnable onDone) {

@@ -7,6 +7,7 @@ import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.stream.SegmentCollector;
+import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class CheckRun {
   final Scheduler scheduler;
   final StoreClient store;
-  final UnreadableObjects unreadableObjects;
+  private final UnreadableObjects unreadableObjects;
   private final boolean collects;
   private final Consumer<Finding> onFinding;
   long keyCount;
@@ -36,6 +37,10 @@ final class CheckRun {
     store = new StoreClient(unreadableObjects, scheduler, () -> true);
     this.collects = collects;
     this.onFinding = onFinding;
+  }
+
+  void setNoProgressHandler(Consumer<IOException> handler) {
+    unreadableObjects.setNoProgressHandler(handler);
   }
 
   void report(Finding.Kind kind, String objectName, String detail) {

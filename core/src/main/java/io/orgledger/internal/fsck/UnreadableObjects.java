@@ -1,7 +1,7 @@
 package io.orgledger.internal.fsck;
 
 import com.google.protobuf.ByteString;
-import io.orgledger.api.ConsecutiveTimeouts;
+import io.orgledger.internal.base.ConsecutiveTimeoutCounter;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.store.ForwardingObjectStore;
 import io.orgledger.internal.store.ObjectNames;
@@ -30,11 +30,11 @@ final class UnreadableObjects extends ForwardingObjectStore {
   private final Set<String> unreadableNames = new HashSet<>();
 
   /** Only heads count, since one key can have any number of unreadable pages. */
-  private final ConsecutiveTimeouts headTimeouts = new ConsecutiveTimeouts();
+  private final ConsecutiveTimeoutCounter headTimeouts = new ConsecutiveTimeoutCounter();
 
   private final Map<String, Long> positionsByHeadName = new HashMap<>();
   private long startedHeadCount;
-  Consumer<RuntimeException> onNoProgress = failure -> {};
+  private Consumer<IOException> onNoProgress = failure -> {};
 
   /** Passes each such object's name and last failure to {@code onUnreadable}, once. */
   UnreadableObjects(
@@ -42,6 +42,10 @@ final class UnreadableObjects extends ForwardingObjectStore {
     super(store);
     this.scheduler = scheduler;
     this.onUnreadable = onUnreadable;
+  }
+
+  void setNoProgressHandler(Consumer<IOException> handler) {
+    onNoProgress = handler;
   }
 
   boolean isUnreadable(String name) {
@@ -99,7 +103,8 @@ final class UnreadableObjects extends ForwardingObjectStore {
     if (!(result instanceof Failed failure)) {
       headTimeouts.recordSuccess(position);
     } else if (headTimeouts.recordTimeout(position)) {
-      onNoProgress.accept(ConsecutiveTimeouts.createFailure(new IOException(failure.reason())));
+      onNoProgress.accept(
+          new IOException(ConsecutiveTimeoutCounter.LIMIT_MESSAGE + ": " + failure.reason()));
     }
   }
 }

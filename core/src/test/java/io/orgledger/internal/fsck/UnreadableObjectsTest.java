@@ -9,6 +9,7 @@ import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.StoreClient;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -39,10 +40,10 @@ class UnreadableObjectsTest {
           }
         };
     Set<String> reportedNames = new HashSet<>();
-    List<RuntimeException> failures = new ArrayList<>();
+    List<IOException> failures = new ArrayList<>();
     var objects =
         new UnreadableObjects(store, scheduler, (name, reason) -> reportedNames.add(name));
-    objects.onNoProgress = failures::add;
+    objects.setNoProgressHandler(failures::add);
     var client = new StoreClient(objects, scheduler, () -> true);
 
     for (int index = 0; index < 40; index++) {

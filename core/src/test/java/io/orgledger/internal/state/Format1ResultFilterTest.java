@@ -13,6 +13,7 @@ import io.orgledger.api.SavedRequest;
 import io.orgledger.api.StoreWriter.ImportStatus;
 import io.orgledger.api.Write;
 import io.orgledger.api.WriteResult;
+import io.orgledger.harness.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -21,9 +22,6 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Imports request ids in the order of a format 1 export, and retries them. */
 class Format1ResultFilterTest {
@@ -41,76 +39,59 @@ class Format1ResultFilterTest {
   private final List<SavedRequest> bufferedRequests = new ArrayList<>();
   private long version;
 
-  @ParameterizedTest
-  @ValueSource(strings = {"nothing", "buffer", "run", "run and buffer"})
-  void removesResultsBeforeDroppedRun(String laterIds) {
-    addWrites(/* eventAgeHours= */ 30);
-    flushIds();
-    addWrites(/* eventAgeHours= */ 24);
-    flushIds();
-    version += 2;
-    if (laterIds.contains("run")) {
-      addWrites(/* eventAgeHours= */ 30);
-      flushIds();
-    }
-    if (laterIds.contains("buffer")) {
-      addWrites(/* eventAgeHours= */ 30);
-    }
+  @Test
+  void removesResultsUpToTheLastOneWhoseSubjectIsErased() {
+    addRunAndGap();
 
-    importFormat1Requests();
+    importFormat1Requests(/* erasedVersion= */ 104);
 
-    assertThat(listErasedVersions()).containsExactly(1L, 304L, 607L, 608L, 911L, 1214L);
+    assertThat(listErasedVersions()).containsExactly(1L, 104L);
   }
 
-  @ParameterizedTest
-  @CsvSource({"30, 0", "30, 1", "22, 50"})
-  void keepsResultsIfGapCannotBeDroppedRun(int eventAgeHours, int gapVersionCount) {
-    for (int runIndex = 0; runIndex < 3; runIndex++) {
-      addWrites(eventAgeHours);
-      flushIds();
-      version += gapVersionCount;
-    }
-    addWrites(eventAgeHours);
-    version += 100;
+  /** The gap is a dropped run with the erase request. */
+  @Test
+  @ExpectedFailure(message = "erased results")
+  void removesResultsThatDoNotShowTheirErasure() {
+    addRunAndGap();
 
-    importFormat1Requests();
+    importFormat1Requests(/* erasedVersion= */ 0);
+
+    assertThat(listErasedVersions()).as("erased results").contains(1L);
+  }
+
+  /** The same file, whose gap is one run of a webhook job. */
+  @Test
+  void keepsResultsOfKeyThatWasNeverErased() {
+    addRunAndGap();
+
+    importFormat1Requests(/* erasedVersion= */ 0);
 
     assertThat(listErasedVersions()).isEmpty();
   }
 
   @Test
-  void keepsResultsOfKeyWithoutTimestamps() {
-    for (int count = 0; count < 300; count++) {
-      addWrite(RequestId.of("write-" + version));
-    }
-    flushIds();
-    version += 100;
+  void keepsResultsBeforeClearOfApplication() {
+    addWrite(RequestId.of("invoice"));
+    addWrite(RequestId.of("clear"));
 
-    importFormat1Requests();
-
-    assertThat(listErasedVersions()).isEmpty();
-  }
-
-  @Test
-  void keepsResultsOfSmallBufferThatHasTheOrderOfRun() {
-    addWrite(RequestId.of("event", Instant.now().minus(Duration.ofDays(3))));
-    addWrite(RequestId.of("write"));
-    flushIds();
-    version += 100;
-
-    importFormat1Requests();
+    importFormat1Requests(/* erasedVersion= */ 1);
 
     assertThat(listErasedVersions()).isEmpty();
   }
 
   @Test
   void recognizesImportByEarlierRelease() {
+    addRunAndGap();
+    importRequests(ImportTransaction::restoreRequest);
+
+    assertThat(importFormat1Requests(/* erasedVersion= */ 1))
+        .isEqualTo(ImportStatus.ALREADY_IMPORTED);
+  }
+
+  private void addRunAndGap() {
     addWrites(/* eventAgeHours= */ 30);
     flushIds();
     version += 2;
-    importRequests(ImportTransaction::restoreRequest);
-
-    assertThat(importFormat1Requests()).isEqualTo(ImportStatus.ALREADY_IMPORTED);
   }
 
   /** Adds 607 versions: 3 ids without a timestamp, 400 with one, and gaps such as timers leave. */
@@ -144,10 +125,10 @@ class Format1ResultFilterTest {
     bufferedRequests.clear();
   }
 
-  private ImportStatus importFormat1Requests() {
+  private ImportStatus importFormat1Requests(long erasedVersion) {
     return importRequests(
         (transaction, request) ->
-            transaction.restoreFormat1Request(request, /* isErased= */ false));
+            transaction.restoreFormat1Request(request, request.version() == erasedVersion));
   }
 
   private ImportStatus importRequests(BiConsumer<ImportTransaction, SavedRequest> restorer) {
