@@ -12,6 +12,7 @@ import io.orgledger.internal.embedded.InMemoryEnvironment;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.runtime.EventLoop;
+import io.orgledger.internal.store.ForwardingObjectStore;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
@@ -29,7 +30,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Takes over keys whose heads lack {@code format1_erasure_searched}, as those of 0ae465f do. */
 @Timeout(30)
@@ -43,7 +44,16 @@ class ExpiredResultRemovalTest {
   @AutoClose
   private final StoreWorkers workers =
       StoreWorkers.open(
-          StoreAccessSettings.DEFAULT, (workerLoop, index) -> environment.openStore(workerLoop));
+          StoreAccessSettings.DEFAULT,
+          (workerLoop, index) ->
+              new ForwardingObjectStore(environment.openStore(workerLoop)) {
+                @Override
+                public long getClockMillis() {
+                  return hasStoreClock ? delegate.getClockMillis() : 0;
+                }
+              });
+
+  private volatile boolean hasStoreClock = true;
 
   @Test
   void rewritesRunsOfMoreKeysThanMergePermits() throws Exception {
@@ -76,8 +86,9 @@ class ExpiredResultRemovalTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {23, 25})
-  void exportsIdWithoutExpiredResultBeforeFirstTakeover(int runAgeHours) throws Exception {
+  @CsvSource({"23, true", "25, true", "25, false"})
+  void exportsIdWithoutExpiredResultBeforeFirstTakeover(int runAgeHours, boolean hasStoreClock)
+      throws Exception {
     RequestId invoiceId = RequestId.of("invoice");
     try (EmbeddedReplica replica = startReplica("first")) {
       replica.submit("key", invoiceId, Counters.ADD, EXPIRED_RESULT).join();
@@ -96,9 +107,10 @@ class ExpiredResultRemovalTest {
               .setLastFlushSeconds(flushSeconds);
         });
 
+    this.hasStoreClock = hasStoreClock;
     List<SavedRequest> exported = SavedRequests.scanRequests(new DirectStoreReader(workers), "key");
 
-    boolean isExpired = runAgeHours > 24;
+    boolean isExpired = runAgeHours > 24 && hasStoreClock;
     assertThat(exported)
         .filteredOn(request -> request.result().length > 0)
         .hasSize(isExpired ? 1 : 2);

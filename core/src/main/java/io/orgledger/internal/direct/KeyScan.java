@@ -154,10 +154,9 @@ final class KeyScan {
         batch.nextCursor());
   }
 
+  /** Returns 0 if the store sends no {@code Date}, since one clock proves no expiry. */
   private long getEarlierClockMillis() {
-    long wallMillis = operation.scheduler.getWallMillis();
-    long storeMillis = operation.session.client.getClockMillis();
-    return storeMillis == 0 ? wallMillis : Math.min(wallMillis, storeMillis);
+    return Math.min(operation.scheduler.getWallMillis(), operation.session.client.getClockMillis());
   }
 
   private void finish() {
