@@ -6,7 +6,7 @@
 
 **Cause.** The probe's success made each timeout count as limited to its key.
 
-**Fix.** `export`, `fsck` and the search of `resume --store` use the import's `ConsecutiveTimeouts`. `fsck` counts only heads, so one organization's pages cannot stop it.
+**Fix.** `export`, `fsck` and the search of `resume --store` use the import's `ConsecutiveTimeoutCounter`. `fsck` counts only heads, so one organization's pages cannot stop it.
 `orgs`, `jobs` and `resume --url` are unchanged. They name each failing organization as they go, and a replica's `unavailable` does not tell them a timeout from damage.
 
 **Cost.** If the heads of one shard all fail, an export does not reach the later shards, as with 0ae465f.

@@ -7,7 +7,7 @@ ran for 81 to 90 s and reported over 150 as unreadable. With the defaults, 100,0
 
 **Cause.** The one-byte probe succeeded, so each timeout counted as limited to its key, and nothing bounded their number.
 
-**Fix.** `ConsecutiveTimeouts` stops the import at the tenth timeout with no imported organization between them in the file. Timeouts of reads count too; damage does not, since it costs no time.
+**Fix.** `ConsecutiveTimeoutCounter` stops the import at the tenth timeout with no imported organization between them in the file. Timeouts of reads count too; damage does not, since it costs no time.
 The tester's script now ends after 10 s. These options were rejected on paper:
 
 | Option | Why not |

@@ -1,10 +1,10 @@
 package io.orgledger.backup;
 
-import io.orgledger.api.ConsecutiveTimeouts;
 import io.orgledger.api.KeyPage;
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.StoreReader;
 import io.orgledger.backup.Totals.Count;
+import io.orgledger.internal.base.ConsecutiveTimeoutCounter;
 import io.orgledger.ledger.value.InvalidInputException;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -38,7 +38,7 @@ public final class Exporter {
   private final Path partialFile;
   private final Path checkpointFile;
   private final BlockingQueue<FinishedScan> finishedScans = new LinkedBlockingQueue<>();
-  private final ConsecutiveTimeouts timeouts = new ConsecutiveTimeouts();
+  private final ConsecutiveTimeoutCounter timeouts = new ConsecutiveTimeoutCounter();
   private long startedScanCount;
 
   /** Whether the scan of an organization has timed out. The checkpoint then stays before it. */
@@ -181,7 +181,11 @@ public final class Exporter {
         } else {
           boolean isTimeout = reportFailure(scan.org(), scan.failure(), output);
           if (isTimeout && timeouts.recordTimeout(scan.position())) {
-            throw createOutageError(ConsecutiveTimeouts.createFailure(scan.failure()));
+            throw createOutageError(
+                new OrgledgerException(
+                    OrgledgerException.Reason.TIMEOUT,
+                    ConsecutiveTimeoutCounter.LIMIT_MESSAGE,
+                    scan.failure()));
           }
           totals.addCount(Count.UNREADABLE_ORGS, 1);
         }

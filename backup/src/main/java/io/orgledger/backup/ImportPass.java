@@ -1,12 +1,12 @@
 package io.orgledger.backup;
 
-import io.orgledger.api.ConsecutiveTimeouts;
 import io.orgledger.api.ImportTransaction;
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.OrgledgerException.Reason;
 import io.orgledger.api.StoreWriter;
 import io.orgledger.api.StoreWriter.ImportStatus;
 import io.orgledger.backup.Totals.Count;
+import io.orgledger.internal.base.ConsecutiveTimeoutCounter;
 import io.orgledger.json.JsonFields;
 import io.orgledger.ledger.Format1Audit;
 import java.io.IOException;
@@ -28,7 +28,7 @@ final class ImportPass {
   private final Totals totals =
       new Totals(
           Count.CREATED_ORGS, Count.ALREADY_IMPORTED_ORGS, Count.CONFLICTING_ORGS, Count.BAD_LINES);
-  private final ConsecutiveTimeouts timeouts = new ConsecutiveTimeouts();
+  private final ConsecutiveTimeoutCounter timeouts = new ConsecutiveTimeoutCounter();
   private volatile @Nullable OrgledgerException storeFailure;
 
   /** Aborts an organization's import before anything is written. */
@@ -152,7 +152,8 @@ final class ImportPass {
     }
     reportProblem(Count.UNREADABLE_ORGS, first.formatProblem(error.getMessage()));
     if (error.getReason() == Reason.TIMEOUT && timeouts.recordTimeout(first.lineNumber())) {
-      storeFailure = ConsecutiveTimeouts.createFailure(error);
+      storeFailure =
+          new OrgledgerException(Reason.TIMEOUT, ConsecutiveTimeoutCounter.LIMIT_MESSAGE, error);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.orgledger.api;
 
+import io.orgledger.internal.base.ConsecutiveTimeoutCounter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -114,7 +115,7 @@ public final class Pauses {
     List<CompletableFuture<QueryResult<Boolean>>> results =
         keys.stream().map(key -> reader.query(key, IS_PAUSED, Empty.INSTANCE)).toList();
     List<String> pausedKeys = new ArrayList<>();
-    var timeouts = new ConsecutiveTimeouts();
+    var timeouts = new ConsecutiveTimeoutCounter();
     for (int index = 0; index < keys.size(); index++) {
       try {
         if (results.get(index).join().requireValue()) {
@@ -129,7 +130,11 @@ public final class Pauses {
         if (failure.getReason() == OrgledgerException.Reason.TIMEOUT
             && timeouts.recordTimeout(index + 1L)) {
           results.forEach(result -> result.cancel(false));
-          throw new CompletionException(ConsecutiveTimeouts.createFailure(failure));
+          throw new CompletionException(
+              new OrgledgerException(
+                  OrgledgerException.Reason.TIMEOUT,
+                  ConsecutiveTimeoutCounter.LIMIT_MESSAGE,
+                  failure));
         }
       }
     }
