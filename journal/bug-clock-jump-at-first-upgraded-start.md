@@ -14,7 +14,7 @@ so a wrong time that was corrected is never confirmed.
 - While the time for 35 days is provisional, no timestamp expires.
 - While the time for 24 hours is provisional, it counts only as far as the key shows (`Layout.getConfirmedTime`). That is `confirmed_seconds`, or for a head of 0ae465f its latest timestamp minus an hour.
   The ages of format 1 are monotonic, so they count in full.
-- A result that has expired only by the provisional time may be one that format 1 erased. Its retry gets `unavailable`, which is right with and without a jump.
+- A request whose id has expired only by the provisional time may be a retry or a [reuse](bug-provisional-time-revives-ids.md). It gets `unavailable`, which is right with and without a jump.
 
 These options were rejected on paper:
 

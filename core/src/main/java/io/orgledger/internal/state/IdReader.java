@@ -36,6 +36,12 @@ final class IdReader {
             : new RecentIdRuns(newRuns, IdWindows.countOldRuns(newRuns, nowSeconds));
   }
 
+  /** Returns whether a run that lookups treat as recent is old at {@code nowSeconds}. */
+  boolean hasRunExpiredBy(long nowSeconds) {
+    return recentRuns.firstRunIndex < runs.size()
+        && !IdWindows.isRecent(runs.get(recentRuns.firstRunIndex), nowSeconds);
+  }
+
   void setErasedVersion(long version) {
     erasedVersion = version;
   }

@@ -464,8 +464,7 @@ final class PagedKeyState implements KeyState {
 
   @Override
   public RequestLookup findRequest(Request request, long nowMillis, PagePins pins) {
-    RequestLookup lookup =
-        idReader.findRequest(beginRead(pins).idFloorMillis(), request, nowMillis, pins);
+    RequestLookup lookup = findUnexpiredRequest(request, nowMillis, pins);
     if (format1Search != null
         && lookup instanceof RequestLookup.Duplicate duplicate
         && !duplicate.result().isEmpty()) {
@@ -475,24 +474,27 @@ final class PagedKeyState implements KeyState {
             duplicate.version(), ByteString.EMPTY, duplicate.rejected());
       }
     }
-    return lookup instanceof RequestLookup.Duplicate duplicate
-            && !duplicate.result().isEmpty()
-            && (format1Search != null || hasExpiredResults())
-            && isProvisionallyExpired(request, nowMillis, pins)
-        ? new RequestLookup.Undecided()
-        : lookup;
+    return lookup;
   }
 
-  /** Returns whether the recognized id of {@code request} has expired by the provisional time. */
-  private boolean isProvisionallyExpired(Request request, long nowMillis, PagePins pins) {
+  /** Repeats a matching lookup if the clock shows more runs as old than {@link #idReader} does. */
+  private RequestLookup findUnexpiredRequest(Request request, long nowMillis, PagePins pins) {
+    long floorMillis = beginRead(pins).idFloorMillis();
+    RequestLookup lookup = idReader.findRequest(floorMillis, request, nowMillis, pins);
+    if (lookup instanceof RequestLookup.New) {
+      return lookup;
+    }
     TimeBounds now = pages.readTime();
-    if (now.earliestProvisionalMillis() == 0) {
-      return false;
+    if (!idReader.hasRunExpiredBy(now.getEarliestSeconds())) {
+      return lookup;
     }
     var reader = new IdReader(key, pages, ids);
+    reader.setErasedVersion(getErasure().getVersion());
     reader.setRuns(layout.idRuns(), now.getEarliestSeconds());
-    return reader.findRequest(layout.idFloorMillis(), request, nowMillis, pins)
-        instanceof RequestLookup.New;
+    RequestLookup unexpired = reader.findRequest(floorMillis, request, nowMillis, pins);
+    return now.earliestProvisionalMillis() == 0 || unexpired.equals(lookup)
+        ? unexpired
+        : new RequestLookup.Undecided();
   }
 
   @Override

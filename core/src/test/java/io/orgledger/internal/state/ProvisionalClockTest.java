@@ -155,6 +155,32 @@ class ProvisionalClockTest {
   }
 
   @Test
+  void defersReuseOfExpiredIdUntilTheTimeIsConfirmed() {
+    Request withoutResult = fixture.createRequest().build();
+    fixture.write(state, withoutResult);
+    Request withResult = saveRun().transaction();
+    List<Request> requests =
+        List.of(withoutResult, withResult, withResult.toBuilder().setRequestHash(7).build());
+
+    upgradeReplica(createEarlierSnapshot(), Duration.ofDays(10));
+    requests.forEach(request -> assertLookup(request, Undecided.class));
+
+    runReplica(Duration.ofHours(25));
+    requests.forEach(request -> assertLookup(request, New.class));
+  }
+
+  @Test
+  void returnsNoExpiredResultBetweenConfirmationAndCheckpoint() {
+    SavedIds saved = saveRun();
+    upgradeReplica(createEarlierSnapshot(), Duration.ofDays(10));
+
+    fixture.runReplicas(Duration.ofHours(25));
+
+    assertLookup(saved.transaction(), New.class);
+    assertLookup(saved.event(), Duplicate.class);
+  }
+
+  @Test
   void schedulesCheckpointsOfIdleKeyAtTheConfirmations() {
     saveRun();
     upgradeReplica(createEarlierSnapshot(), Duration.ofDays(400));
