@@ -175,6 +175,10 @@ public final class HeldKey {
     blockedCalls.add(call);
   }
 
+  List<Call> getBlockedCalls() {
+    return blockedCalls;
+  }
+
   List<Call> removeBlockedCalls() {
     List<Call> calls = blockedCalls;
     blockedCalls = new ArrayList<>(0);

@@ -178,6 +178,7 @@ final class StateLoader {
    */
   private boolean releaseWaiters(HeldKey held) {
     if (getFailingObjects().isKeyFailing(held.getKey())) {
+      router.markStalled(held.getBlockedCalls());
       held.removeLoadCallbacks().forEach(Runnable::run);
     }
     return held.dropBlockedCalls(router::releaseIfAnswered) || held.hasLoadCallbacks();

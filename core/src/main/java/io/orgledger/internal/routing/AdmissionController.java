@@ -12,7 +12,8 @@ import java.util.Map;
 /**
  * Decides whether a call may wait: for a peer, or for a key that is not loaded. Each of those
  * queues has its own {@link QueueLimit}, so neither a slow peer nor a burst of cold keys causes
- * refusals elsewhere. A call for a loaded key waits in neither.
+ * refusals elsewhere. A call for a loaded key waits in neither. One that waits for a failing object
+ * is stalled: it delays no other call, so only its memory is limited.
  */
 public final class AdmissionController {
   /**
@@ -26,6 +27,7 @@ public final class AdmissionController {
   private final Scheduler scheduler;
   private final long maxColdCallCount;
   private final QueueLimit coldKeys;
+  private final QueueLimit stalledCalls;
   private final QueueLimit allPeers;
   private final Map<Long, QueueLimit> peersByLogId = new HashMap<>();
   private boolean isMemoryFull;
@@ -37,6 +39,7 @@ public final class AdmissionController {
     this.scheduler = scheduler;
     this.maxColdCallCount = maxColdCallCount;
     coldKeys = new QueueLimit(MAX_LOW_PRIORITY_DELAY_NANOS, scheduler.getNanos());
+    stalledCalls = new QueueLimit(MAX_LOW_PRIORITY_DELAY_NANOS, scheduler.getNanos());
     allPeers = new QueueLimit(MAX_DELAY_NANOS, scheduler.getNanos());
   }
 
@@ -48,9 +51,27 @@ public final class AdmissionController {
   boolean tryQueueForLoad(Call call) {
     isMemoryFull &= coldKeys.getLightRequestCount() >= QueueLimit.MIN_LIMIT;
     // The calls of a stalled key are heavy, and do not count against those of other keys.
-    int callCount = call.heavy ? coldKeys.getRequestCount() : coldKeys.getLightRequestCount();
+    int callCount = call.heavy ? countCallsAwaitingLoad() : coldKeys.getLightRequestCount();
     return (call.isResend() || (!isMemoryFull && callCount < maxColdCallCount))
         && tryQueueCall(call, coldKeys, call.isResend());
+  }
+
+  /**
+   * Moves {@code call} from the queue of cold keys to the stalled calls, without recording its
+   * delay. Returns false if it must be refused.
+   */
+  boolean tryMarkStalled(Call call) {
+    if (call.queue != coldKeys) {
+      return true;
+    }
+    coldKeys.removeRequests(1, call.heavy);
+    stalledCalls.addRequests(1, call.heavy);
+    call.queue = stalledCalls;
+    return call.isResend() || countCallsAwaitingLoad() <= maxColdCallCount;
+  }
+
+  private int countCallsAwaitingLoad() {
+    return coldKeys.getRequestCount() + stalledCalls.getRequestCount();
   }
 
   /**
@@ -120,7 +141,7 @@ public final class AdmissionController {
     if (queue == coldKeys) {
       long nowNanos = scheduler.getEventNanos();
       queue.recordDepartures(1, nowNanos - call.arrivalNanos, 0, nowNanos);
-    } else {
+    } else if (queue != stalledCalls) {
       allPeers.removeRequests(1, call.heavy);
       updateOverload();
     }

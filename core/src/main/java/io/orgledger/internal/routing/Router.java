@@ -411,6 +411,18 @@ public final class Router {
     return isAdmitted;
   }
 
+  /**
+   * Notes that {@code calls} wait for a failing object, and refuses those that exceed the limit of
+   * such calls. The list is not changed.
+   */
+  public void markStalled(List<Call> calls) {
+    for (Call call : List.copyOf(calls)) {
+      if (!admission.tryMarkStalled(call) && !call.isAnswered()) {
+        refuseCall(call, Refusals.COLD_KEY_BACKLOG);
+      }
+    }
+  }
+
   /** Returns whether {@code call} is answered, in which case its owner must drop it. */
   public boolean releaseIfAnswered(Call call) {
     return responder.releaseIfAnswered(call);

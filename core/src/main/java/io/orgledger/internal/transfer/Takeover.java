@@ -140,6 +140,9 @@ final class Takeover {
   /** False in a state that needs a slot while the step waits for a failing object. */
   private boolean hasSlot;
 
+  /** Whether this or an earlier step has waited for a failing object. */
+  private boolean isStalled;
+
   /** The log that the current step reads, or 0. */
   private long readLogId;
 
@@ -279,7 +282,8 @@ final class Takeover {
   boolean addOffer(Offer offer) {
     boolean isScheduled =
         state == State.DEFERRED
-            && offers.stream().anyMatch(older -> older.getUrgent() || !offer.getUrgent());
+            && (unresolvedRound != 0
+                || offers.stream().anyMatch(older -> older.getUrgent() || !offer.getUrgent()));
     retainOffer(offer);
     if (!isRunning()) {
       if (!offer.getPlanned()) {
@@ -342,21 +346,19 @@ final class Takeover {
 
   /** Releases the expired calls, the slot of a step that keeps failing, and an idle takeover. */
   void runTick() {
-    if (!calls.isEmpty()) {
-      releaseExpiredCalls();
-    }
-    if (attempt != null
-        && headMemory != null
-        && reader
-            .getFailingObjects()
-            .hasKeyFailedWithin(key, scheduler.getNanos() - stepStartNanos)) {
+    if (headMemory != null) {
       // The store has the head and its records, and other keys wait for their memory.
-      attempt.abandonPut();
-      unresolvedRound = Math.max(unresolvedRound, attemptRound);
-      retryFailingKey();
+      abandonPutIfFailing();
     }
     if (hasSlot && isStepFailing()) {
+      isStalled = true;
       releaseFailingSlot();
+    }
+    if (!calls.isEmpty()) {
+      if (isStalled) {
+        router.markStalled(calls);
+      }
+      releaseExpiredCalls();
     }
     if ((state == State.IDLE || state == State.FORWARDING)
         && scheduler.getNanos() - activityNanos > IDLE_TIMEOUT_NANOS) {
@@ -375,12 +377,24 @@ final class Takeover {
     } else if (readLogId != 0
         && scheduler.getNanos() - stepStartNanos >= UNRESERVED_READ_TIMEOUT_NANOS) {
       abandonLogRead();
+    } else {
+      abandonPutIfFailing();
     }
   }
 
-  /** Frees the slot and the records. The next attempt queues behind the requests that wait now. */
+  private void abandonPutIfFailing() {
+    if (attempt != null
+        && reader
+            .getFailingObjects()
+            .hasKeyFailedWithin(key, scheduler.getNanos() - stepStartNanos)) {
+      attempt.abandonPut();
+      unresolvedRound = Math.max(unresolvedRound, attemptRound);
+      retryFailingKey();
+    }
+  }
+
+  /** Frees the slot and the records. */
   private void abandonLogRead() {
-    activityNanos = scheduler.getNanos();
     if (calls.isEmpty()) {
       // The custodian repeats its offer.
       finish(null, router::route);
@@ -402,8 +416,19 @@ final class Takeover {
 
   private void retryFailingKey() {
     transitionTo(State.QUEUED);
+    isStalled = true;
     dropRecords();
-    scheduleInStep(SHARD_RETRY_NANOS, this::waitForSlot);
+    scheduleInStep(SHARD_RETRY_NANOS, this::queueRetry);
+  }
+
+  /** A retry queues behind the requests that wait now, and behind all requests if it has none. */
+  private void queueRetry() {
+    activityNanos = scheduler.getNanos();
+    if (calls.isEmpty()) {
+      deferStart(0, this::isAwaited);
+    } else {
+      waitForSlot();
+    }
   }
 
   private void releaseExpiredCalls() {

@@ -31,6 +31,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The records of a sealed log are on the heap only while a reservation covers them. */
 class RecoveryMemoryTest {
@@ -183,6 +185,59 @@ class RecoveryMemoryTest {
     writeKeys(holder, keyCount, 3000);
     holder.getProcess().crash();
     failRecordReads(holder);
+
+    assertCreatesKeysDuringFault(keyCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {12 << 20, MEMORY_BYTES})
+  void createsKeysWhileRequestsWaitForAFailingRun(int memoryBytes) {
+    SimulatedReplica holder = startReplica("a");
+    writeKeys(holder, KEY_COUNT, 3000);
+    holder.getProcess().crash();
+    failRecordReads(holder);
+    SimulatedReplica successor = bucket.startReplica("b", memoryBytes, APPLICATION);
+    bucket.world.runFor(Duration.ofSeconds(10));
+    MemoryBudget memory = successor.getMemoryBudget();
+    MemoryBudget.Account requests = memory.getAccount("requests", MemoryBudget.Priority.REQUEST);
+
+    int newKeyCount = 50;
+    for (int step = 0; step < newKeyCount; step++) {
+      for (int index = 0; index < KEY_COUNT; index++) {
+        var write = Write.of("org-" + index, RequestId.of("id-" + step), PUT_VALUE, 1L);
+        GoldenBucket.startRequest(
+            successor, Messages.encodeWrite(write), Duration.ofSeconds(10), response -> {});
+        bucket.world.runFor(Duration.ofMillis(1));
+      }
+      writeKey(successor, "new-" + step, 1);
+      assertThat(requests.getHeldBytes()).isLessThan(memory.getWorkLimitBytes() / 3);
+    }
+
+    bucket.world.getStore().setFaultSelector(request -> StoreFault.NONE);
+    bucket.world.waitUntil(
+        () -> successor.getHeldKeyCount() == KEY_COUNT + newKeyCount, Duration.ofMinutes(1));
+  }
+
+  @Test
+  void createsKeysWhileTakeoversWithFailingHeadPutsFillTheirAccount() {
+    SimulatedReplica holder = startReplica("a");
+    int keyCount = 1000;
+    writeKeys(holder, keyCount, 4000);
+    holder.getProcess().crash();
+    Set<String> headNames = new HashSet<>(bucket.objects.keySet());
+    bucket
+        .world
+        .getStore()
+        .setFaultSelector(
+            request ->
+                request.isPut(ObjectNames.HEAD_PREFIX) && headNames.contains(request.name())
+                    ? StoreFault.FAIL
+                    : StoreFault.NONE);
+
+    assertCreatesKeysDuringFault(keyCount);
+  }
+
+  private void assertCreatesKeysDuringFault(int keyCount) {
     SimulatedReplica successor = bucket.startReplica("b", 12 << 20, APPLICATION);
     bucket.world.runFor(Duration.ofSeconds(70));
 
