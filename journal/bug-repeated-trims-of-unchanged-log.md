@@ -10,7 +10,6 @@
 
 **Cost.** The accidental close let another log start. In one run each, 42 of the 60 jobs ran before the fix, and 24 after it.
 
-**Still open.** The jobs in a log that waits for memory do not run. A fix would offer the keys with timers of all logs before idle keys fill the heap; it was not attempted.
-`SurvivorMemoryTest.firesTheTimersOfLogsThatWaitForMemory` is an expected failure.
+**Not covered.** The jobs in a log that waits for memory: [a later fix](bug-waiting-logs-run-no-jobs.md).
 
 **Test.** `SurvivorMemoryTest.doesNotTrimAnUnchangedLogAgain`, which failed without the fix.

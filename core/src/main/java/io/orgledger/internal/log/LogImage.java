@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One version of a stored log: its root, and the indexes of that root's runs. */
@@ -126,6 +127,17 @@ public final class LogImage {
     runs.stream().flatMap(RunDirectory::streamEncodedKeys).forEach(keys::add);
     new TreeSet<>(rootFragments.keySet()).forEach(key -> keys.add(ByteString.copyFromUtf8(key)));
     return List.copyOf(keys);
+  }
+
+  /** Returns, with repeats, the keys that have a timer in any record, current or not. */
+  public List<ByteString> getEncodedKeysWithTimers() {
+    return Stream.concat(
+            runs.stream().flatMap(RunDirectory::streamEncodedKeysWithTimers),
+            rootFragments.values().stream()
+                .flatMap(List::stream)
+                .filter(fragment -> fragment.nextDueMillis() != 0)
+                .map(fragment -> ByteString.copyFromUtf8(fragment.key())))
+        .toList();
   }
 
   /** Returns the listings of those {@code keys} that the log still has custody of. */

@@ -4,6 +4,7 @@ import io.orgledger.internal.store.StoreClient;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,13 @@ public final class LogReaderCache {
     readers.remove(logId);
     pinnedReaders.put(logId, reader);
     return reader;
+  }
+
+  /** Returns a reader that adds nothing to this cache. A new one reads while {@code isNeeded}. */
+  public LogReader getTemporaryReader(long logId, BooleanSupplier isNeeded) {
+    return hasImage(logId)
+        ? getReader(logId)
+        : new LogReader(logId, store.createScopedClient(isNeeded));
   }
 
   public void removeReader(long logId) {

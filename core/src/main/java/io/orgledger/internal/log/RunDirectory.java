@@ -61,6 +61,12 @@ final class RunDirectory {
     return IntStream.range(0, index.getKeyHashesCount()).mapToObj(this::getEncodedKey);
   }
 
+  Stream<ByteString> streamEncodedKeysWithTimers() {
+    return IntStream.range(0, index.getKeyHashesCount())
+        .filter(entry -> index.getNextDueMillis(entry) != 0)
+        .mapToObj(this::getEncodedKey);
+  }
+
   private ByteString getEncodedKey(int entry) {
     return index.getKeys().substring(keyOffsets[entry], keyOffsets[entry + 1]);
   }

@@ -125,6 +125,12 @@ public final class KeyMover implements LocalKeys {
             this::onKeyAdded,
             metrics);
     trimSupport = new TrimSupport(scheduler, placement, outbox);
+    var offerSender =
+        new RecoveryOfferSender(
+            log.getLogId(), outbox, settings.maxOfferBytes(), /* resendsRecords= */ false);
+    var dueOfferSender =
+        new RecoveryOfferSender(
+            log.getLogId(), outbox, settings.maxOfferBytes(), /* resendsRecords= */ true);
     recoverer =
         new Recoverer(
             placement,
@@ -140,13 +146,15 @@ public final class KeyMover implements LocalKeys {
                     logReader,
                     retirer,
                     trimSupport,
-                    outbox,
+                    offerSender,
                     corruption,
-                    settings.maxOfferBytes(),
                     recoveryMemory.getLargeItemAccount().createReservation(),
                     /* maxBatchHeapBytes= */ budget.getWorkLimitBytes() / 4,
                     admission,
-                    this::onRecoveryStepDone));
+                    this::onRecoveryStepDone),
+            logId ->
+                new DueKeyRecovery(
+                    logId, scheduler, placement, logReaders, dueOfferSender, corruption));
     metrics.setGauge("custody_keys", custody::getKeyCount);
   }
 
@@ -189,7 +197,9 @@ public final class KeyMover implements LocalKeys {
 
   private void runTick() {
     takeovers.runTick();
-    keys.setRecoveryBytes(recoverer.getMemoryBytes(), logReaders.getUnpinnedBytes());
+    keys.setRecoveryBytes(
+        recoverer.getMemoryBytes(),
+        logReaders.getUnpinnedBytes() + recoverer.getDueKeyMemoryBytes());
     keys.runTick();
     if (takeovers.isEmpty() && placement.getView().getSealedLogIds().isEmpty()) {
       logReaders.clear();

@@ -20,8 +20,6 @@ import io.orgledger.internal.log.RecordQuery;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.LogState;
-import io.orgledger.internal.proto.Offer;
-import io.orgledger.internal.routing.PeerOutbox;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -38,8 +36,6 @@ import org.jspecify.annotations.Nullable;
  * each of them, the log is retired (safety rule 9).
  */
 final class LogRecovery {
-  private static final long URGENT_WITHIN_MILLIS = SECONDS.toMillis(10);
-
   /** The successor queues an offer, so repeating one only covers its loss. */
   private static final Backoff OFFER_TIMEOUT_NANOS =
       new Backoff(SECONDS.toNanos(3), SECONDS.toNanos(12));
@@ -80,9 +76,8 @@ final class LogRecovery {
   private final LogReader reader;
   private final LogRetirer retirer;
   private final TrimSupport trimSupport;
-  private final PeerOutbox outbox;
+  private final RecoveryOfferSender sender;
   private final CorruptionReporter corruption;
-  private final int maxOfferBytes;
   private final Reservation batchMemory;
 
   /** The budget grants one item of any size, which would leave no memory for the batch's offers. */
@@ -168,9 +163,8 @@ final class LogRecovery {
       LogReader reader,
       LogRetirer retirer,
       TrimSupport trimSupport,
-      PeerOutbox outbox,
+      RecoveryOfferSender sender,
       CorruptionReporter corruption,
-      int maxOfferBytes,
       Reservation batchMemory,
       long maxBatchHeapBytes,
       LongPredicate admission,
@@ -182,9 +176,8 @@ final class LogRecovery {
     this.reader = reader;
     this.retirer = retirer;
     this.trimSupport = trimSupport;
-    this.outbox = outbox;
+    this.sender = sender;
     this.corruption = corruption;
-    this.maxOfferBytes = maxOfferBytes;
     this.batchMemory = batchMemory;
     this.maxBatchHeapBytes = maxBatchHeapBytes;
     startNanos = scheduler.getNanos();
@@ -229,7 +222,7 @@ final class LogRecovery {
    * are offered even beyond {@code freeCount}.
    */
   int proceed(int freeCount, long nowMillis) {
-    urgentUntilMillis = nowMillis + URGENT_WITHIN_MILLIS;
+    urgentUntilMillis = nowMillis + RecoveryOfferSender.URGENT_WITHIN_MILLIS;
     if (phase != Phase.BUSY) {
       batchMemory.release();
     }
@@ -299,9 +292,8 @@ final class LogRecovery {
             }));
   }
 
-  /** A successor reads larger records itself, once it has reserved memory for them. */
   private boolean offersRecords(Entry entry) {
-    return entry.runBytes <= maxOfferBytes;
+    return sender.fitsOffer(entry.runBytes);
   }
 
   private void listKeys(LogImage sealed) {
@@ -438,22 +430,8 @@ final class LogRecovery {
       entry.sentNanos = scheduler.getNanos();
     }
     entry.outstanding = true;
-    if (entry.successorLogId == 0) {
-      return;
-    }
-    Offer.Builder builder =
-        Offer.newBuilder()
-            .setKey(entry.getKey())
-            .setRound(entry.round)
-            .setLogId(logId)
-            .setCustodianLogId(placement.getLogId())
-            .setUrgent(isUrgent(entry));
-    if (deltas != null
-        && deltas.stream().mapToLong(Delta::getSerializedSize).sum() <= maxOfferBytes) {
-      builder.setHasRecords(true).addAllDeltas(deltas);
-    }
-    Offer offer = builder.build();
-    outbox.getMessage(entry.successorLogId, offer.getSerializedSize()).addOffers(offer);
+    sender.sendOffer(
+        entry.successorLogId, logId, entry.getKey(), entry.round, isUrgent(entry), deltas);
   }
 
   private boolean isUrgent(Entry entry) {

@@ -8,10 +8,12 @@ import io.orgledger.internal.log.LogReaderCache;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.Acquired;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 
 /**
@@ -29,6 +31,11 @@ final class Recoverer {
   /** Remaining keys within this part of {@link #maxMemoryBytes} may all be damaged. */
   private static final int FEW_KEYS_DIVISOR = 16;
 
+  /** The part of {@link #maxMemoryBytes} for the due keys of the waiting logs, in equal shares. */
+  private static final int DUE_KEYS_DIVISOR = 8;
+
+  private static final int MIN_DUE_KEY_BYTES_PER_LOG = 32 << 10;
+
   private final LocalPlacement placement;
   private final KeyTable keys;
   private final LogReaderCache readers;
@@ -38,6 +45,11 @@ final class Recoverer {
 
   private final RecoveryFactory recoveryFactory;
   private final Map<Long, LogRecovery> recoveries = new LinkedHashMap<>();
+
+  private final LongFunction<DueKeyRecovery> dueKeyRecoveryFactory;
+
+  /** Has each log of this recoverer that is not in {@link #recoveries}. */
+  private final Map<Long, DueKeyRecovery> dueKeyRecoveries = new LinkedHashMap<>();
 
   /** The heap that the recoveries need which have not fitted. */
   private final Map<Long, Long> requiredBytesByLog = new HashMap<>();
@@ -54,12 +66,14 @@ final class Recoverer {
       KeyTable keys,
       LogReaderCache readers,
       long maxMemoryBytes,
-      RecoveryFactory recoveryFactory) {
+      RecoveryFactory recoveryFactory,
+      LongFunction<DueKeyRecovery> dueKeyRecoveryFactory) {
     this.placement = placement;
     this.keys = keys;
     this.readers = readers;
     this.maxMemoryBytes = maxMemoryBytes;
     this.recoveryFactory = recoveryFactory;
+    this.dueKeyRecoveryFactory = dueKeyRecoveryFactory;
   }
 
   /** Starts and ends recoveries by the current view, and lets each of them proceed. */
@@ -98,6 +112,43 @@ final class Recoverer {
     for (LogRecovery recovery : List.copyOf(recoveries.values())) {
       freeCount -= recovery.proceed(freeCount, keys.getTimeMillis());
     }
+    updateDueKeyRecoveries(
+        logIds.stream().filter(logId -> !recoveries.containsKey(logId)).toList());
+  }
+
+  private void updateDueKeyRecoveries(List<Long> waitingLogIds) {
+    for (long logId : List.copyOf(dueKeyRecoveries.keySet())) {
+      if (!waitingLogIds.contains(logId)) {
+        requireNonNull(dueKeyRecoveries.remove(logId)).stopScan();
+      }
+    }
+    for (long logId : waitingLogIds) {
+      DueKeyRecovery recovery =
+          dueKeyRecoveries.computeIfAbsent(logId, dueKeyRecoveryFactory::apply);
+      recovery.runTick();
+    }
+    if (!waitingLogIds.isEmpty()
+        && dueKeyRecoveries.values().stream().noneMatch(DueKeyRecovery::isScanning)
+        && recoveries.values().stream().noneMatch(LogRecovery::isStarting)) {
+      startNextScan();
+    }
+  }
+
+  /** The heap has room for the indexes of one waiting log, so the logs are scanned round-robin. */
+  private void startNextScan() {
+    long maxKeyBytes =
+        Math.max(
+            MIN_DUE_KEY_BYTES_PER_LOG, maxMemoryBytes / DUE_KEYS_DIVISOR / dueKeyRecoveries.size());
+    long nowMillis = keys.getTimeMillis();
+    dueKeyRecoveries.values().stream()
+        .filter(recovery -> recovery.needsScan(maxKeyBytes, nowMillis))
+        .max(Comparator.comparingLong(DueKeyRecovery::getScanWaitNanos))
+        .ifPresent(recovery -> recovery.startScan(maxKeyBytes, nowMillis));
+  }
+
+  /** Returns the heap of the waiting logs' due keys, and of the indexes that are being scanned. */
+  long getDueKeyMemoryBytes() {
+    return dueKeyRecoveries.values().stream().mapToLong(DueKeyRecovery::getMemoryBytes).sum();
   }
 
   /** Returns the heap of the recoveries' indexes and keys. */
@@ -141,12 +192,17 @@ final class Recoverer {
 
   void discardRecoveries() {
     recoveries.clear();
+    dueKeyRecoveries.clear();
   }
 
   void onAcquired(Acquired acquired) {
     LogRecovery recovery = recoveries.get(acquired.getOfferedLogId());
     if (recovery != null) {
       recovery.onAcquired(acquired.getKey(), acquired.getRound());
+    }
+    DueKeyRecovery dueKeyRecovery = dueKeyRecoveries.get(acquired.getOfferedLogId());
+    if (dueKeyRecovery != null) {
+      dueKeyRecovery.onAcquired(acquired.getKey(), acquired.getRound());
     }
   }
 }

@@ -331,6 +331,7 @@ final class Takeover {
 
   private void dropRecords() {
     retainedHead = null;
+    offers.removeIf(Offer::getResendsRecords);
     offers.replaceAll(
         offer -> offer.toBuilder().clearHead().clearHasRecords().clearDeltas().build());
     memory.resize(BASE_BYTES + reservedStepBytes);

@@ -7,7 +7,6 @@ import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Write;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.proto.Request;
@@ -19,8 +18,11 @@ import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replica survives the failure of others whose keys exceed its memory budget. */
 class SurvivorMemoryTest {
@@ -152,7 +154,6 @@ class SurvivorMemoryTest {
   }
 
   @Test
-  @ExpectedFailure(message = "fired timers of sealed logs")
   void firesTheTimersOfLogsThatWaitForMemory() {
     int timerCount = 60;
     long delaySeconds = 120;
@@ -172,6 +173,33 @@ class SurvivorMemoryTest {
     assertThat(firedTimerCount).as("fired timers of sealed logs").isEqualTo(timerCount);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 60})
+  void firesMoreTimersOfWaitingLogsThanOneScanSelects(int spreadSeconds) {
+    int timerCount = 400;
+    writeKeysAndCrash(
+        6,
+        holder -> {
+          for (int index = 0; index < timerCount; index++) {
+            var write =
+                Write.of(
+                    "timer-" + index, RequestId.of("id"), setTimer, 40L + index % spreadSeconds);
+            GoldenBucket.startRequest(
+                holder, Messages.encodeWrite(write), GoldenBucket.TIMEOUT, response -> {});
+          }
+          bucket.world.runFor(Duration.ofSeconds(2));
+        });
+
+    SimulatedReplica survivor = bucket.startReplica("survivor", 6 << 20, application);
+    bucket.world.runFor(Duration.ofSeconds(45 + spreadSeconds));
+
+    assertThat(firedTimerCount).isEqualTo(timerCount);
+    assertThat(
+            KEY_BYTES * (survivor.getHeldKeyCount() - timerCount)
+                + survivor.getMetric("recovery_memory_bytes"))
+        .isLessThan(survivor.getMemoryBudget().getLimitBytes() / 4 * 3);
+  }
+
   private List<String> listRunNames() {
     return bucket.objects.keySet().stream()
         .filter(name -> name.startsWith(ObjectNames.LOG_PREFIX))
@@ -180,6 +208,10 @@ class SurvivorMemoryTest {
   }
 
   private List<String> writeKeysAndCrash(int holderCount) {
+    return writeKeysAndCrash(holderCount, holder -> {});
+  }
+
+  private List<String> writeKeysAndCrash(int holderCount, Consumer<SimulatedReplica> beforeCrash) {
     List<SimulatedReplica> holders =
         IntStream.range(0, holderCount)
             .mapToObj(index -> bucket.startReplica("holder-" + index, DEFAULT_BYTES, application))
@@ -192,6 +224,7 @@ class SurvivorMemoryTest {
     assertThat(writeKeys(holders.get(0), keys))
         .filteredOn(response -> response.getStatus() == Status.STATUS_SAVED)
         .hasSameSizeAs(keys);
+    beforeCrash.accept(holders.get(0));
     holders.forEach(holder -> holder.getProcess().crash());
     return keys;
   }
