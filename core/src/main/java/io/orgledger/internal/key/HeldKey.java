@@ -49,6 +49,7 @@ public final class HeldKey {
 
   @Nullable Long checkpointDueNanos;
   @Nullable PendingSwap headPut;
+  long headPutNanos;
   boolean checkpointForced;
   boolean checkpointFailed;
   long idExpiryDueMillis = Long.MAX_VALUE;
@@ -80,6 +81,7 @@ public final class HeldKey {
     this.takeoverEvent = takeoverEvent;
     lastUseNanos = nowNanos;
     busyUntilNanos = nowNanos;
+    headPutNanos = nowNanos;
     keyHash = listing.getKeyHash();
   }
 

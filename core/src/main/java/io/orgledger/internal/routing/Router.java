@@ -298,7 +298,8 @@ public final class Router {
     }
   }
 
-  private void delayCall(Call call) {
+  /** Routes {@code call} again shortly. */
+  public void delayCall(Call call) {
     call.location = Location.DELAYED;
     if (delayedCalls.isEmpty()) {
       scheduler.schedule(RETRY_DELAY_NANOS, this::retryDelayedCalls);
