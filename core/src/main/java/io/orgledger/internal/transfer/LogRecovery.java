@@ -43,7 +43,7 @@ final class LogRecovery {
   /** An offer with this many repeats is past its deadline, and no longer delays other offers. */
   private static final int OVERDUE_REPEAT_COUNT = 7;
 
-  /** An inherited log is trimmed once none of its keys has been acquired for this long. */
+  /** An inherited, overdue or awaited log is stalled once no key was acquired for this long. */
   private static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
   private static final long FAILURE_PAUSE_NANOS = SECONDS.toNanos(5);
@@ -213,7 +213,11 @@ final class LogRecovery {
     batchMemory.release();
   }
 
+  /** Returns the number of offers that delay further ones. Those of a stalled log do not. */
   int getOutstandingCount() {
+    if (phase == Phase.OFFERING && isStalled()) {
+      return 0;
+    }
     return Math.max(0, entriesByKey.size() - waitingEntries.size() - overdueCount);
   }
 
@@ -453,14 +457,15 @@ final class LogRecovery {
   private boolean isTrimDue() {
     return entriesByKey.size() < trimmedKeyCount
         && scheduler.getNanos() - nextTrimNanos >= 0
-        && (overdueCount == entriesByKey.size()
-            || ((isInherited || trimSupport.isAwaited(logId)) && isStalled()))
+        && (overdueCount == entriesByKey.size() || (waitingEntries.isEmpty() && isStalled()))
         && requireNonNull(image).getRoot().getState() == LogState.LOG_STATE_SEALED;
   }
 
   private boolean isStalled() {
-    return scheduler.getNanos() - lastProgressNanos >= STALL_TIMEOUT_NANOS
-        && entriesByKey.values().stream().allMatch(entry -> entry.repeatCount > 0);
+    return (isInherited || overdueCount > 0 || trimSupport.isAwaited(logId))
+        && scheduler.getNanos() - lastProgressNanos >= STALL_TIMEOUT_NANOS
+        && entriesByKey.values().stream()
+            .allMatch(entry -> !entry.outstanding || entry.repeatCount > 0);
   }
 
   private void trimLog() {

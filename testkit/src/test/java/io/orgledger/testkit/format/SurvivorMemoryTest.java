@@ -200,6 +200,29 @@ class SurvivorMemoryTest {
         .isLessThan(survivor.getMemoryBudget().getLimitBytes() / 4 * 3);
   }
 
+  @Test
+  void trimsAnInheritedLogWhoseUnavailableKeysExceedTheOutstandingOffers() {
+    SimulatedReplica holder = bucket.startReplica("holder", DEFAULT_BYTES, application);
+    int keyCount = 33_000;
+    for (int index = 0; index < keyCount; index++) {
+      GoldenBucket.startRequest(
+          holder, createWrite("org-" + index, add), GoldenBucket.TIMEOUT, response -> {});
+      bucket.world.runFor(Duration.ofMillis(1));
+    }
+    bucket.world.runFor(Duration.ofSeconds(2));
+    assertThat(holder.getHeldKeyCount()).isEqualTo(keyCount);
+    holder.getProcess().crash();
+    List<String> runNames = listRunNames();
+
+    bucket.startReplica("survivor", SURVIVOR_BYTES, application);
+    bucket.world.runFor(Duration.ofSeconds(30));
+
+    assertThat(listRunNames())
+        .filteredOn(name -> name.startsWith(ObjectNames.getRunPrefix(holder.getLogId())))
+        .as("runs of a trim")
+        .anyMatch(name -> !runNames.contains(name));
+  }
+
   private List<String> listRunNames() {
     return bucket.objects.keySet().stream()
         .filter(name -> name.startsWith(ObjectNames.LOG_PREFIX))
