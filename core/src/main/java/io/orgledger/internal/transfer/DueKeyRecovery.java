@@ -102,7 +102,7 @@ final class DueKeyRecovery {
   /** Each scan reads all indexes, so it waits until it can select many keys or 5 s of timers. */
   boolean needsScan(long maxKeyBytes, long nowMillis) {
     boolean hasDueKeys = nextDueMillis <= nowMillis + URGENT_WITHIN_MILLIS / 2;
-    return hasDueKeys && getKeyBytes() <= maxKeyBytes / 2
+    return (hasDueKeys && getKeyBytes() <= maxKeyBytes / 2)
         ? getScanWaitNanos() >= 0
         : !listingsByKey.isEmpty()
             && getScanWaitNanos() >= OFFER_TIMEOUT_NANOS.getDelay(scanCountWithoutProgress);
