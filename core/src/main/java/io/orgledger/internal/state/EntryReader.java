@@ -50,19 +50,42 @@ final class EntryReader {
     }
   }
 
+  /** Returns the size of entry {@code name}, or 0 if there is no such entry. */
+  long readStateBytes(Node root, String name, PagePins pins) {
+    Item item = buffer.find(name);
+    return item != null
+        ? item.getStateBytes()
+        : lookUpInTree(root, name, pins, /* needsItem= */ false).getStateBytes();
+  }
+
   @Nullable Item findInTree(Node root, String name, PagePins pins) {
+    return lookUpInTree(root, name, pins, /* needsItem= */ true).item();
+  }
+
+  private LeafLookups.Result lookUpInTree(
+      Node root, String name, PagePins pins, boolean needsItem) {
     if (root.items().getCount() == 0) {
-      return null;
+      return LeafLookups.Result.of(null);
     }
+    LeafLookups lookups = pins.getLookups();
     Node node = root;
+    PageAddress address = null;
     while (!node.isLeaf()) {
-      PageAddress address = node.getAddress(key, node.items().get(node.findChildIndex(name)));
+      address = node.getAddress(key, node.items().get(node.findChildIndex(name)));
       if (address.height() == 0) {
         lastLeaf = address;
+        var retained = lookups == null ? null : lookups.findResult(address, name, needsItem);
+        if (retained != null) {
+          return retained;
+        }
       }
       node = (Node) pages.get(address, pins, true);
     }
-    return node.items().find(name);
+    Item item = node.items().find(name);
+    if (lookups != null && address != null && pins.find(address) != null) {
+      lookups.addResult(address, name, item, needsItem);
+    }
+    return LeafLookups.Result.of(item);
   }
 
   /** Returns the value of {@code item}, or null after recording a miss of its value page. */

@@ -26,10 +26,14 @@ public final class PagePins {
   /** A run may read a few of the largest values, however small the heap is. */
   private static final long MIN_LIMIT_BYTES = 40 << 20;
 
+  /** A run with a limit that pins more pages retains the results of its point reads instead. */
+  private static final int MAX_PAGE_COUNT_WITHOUT_LOOKUPS = 2 * MAX_MISS_COUNT;
+
   // Null until needed, since most requests miss nothing.
   private @Nullable Map<PageAddress, Page> pages;
   private @Nullable Set<PageAddress> misses;
   private @Nullable List<PageAddress> measuredLeaves;
+  private @Nullable LeafLookups lookups;
   private @Nullable Prerequisite prerequisite;
 
   /** How many pages the next scan miss reads ahead, beyond those that the scan's limit needs. */
@@ -193,6 +197,10 @@ public final class PagePins {
     }
   }
 
+  @Nullable LeafLookups getLookups() {
+    return lookups;
+  }
+
   List<PageAddress> getPinnedAddresses() {
     return pages == null ? List.of() : List.copyOf(pages.keySet());
   }
@@ -233,11 +241,23 @@ public final class PagePins {
       pages = new HashMap<>();
     }
     pages.put(address, page);
+    if (lookups == null
+        && limitBytes < Long.MAX_VALUE
+        && pages.size() > MAX_PAGE_COUNT_WITHOUT_LOOKUPS) {
+      lookups = new LeafLookups();
+    }
   }
 
   void unpin(PageAddress address) {
     if (pages != null) {
       pages.remove(address);
+    }
+  }
+
+  /** Unpins the leaves whose results the last run has retained. */
+  void unpinReadLeaves() {
+    if (lookups != null) {
+      lookups.takeReadLeaves().forEach(this::unpin);
     }
   }
 

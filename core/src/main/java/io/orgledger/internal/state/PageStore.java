@@ -139,6 +139,7 @@ final class PageStore {
   void loadMisses(PagePins pins, Priority priority, Consumer<@Nullable PageFailure> callback) {
     List<PageAddress> addresses = new ArrayList<>(pins.takeMisses());
     int missCount = addresses.size();
+    pins.unpinReadLeaves();
     addresses.addAll(pins.getPinnedAddresses());
     pins.reservationCount++;
     new MissLoad(addresses, missCount, pins, priority, callback).startLoad(missCount);

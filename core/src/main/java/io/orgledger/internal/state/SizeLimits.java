@@ -5,7 +5,7 @@ import io.orgledger.internal.base.Text;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a write against the size limits. */
@@ -89,7 +89,7 @@ final class SizeLimits {
     for (Mutation mutation : mutations) {
       written.put(mutation.name(), Item.ofValue(mutation.name(), mutation.value()));
     }
-    long growthBytes = sumGrowth(written.values(), name -> reader.find(root, name, pins));
+    long growthBytes = sumGrowth(written.values(), name -> reader.readStateBytes(root, name, pins));
     if (growthBytes <= 0) {
       return null;
     }
@@ -106,14 +106,12 @@ final class SizeLimits {
         : describe("the key's state after this write", stateBytes, maxStateBytes);
   }
 
-  private static long sumGrowth(
-      Iterable<Item> items, Function<String, @Nullable Item> findReplaced) {
+  private static long sumGrowth(Iterable<Item> items, ToLongFunction<String> readReplacedBytes) {
     long sum = 0;
     boolean missed = false;
     for (Item item : items) {
       try {
-        Item replaced = findReplaced.apply(item.name());
-        sum += item.getStateBytes() - (replaced == null ? 0 : replaced.getStateBytes());
+        sum += item.getStateBytes() - readReplacedBytes.applyAsLong(item.name());
       } catch (PageMissException e) {
         // The remaining lookups record their misses too, so that all pages load in parallel.
         missed = true;
