@@ -54,6 +54,7 @@ final class S3ObjectStore implements ObjectStore {
   private final SdkHttpRequest bucketRequest;
   private final String objectPathPrefix;
   private final ServerClock clock = new ServerClock();
+  private final LargePutSender largePutSender = new LargePutSender(this);
   private final WarningLog warningLog = new WarningLog(S3ObjectStore.class);
   private final Metrics.Counter getCounter;
   private final Metrics.Counter putCounter;
@@ -196,6 +197,16 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public void put(
+      String name, ByteString body, PutCondition condition, Consumer<PutResult> callback) {
+    if (body.size() < LargePutSender.MIN_BODY_BYTES || isCommitName(name)) {
+      sendPut(name, body, condition, callback);
+    } else {
+      largePutSender.sendPut(
+          name, condition, done -> sendPut(name, body, condition, done), callback);
+    }
+  }
+
+  private void sendPut(
       String name, ByteString body, PutCondition condition, Consumer<PutResult> callback) {
     sendRequest(
         putCounter,

@@ -154,6 +154,45 @@ class S3ResponseTest {
     }
   }
 
+  /** An empty {@code expectedEtag} requires an absent object. A stored object has the ETag 2. */
+  @ParameterizedTest
+  @CsvSource({
+    "1, 206, true",
+    ", 206, true",
+    "1, 404, true",
+    "2, 206, false",
+    ", 404, false",
+    "1, 416, false",
+    "1, 500, false"
+  })
+  void checksConditionBeforeItRepeatsLargePut(
+      String expectedEtag, int getStatus, boolean isRejected) throws Exception {
+    ObjectStore store =
+        createStore(newLocation("http://127.0.0.1:" + startServer(new HttpServerOptions())));
+    var putCount = new AtomicInteger();
+    handler =
+        request -> {
+          if (request.getHeader("Range") == null) {
+            putCount.incrementAndGet();
+            request.response().setStatusCode(502).end();
+          } else {
+            request
+                .response()
+                .setStatusCode(getStatus)
+                .putHeader("ETag", "2")
+                .end(getStatus == 404 ? NO_SUCH_KEY : "x");
+          }
+        };
+    var body = ByteString.copyFrom(new byte[300_000]);
+    Consumer<Consumer<PutResult>> put =
+        done -> store.put("a", body, PutCondition.replacing(expectedEtag), done);
+
+    assertThat(awaitCallback(put)).isInstanceOf(Failed.class);
+    assertThat(awaitCallback(put))
+        .isInstanceOf(isRejected ? ObjectStore.Rejected.class : Failed.class);
+    assertThat(putCount).hasValue(isRejected ? 1 : 2);
+  }
+
   @Test
   void failsConflictingPutWithoutCountingStoreFailure() throws Exception {
     ObjectStore store =
