@@ -115,6 +115,29 @@ class WebhookResponseTest {
     assertThat(exchangeOnce(formatResponse("", members))).isEqualTo(7);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\"name\":\"José\"", "\"größe\":1", "\"fees\":[NaN,-Infinity]"})
+  void ignoresOtherMembersThatAreNotStrictJson(String member) throws Exception {
+    assertThat(exchangeOnce(formatResponse("", member + ",\"amount\":7"))).isEqualTo(7);
+  }
+
+  @Test
+  void refusesNanAsAmount() {
+    assertThatThrownBy(() -> exchangeOnce(formatResponse("", "\"amount\":NaN")))
+        .hasMessageContaining("answered 200 without");
+  }
+
+  @Test
+  void closesConnectionAfterBodyThatStatusForbids() throws Exception {
+    CompletableFuture<CollectionAnswer> first = sendCollection();
+    try (Socket socket = listener.accept()) {
+      writeResponse(socket, "HTTP/1.1 204 No Content\r\ncontent-length: 2\r\n\r\n{}");
+      assertThatThrownBy(() -> awaitAmount(first)).hasMessageContaining("answered 204");
+
+      assertThat(exchangeOnce(formatResponse("", "\"amount\":7"))).isEqualTo(7);
+    }
+  }
+
   @Test
   void namesTheLimitOfAMemberName() {
     String response = formatResponse("", "\"" + "x".repeat(50_001) + "\":1");

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import io.orgledger.json.InvoiceJson;
 import io.orgledger.json.JsonFields;
 import io.orgledger.json.JsonSyntax;
@@ -69,9 +70,13 @@ final class AnswerReader {
   /** Skips the members that are not ours, so that the limits of requests do not apply to them. */
   static CollectionAnswer parseBody(Buffer body) {
     // A shared factory would retain the member names of all answers.
-    var factory = JsonFactory.builder().streamReadConstraints(READ_CONSTRAINTS).build();
+    var factory =
+        JsonFactory.builder()
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+            .streamReadConstraints(READ_CONSTRAINTS)
+            .build();
     var members = new ByteArrayOutputStream();
-    try (JsonParser parser = factory.createParser(body.getBytes());
+    try (JsonParser parser = factory.createParser(maskNonAsciiBytes(body));
         JsonGenerator generator = factory.createGenerator(members)) {
       boolean isObject = parser.nextToken() == JsonToken.START_OBJECT;
       generator.writeStartObject();
@@ -101,5 +106,18 @@ final class AnswerReader {
       throw JsonSyntax.toInputError(e);
     }
     return InvoiceJson.parseCollectionAnswer(JsonFields.parseObject(members.toByteArray()));
+  }
+
+  /** Our members are ASCII, so the others need not be valid UTF-8. Keeps a byte order mark. */
+  private static byte[] maskNonAsciiBytes(Buffer body) {
+    byte[] bytes = body.getBytes();
+    boolean isInObject = false;
+    for (int index = 0; index < bytes.length; index++) {
+      isInObject |= bytes[index] == '{';
+      if (isInObject && bytes[index] < 0) {
+        bytes[index] = '?';
+      }
+    }
+    return bytes;
   }
 }
