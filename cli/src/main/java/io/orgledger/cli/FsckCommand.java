@@ -13,6 +13,7 @@ import io.orgledger.internal.fsck.Finding;
 import io.orgledger.internal.runtime.Bucket;
 import io.orgledger.internal.runtime.EventLoop;
 import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.internal.store.PacedStore;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -93,7 +94,8 @@ final class FsckCommand implements Callable<Integer> {
       BucketChecker checker =
           new BucketChecker(
               loop,
-              new DeadlineStore(bucket, loop, STORE_TIMEOUT.toNanos(), onTimeout),
+              new DeadlineStore(
+                  new PacedStore(bucket, loop), loop, STORE_TIMEOUT.toNanos(), onTimeout),
               parallelism,
               MemoryBudget.getLimitForHeap(Runtime.getRuntime().maxMemory()),
               collects,

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One running read, listing or import, confined to the event loop of its worker. */
 final class StoreOperation<T> {
+  /** A request and two retries may each wait in the queue, in addition to the timeout. */
+  private static final int QUEUE_WAIT_COUNT = 3;
 
   final Scheduler scheduler;
   final StoreSession session;
@@ -36,6 +38,7 @@ final class StoreOperation<T> {
   private final String description;
   private final CompletableFuture<T> future;
   private Scheduler.Cancellable timeoutTimer;
+  private long progressNanos;
   private long preloadBytes;
   private MemoryBudget.Reservation reservation;
   private boolean finished;
@@ -101,6 +104,13 @@ final class StoreOperation<T> {
     timeoutTimer.cancel();
     if (!finished) {
       timeoutTimer = scheduleTimeout();
+    }
+  }
+
+  /** Restarts the timeout if any page has been transferred since it was last restarted. */
+  void reportWaitForOtherLoads() {
+    if (session.store.hasTransferredSince(progressNanos)) {
+      reportProgress();
     }
   }
 
@@ -186,6 +196,7 @@ final class StoreOperation<T> {
   }
 
   private Scheduler.Cancellable scheduleTimeout() {
+    progressNanos = scheduler.getNanos();
     probeSucceeded = false;
     writeProbe = null;
     return scheduler.schedule(timeout.toNanos() / 2, this::probeStore);
@@ -214,6 +225,16 @@ final class StoreOperation<T> {
   private void expire() {
     if (readMemory.pollWaiting()) {
       reportProgress();
+      return;
+    }
+    long sinceNanos = scheduler.getNanos() - timeout.toNanos();
+    long remainingNanos =
+        progressNanos
+            - sinceNanos
+            + QUEUE_WAIT_COUNT * session.store.getQueueDelayNanos(sinceNanos);
+    if (remainingNanos > 0) {
+      timeoutTimer =
+          scheduler.schedule(Math.min(remainingNanos, timeout.toNanos() / 2), this::expire);
       return;
     }
     session.retired = true;

@@ -7,7 +7,7 @@ import io.orgledger.internal.log.LogReaderCache;
 import io.orgledger.internal.state.PagedStateStore;
 import io.orgledger.internal.state.StateSettings;
 import io.orgledger.internal.state.StateStore;
-import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.internal.store.PacedStore;
 import io.orgledger.internal.store.StoreClient;
 import java.util.Comparator;
 import java.util.function.BooleanSupplier;
@@ -24,7 +24,7 @@ final class StoreSession {
   /** Keys are seldom read twice, and the pages in use are pinned. */
   static final StateSettings STATE_SETTINGS = StateSettings.DEFAULT.withCacheBytes(8 << 20);
 
-  final ObjectStore store;
+  final PacedStore store;
   final StoreClient client;
   final StateStore states;
   final LogReaderCache logs;
@@ -41,7 +41,7 @@ final class StoreSession {
   int operationCount;
   boolean retired;
 
-  StoreSession(Scheduler scheduler, ObjectStore store, BooleanSupplier isStopped) {
+  StoreSession(Scheduler scheduler, PacedStore store, BooleanSupplier isStopped) {
     this.store = store;
     this.isStopped = isStopped;
     listingOrder =

@@ -8,6 +8,7 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.runtime.Callbacks;
 import io.orgledger.internal.runtime.PendingFutures;
 import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.internal.store.PacedStore;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs a bounded number of operations at once on one event loop, and queues the others. */
 public final class StoreWorker {
   private final Scheduler scheduler;
-  private final ObjectStore store;
+  private final PacedStore store;
   private final Executor callbackExecutor;
   private final StoreAccessSettings settings;
   private final MemoryBudget.Account account;
@@ -38,7 +39,7 @@ public final class StoreWorker {
       MemoryBudget.Account account) {
     this.account = account;
     this.scheduler = scheduler;
-    this.store = store;
+    this.store = new PacedStore(store, scheduler);
     this.callbackExecutor = callback -> Callbacks.execute(callbackExecutor, callback);
     this.settings = settings;
     futures = new PendingFutures(callbackExecutor);

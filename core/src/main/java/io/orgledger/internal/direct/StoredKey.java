@@ -201,6 +201,8 @@ final class StoredKey {
   }
 
   private void loadPages(PagePins pins, Runnable onLoaded) {
+    pins.setMemoryWaitListener(reading.operation::reportWaitForOtherLoads);
+    pins.abandonLoadsWhen(() -> !reading.operation.isActive());
     state.loadPages(
         pins,
         result ->

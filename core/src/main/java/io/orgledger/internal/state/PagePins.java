@@ -55,6 +55,7 @@ public final class PagePins {
 
   BooleanSupplier isAbandoned = () -> false;
   Runnable onWaitForHeadPut = () -> {};
+  Runnable onWaitForMemory = () -> {};
 
   private final WriteAdmission writeAdmission;
   private final long limitBytes;
@@ -115,6 +116,11 @@ public final class PagePins {
    */
   public void setHeadPutResolver(Runnable resolver) {
     onWaitForHeadPut = resolver;
+  }
+
+  /** Sets the task that runs each second while a load waits for memory. */
+  public void setMemoryWaitListener(Runnable listener) {
+    onWaitForMemory = listener;
   }
 
   /** Aborts the run like a page miss, unless {@code required} is null. */

@@ -203,6 +203,7 @@ final class PageStore {
                   cancelWait.run();
                   restartUnlessAbandoned();
                 } else {
+                  pins.onWaitForMemory.run();
                   scheduleWaitCheck(cancelWait);
                 }
               });

@@ -1,0 +1,15 @@
+# An export on a slow link reported healthy organizations as unreadable
+
+**Found by** the tools tester, a model. At 50 Mbit/s with default flags, about 250 of 300 organizations of 2 MB timed out, also with `--resume`. 0ae465f failed at 10 Mbit/s, the only rate at which it ran.
+
+**Cause.** 256 scans shared the link with hundreds of requests at once, many of which timed out and were repeated. A scan's timeout also ran while it only waited for the others.
+
+**Fix.** `PacedStore` queues the page transfers of store readers, writers and `fsck`. Its limit starts at 16, grows with each fast response, and halves when responses take 1 s longer than the fastest.
+While pages are being transferred, an operation's timeout excludes its waits in that queue and for page memory.
+
+**Failed attempt.** One limit for all requests, starting at 512, worked on the real link. In the simulator every transfer timed out, so no slow response ever lowered it.
+Lowering it at timeouts was rejected, since a few unanswered objects would then stall all others.
+
+**Cost.** A tool takes five round trips to reach its full concurrency. On a slow link, a failing organization is reported later, by three times the queue's delay.
+
+**Test.** `SlowLinkTransferTest`.
