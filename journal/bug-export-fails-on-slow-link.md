@@ -7,6 +7,8 @@
 **Fix.** `PacedStore` queues the page transfers of store readers, writers and `fsck`. Its limit starts at 16, grows with each fast response, and halves when responses take 1 s longer than the fastest.
 While pages are being transferred, an operation's timeout excludes its waits in that queue and for page memory.
 
+The tester's export then had all 300 organizations, after 203 s. It still transferred twice their size, probably because a load that waits for memory gives up its pages.
+
 **Failed attempt.** One limit for all requests, starting at 512, worked on the real link. In the simulator every transfer timed out, so no slow response ever lowered it.
 Lowering it at timeouts was rejected, since a few unanswered objects would then stall all others.
 

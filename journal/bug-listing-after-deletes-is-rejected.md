@@ -6,6 +6,8 @@
 
 **Fix.** The buffer remembers the loaded leaves that it hides completely, until the next checkpoint. A scan unpins such a leaf, and later scans skip it.
 
+In the first version only the scan that found a leaf unpinned it, so a tester of the fix, a model, still got 422 for two of four concurrent listings.
+
 **Rejected.** Forcing a checkpoint would need a write for a read. Comparing a leaf's entry count with its tombstones is wrong, since absent names can have tombstones too.
 
 **Cost.** One address for each such leaf. The first scan after a load of the key still reads them once.

@@ -4,7 +4,7 @@
 
 **Cause.** Only the run itself read its moves.
 
-**Fix.** The creation of an invoice checks the run's other times too.
+**Fix.** The creation of an invoice checks the run's other times too. A tester of the fix, a model, found that `JOB-FORMER_TIME_` still named no run after the move (`replacesMovedRunWithPeriodIdOfItsFormerTime`).
 
 **Cost.** An additional invoice cannot have the former time of a pending run as its id.
 

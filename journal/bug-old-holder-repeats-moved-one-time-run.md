@@ -4,7 +4,8 @@
 
 **Cause.** That release ignores `run_moves`, and `JobGuard` did not cover the field.
 
-**Fix.** Such a job is guarded until its moved run has completed.
+**Fix.** Such a job is guarded until its moved run has completed, or an edit has removed it.
+The first version lacked the latter, and a tester of the fix, a model, showed that 0ae465f then refused a cron job for months (`JobInvoiceTest.guardsMoveOnlyWhileItsRunIsScheduled`).
 
 **Cost.** In a mixed fleet or after a rollback, that run waits for an upgraded holder.
 

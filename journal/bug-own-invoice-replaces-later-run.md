@@ -7,4 +7,6 @@ It was a regression of the fix for moved one-time runs.
 
 **Fix.** A completed run removes each move of a later run whose former time it has reached. Removing the moves in the edit instead would charge an advance invoice again if the edit is undone.
 
+A tester of the fix, a model, showed that the move of a cancelled run also lasted, and replaced a later fee. A completed run now removes the moves whose run is no longer scheduled (`forgetsMoveOfCancelledRunAtNextRun`).
+
 **Test.** `JobInvoiceTest.invoicesRunsAtBothTimesOfEarlierMove`.

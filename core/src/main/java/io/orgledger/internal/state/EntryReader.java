@@ -164,11 +164,12 @@ final class EntryReader {
     private ItemCursor openChild(Node parent, Item child, ItemCursor siblings) {
       PageAddress address = parent.getAddress(key, child);
       if (buffer.hidesLeaf(address)) {
+        pins.unpinOnce(address);
         return () -> null;
       }
       Node node = getChild(parent, child, siblings);
       if (node.isLeaf() && pins.find(address) != null && buffer.tryHideLeaf(address, node)) {
-        pins.unpin(address);
+        pins.unpinOnce(address);
         return () -> null;
       }
       return openCursor(node);

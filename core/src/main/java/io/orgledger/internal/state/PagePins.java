@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.MemoryBudget;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ public final class PagePins {
   private @Nullable Set<PageAddress> misses;
   private @Nullable List<PageAddress> measuredLeaves;
   private @Nullable LeafLookups lookups;
+  private @Nullable Set<PageAddress> unpinnedPages;
   private @Nullable Prerequisite prerequisite;
 
   /** How many pages the next scan miss reads ahead, beyond those that the scan's limit needs. */
@@ -264,6 +266,19 @@ public final class PagePins {
   void unpinReadLeaves() {
     if (lookups != null) {
       lookups.takeReadLeaves().forEach(this::unpin);
+    }
+  }
+
+  /** A page that is pinned again stays pinned, since another read of the run needs it. */
+  void unpinOnce(PageAddress address) {
+    if (find(address) == null) {
+      return;
+    }
+    if (unpinnedPages == null) {
+      unpinnedPages = new HashSet<>();
+    }
+    if (unpinnedPages.add(address)) {
+      unpin(address);
     }
   }
 

@@ -13,10 +13,12 @@ import io.orgledger.internal.state.KeyState.Loaded;
 import io.orgledger.internal.state.KeyState.PageFailure;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -100,7 +102,20 @@ class PagedStateStoreTest {
           return state.scan("", null, direction, 1, pins).get(0).name();
         };
 
-    assertThat(fixture.read(state, readFirstName)).isEqualTo(formatName(expectedIndex));
+    // Two requests take turns, so each also loads leaves that the other finds deleted.
+    Queue<PagePins> requests = new ArrayDeque<>(List.of(new PagePins(), new PagePins()));
+    while (!requests.isEmpty()) {
+      PagePins pins = requests.remove();
+      try {
+        assertThat(readFirstName.apply(pins)).isEqualTo(formatName(expectedIndex));
+      } catch (PageMissException e) {
+        requests.add(pins);
+      }
+      if (requests.stream().allMatch(PagePins::hasMisses)) {
+        requests.forEach(
+            missed -> fixture.<LoadResult>await(callback -> state.loadPages(missed, callback)));
+      }
+    }
 
     fixture.write(
         state, fixture.createRequest().build(), new Mutation(formatName(5000), createValue(1)));

@@ -64,7 +64,8 @@ public final class JobInvoiceIds {
       // The schedules of past runs are not stored.
       boolean mayBeRun =
           findPeriodTime(job.getDefinition(), job.getPeriodMapping(), id.time()).isPresent()
-              || id.time().toEpochMilli() <= job.getLastRunAtMillis();
+              || id.time().toEpochMilli() <= job.getLastRunAtMillis()
+              || RunMoves.findPendingRun(job, id.time().toEpochMilli()).isPresent();
       return mayBeRun || JobPeriods.hasMovedRuns(job) || isPendingPeriod(transaction, periodId)
           ? List.of(periodId)
           : List.of();

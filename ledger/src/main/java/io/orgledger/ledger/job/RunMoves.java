@@ -1,6 +1,8 @@
 package io.orgledger.ledger.job;
 
+import io.orgledger.ledger.proto.DueRuns;
 import io.orgledger.ledger.proto.Job;
+import io.orgledger.ledger.proto.JobOrBuilder;
 import io.orgledger.ledger.proto.RunMove;
 import java.time.Instant;
 import java.util.List;
@@ -35,7 +37,7 @@ final class RunMoves {
     long reachedMillis = Math.max(runMillis, periodMillis);
     List<RunMove> moves =
         job.getRunMovesList().stream()
-            .filter(move -> move.getCurrentMillis() >= runMillis)
+            .filter(move -> move.getCurrentMillis() == runMillis || isPending(job, move))
             .filter(
                 move ->
                     move.getCurrentMillis() == runMillis || move.getFormerMillis() > reachedMillis)
@@ -44,16 +46,23 @@ final class RunMoves {
   }
 
   static boolean hasPendingMove(Job job) {
-    return job.getRunMovesList().stream()
-        .anyMatch(move -> move.getCurrentMillis() > job.getLastRunAtMillis());
+    return job.getRunMovesList().stream().anyMatch(move -> isPending(job, move));
+  }
+
+  /** An edit can remove the run of {@code move}, and an edit back restores it. */
+  private static boolean isPending(JobOrBuilder job, RunMove move) {
+    return move.getCurrentMillis() > job.getLastRunAtMillis()
+        && Stream.concat(
+                Stream.of(job.getDefinition()),
+                job.getEarlierRunsList().stream().map(DueRuns::getDefinition))
+            .anyMatch(definition -> definition.getRunAtMillis() == move.getCurrentMillis());
   }
 
   /** Returns the time of the pending run that was last moved from {@code formerMillis}. */
   static OptionalLong findPendingRun(Job job, long formerMillis) {
     return job.getRunMovesList().stream()
-        .filter(move -> move.getFormerMillis() == formerMillis)
+        .filter(move -> move.getFormerMillis() == formerMillis && isPending(job, move))
         .mapToLong(RunMove::getCurrentMillis)
-        .filter(millis -> millis > job.getLastRunAtMillis())
         .findFirst();
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.orgledger.api.RejectedException;
 import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.proto.Invoice;
+import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.proto.WorkStatus;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -246,6 +247,41 @@ class JobInvoiceTest {
     job.fireUntil(2);
 
     assertThat(job.listInvoices()).extracting(Invoice::getTotal).containsExactly(7L, 7L);
+  }
+
+  @Test
+  void replacesMovedRunWithPeriodIdOfItsFormerTime() {
+    JobState job = createMovedRun();
+    job.createInvoice(formatId("09:00") + "_", 1);
+
+    job.fireUntil(1);
+
+    assertThat(job.listInvoices()).hasSize(1);
+  }
+
+  @Test
+  void forgetsMoveOfCancelledRunAtNextRun() {
+    JobState job = createMovedRun();
+    job.createInvoice(formatId("09:00"), 1);
+    job.cancelJob();
+    job.putOneTimeJob(parseTime("02-01T08:00"));
+    job.fireUntil(1);
+    job.putOneTimeJob(parseTime("02-01T10:00"));
+
+    job.fireUntil(2);
+
+    assertThat(job.listInvoices()).hasSize(3);
+  }
+
+  @Test
+  void guardsMoveOnlyWhileItsRunIsScheduled() {
+    Job.Builder job = Job.newBuilder();
+    RunMoves.recordMove(job, 60_000, 120_000);
+
+    job.getDefinitionBuilder().setRunAtMillis(120_000);
+    assertThat(JobGuard.isRequired(job.build())).isTrue();
+    job.getDefinitionBuilder().setCron("* * * * *");
+    assertThat(JobGuard.isRequired(job.build())).isFalse();
   }
 
   private static JobState createMovedRun() {
