@@ -23,10 +23,16 @@ import org.jspecify.annotations.Nullable;
  * first record and is never deleted, so each of them is damage.
  */
 final class MissingHeadSearch {
+  private static final int READ_CONCURRENCY = 32;
+
   private final StoreOperation<List<String>> operation;
   private final StoreClient store;
   private final LongStream.Builder listedHashes = LongStream.builder();
+
+  /** The keys of the logs whose heads have been neither listed nor read. */
   private final Set<String> missingKeys = new TreeSet<>();
+
+  private int readerCount = READ_CONCURRENCY;
   private long[] sortedHeadHashes = {};
 
   MissingHeadSearch(StoreOperation<List<String>> operation) {
@@ -109,7 +115,11 @@ final class MissingHeadSearch {
 
   private void checkLogs(Iterator<Long> logIds) {
     if (!logIds.hasNext()) {
-      operation.complete(List.copyOf(missingKeys));
+      // Reading heads between the logs would give each later log more new keys.
+      Iterator<String> keys = List.copyOf(missingKeys).iterator();
+      for (int index = 0; index < READ_CONCURRENCY; index++) {
+        checkHeads(keys);
+      }
       return;
     }
     // The reads of its keys report a log that is damaged, or that the store does not serve.
@@ -117,7 +127,9 @@ final class MissingHeadSearch {
     Consumer<List<String>> onRead =
         keys -> {
           read.close();
-          checkHeads(keys.iterator(), () -> checkLogs(logIds));
+          operation.reportProgress();
+          missingKeys.addAll(keys);
+          checkLogs(logIds);
         };
     operation.scheduler.schedule(
         operation.timeout.toNanos() / 2, read.bindTask(() -> onRead.accept(List.of())));
@@ -146,20 +158,22 @@ final class MissingHeadSearch {
   }
 
   /** Each of {@code keys} may have been created since the listing. */
-  private void checkHeads(Iterator<String> keys, Runnable onDone) {
+  private void checkHeads(Iterator<String> keys) {
     operation.reportProgress();
     if (!keys.hasNext()) {
-      onDone.run();
+      if (--readerCount == 0) {
+        operation.complete(List.copyOf(missingKeys));
+      }
       return;
     }
     String key = keys.next();
     store.get(
         GetRequest.ofRange(ObjectNames.getHeadName(key), 0, 1),
         result -> {
-          if (result instanceof Absent) {
-            missingKeys.add(key);
+          if (!(result instanceof Absent)) {
+            missingKeys.remove(key);
           }
-          checkHeads(keys, onDone);
+          checkHeads(keys);
         });
   }
 }
