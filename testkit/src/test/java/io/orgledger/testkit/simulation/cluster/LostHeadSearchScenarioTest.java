@@ -19,7 +19,7 @@ class LostHeadSearchScenarioTest {
   void endsWhileKeysAreCreated() {
     var scenario = new Scenario(ClusterSettings.DEFAULT);
     SimulatedReplica replica = scenario.startReplica("a");
-    List.of("b", "c", "d").forEach(scenario::startReplica);
+    List.of("b", "c", "d", "e", "f", "g", "h").forEach(scenario::startReplica);
     scenario.saveWrites(replica, 1);
     scenario.store.getObjects().remove(Scenario.HEAD_NAME);
     scenario.store.setLatency(LatencyModel.S3_STANDARD);
@@ -29,11 +29,15 @@ class LostHeadSearchScenarioTest {
         new StoreWorker(
             process, process.getStore(), Runnable::run, StoreAccessSettings.DEFAULT, account);
 
-    CompletableFuture<List<String>> search =
-        new DirectStoreReader(new StoreWorkers(List.of(worker), () -> {})).listKeysWithoutHead();
+    var search = new CompletableFuture<List<String>>();
     for (int index = 0; index < 2500 && !search.isDone(); index++) {
+      if (index == 1000) {
+        search =
+            new DirectStoreReader(new StoreWorkers(List.of(worker), () -> {}))
+                .listKeysWithoutHead();
+      }
       scenario.cluster.submitWrite(replica, scenario.createWrite("new" + index), Scenario.TIMEOUT);
-      scenario.world.runFor(Duration.ofMillis(2));
+      scenario.world.runFor(Duration.ofMillis(1));
     }
 
     assertThat(search).isCompletedWithValue(List.of(Scenario.KEY));
