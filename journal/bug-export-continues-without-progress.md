@@ -6,9 +6,12 @@
 
 **Cause.** The probe's success made each timeout count as limited to its key.
 
-**Fix.** `export`, `fsck` and the search of `resume --store` use the import's `ConsecutiveTimeoutCounter`. `fsck` counts only heads, so one organization's pages cannot stop it.
-`orgs`, `jobs` and `resume --url` are unchanged. They name each failing organization as they go, and a replica's `unavailable` does not tell them a timeout from damage.
+**Fix.** `export` and `fsck` stop at the tenth timeout if no read has succeeded. `export --resume` never stops for that. `fsck` counts only heads, so one organization's pages cannot stop it.
+`orgs`, `jobs` and `resume` continue, and name each failing organization as they go.
 
-**Cost.** If the heads of one shard all fail, an export does not reach the later shards, as with 0ae465f.
+**Failed attempt.** At first, any 10 consecutive timeouts stopped those two and `resume --store`. A tester of the fix, a model, showed that a failing range of head names then
+prevented the backup and the resumption of healthy organizations, in every rerun.
 
-**Tests.** `RestoreProcedureTest.stopsTheExportAndTheResumeWhileOnlyStoredHeadsFail` and `UnreadableObjectsTest`.
+**Cost.** If such a fault begins during a run, the command reports each remaining organization instead of stopping. A failing range that covers all of `fsck`'s first reads stops it.
+
+**Tests.** `RestoreProcedureTest.stopsOnlyTheFirstExportWhileStoredHeadsFail` and `UnreadableObjectsTest`.

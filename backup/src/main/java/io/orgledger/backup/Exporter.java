@@ -40,6 +40,7 @@ public final class Exporter {
   private final BlockingQueue<FinishedScan> finishedScans = new LinkedBlockingQueue<>();
   private final ConsecutiveTimeoutCounter timeouts = new ConsecutiveTimeoutCounter();
   private long startedScanCount;
+  private boolean isResumed;
 
   /** Whether the scan of an organization has timed out. The checkpoint then stays before it. */
   private boolean hasTimedOutOrg;
@@ -62,6 +63,7 @@ public final class Exporter {
   /** Exports the store that {@code source} names, from the start or from the last checkpoint. */
   public Totals exportStore(String source, boolean resume)
       throws IOException, InterruptedException {
+    isResumed = resume;
     checkFileReplaceable(resume);
     try (PartialFile partial = new PartialFile(partialFile)) {
       FileChannel channel = partial.lockChannel();
@@ -180,7 +182,7 @@ public final class Exporter {
           totals.addTotals(spool.writeLines(output));
         } else {
           boolean isTimeout = reportFailure(scan.org(), scan.failure(), output);
-          if (isTimeout && timeouts.recordTimeout(scan.position())) {
+          if (isTimeout && !isResumed && timeouts.recordReadTimeout(scan.position())) {
             throw createOutageError(
                 new OrgledgerException(
                     OrgledgerException.Reason.TIMEOUT,

@@ -5,14 +5,10 @@ import static io.orgledger.cli.TestDeployment.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Entry;
-import io.orgledger.api.Pauses;
-import io.orgledger.api.StoreAccessSettings;
-import io.orgledger.api.StoreReader;
 import io.orgledger.api.StoreWriter;
 import io.orgledger.emulator.admin.FaultRule;
 import io.orgledger.emulator.admin.RequestType;
@@ -24,7 +20,6 @@ import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -183,7 +178,7 @@ class RestoreProcedureTest extends RestoreFixture {
   }
 
   @Test
-  void stopsTheExportAndTheResumeWhileOnlyStoredHeadsFail() throws IOException {
+  void stopsOnlyTheFirstExportWhileStoredHeadsFail() throws IOException {
     expectJson(
         0,
         source.importText(
@@ -199,18 +194,15 @@ class RestoreProcedureTest extends RestoreFixture {
                 .withMethod(RequestType.GET)
                 .withNamePattern("heads/.*-b3Jn[\\w-]+$"));
 
-    try (StoreReader reader =
-        StoreReader.open(
-            source.getLocation(), StoreAccessSettings.DEFAULT.withTimeout(Duration.ofSeconds(4)))) {
-      var search =
-          CompletableFuture.runAsync(
-              () -> Pauses.forEachPage(reader, keys -> {}, (key, failure) -> {}));
+    assertThat(source.runCommand("export", "--timeout=4s", backup.toString()).err())
+        .contains("10 consecutive organizations timed out; continue with --resume");
+    assertThat(backup).doesNotExist();
 
-      assertThat(source.runCommand("export", "--timeout=4s", backup.toString()).err())
-          .contains("10 consecutive organizations timed out; continue with --resume");
-      assertThat(backup).doesNotExist();
-      assertThatThrownBy(search::join).hasMessageContaining("10 consecutive");
-    }
+    JsonNode resumed =
+        expectJson(
+            1,
+            source.runCommand("export", "--json", "--resume", "--timeout=4s", backup.toString()));
+    assertThat(resumed.get("unreadable_orgs").asInt()).isEqualTo(12);
   }
 
   @Test

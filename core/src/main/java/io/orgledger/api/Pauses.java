@@ -1,6 +1,5 @@
 package io.orgledger.api;
 
-import io.orgledger.internal.base.ConsecutiveTimeoutCounter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -115,27 +114,16 @@ public final class Pauses {
     List<CompletableFuture<QueryResult<Boolean>>> results =
         keys.stream().map(key -> reader.query(key, IS_PAUSED, Empty.INSTANCE)).toList();
     List<String> pausedKeys = new ArrayList<>();
-    var timeouts = new ConsecutiveTimeoutCounter();
     for (int index = 0; index < keys.size(); index++) {
       try {
         if (results.get(index).join().requireValue()) {
           pausedKeys.add(keys.get(index));
         }
-        timeouts.recordSuccess(index + 1L);
       } catch (CompletionException e) {
         if (!(e.getCause() instanceof OrgledgerException failure) || !failure.isLimitedToKey()) {
           throw e;
         }
         onUnreadable.accept(keys.get(index), failure);
-        if (failure.getReason() == OrgledgerException.Reason.TIMEOUT
-            && timeouts.recordTimeout(index + 1L)) {
-          results.forEach(result -> result.cancel(false));
-          throw new CompletionException(
-              new OrgledgerException(
-                  OrgledgerException.Reason.TIMEOUT,
-                  ConsecutiveTimeoutCounter.LIMIT_MESSAGE,
-                  failure));
-        }
       }
     }
     return pausedKeys;

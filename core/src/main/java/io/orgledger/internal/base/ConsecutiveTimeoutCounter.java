@@ -26,4 +26,12 @@ public final class ConsecutiveTimeoutCounter {
     }
     return timeoutCount >= LIMIT;
   }
+
+  /**
+   * Like {@link #recordTimeout}, for a pass that reads. One success shows that the store returns
+   * stored objects, so the pass then continues through any range of failing ones.
+   */
+  public synchronized boolean recordReadTimeout(long position) {
+    return recordTimeout(position) && lastSuccessPosition == 0;
+  }
 }

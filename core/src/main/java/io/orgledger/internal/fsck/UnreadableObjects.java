@@ -102,7 +102,7 @@ final class UnreadableObjects extends ForwardingObjectStore {
     }
     if (!(result instanceof Failed failure)) {
       headTimeouts.recordSuccess(position);
-    } else if (headTimeouts.recordTimeout(position)) {
+    } else if (headTimeouts.recordReadTimeout(position)) {
       onNoProgress.accept(
           new IOException(ConsecutiveTimeoutCounter.LIMIT_MESSAGE + ": " + failure.reason()));
     }

@@ -22,9 +22,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class UnreadableObjectsTest {
   @ParameterizedTest
-  @CsvSource({"true, 1, true", "true, 2, false", "false, 1, false"})
+  @CsvSource({"true, 1, 0, true", "true, 2, 0, false", "true, 1, 1, false", "false, 1, 0, false"})
   void reportsNoProgressOnlyForConsecutiveHeads(
-      boolean readsHeads, int failureInterval, boolean isStopExpected) {
+      boolean readsHeads, int failureInterval, int firstFailingIndex, boolean isStopExpected) {
     var scheduler = new ManualScheduler();
     Set<String> failingNames = new HashSet<>();
     ObjectStore store =
@@ -49,7 +49,7 @@ class UnreadableObjectsTest {
     for (int index = 0; index < 40; index++) {
       String name =
           readsHeads ? ObjectNames.getHeadName("key-" + index) : ObjectNames.getRunName(1, index);
-      if (index % failureInterval == 0) {
+      if (index >= firstFailingIndex && index % failureInterval == 0) {
         failingNames.add(name);
       }
       client.get(GetRequest.of(name), result -> {});
