@@ -30,6 +30,6 @@ These options were rejected on paper:
 Expired results within a day of a key's latest event stay for 24 more hours. Erasures that have a mark do not wait, and ids do not count toward a key's size limit. The object has one more field; 0ae465f does not read it.
 
 **Limit.** The fix trusts what the earlier release accepted. If its holder's clock was ahead too, and it saved an event that a client had dated as far ahead, that event confirms the jump for its key.
-With the store ahead as well, that holder has then dropped the ids itself.
+With the store ahead as well, that holder has then dropped the ids itself. `ProvisionalClockTest.keepsIdIfEarlierReleaseAcceptedEventDatedInTheStep` is expected to fail.
 
 **Tests.** `ProvisionalClockTest`, `ClusterClockTest.keepsIdIfClockObjectIsCreatedDuringStep`. Three cases of `ClusterClockTest` and `Scenario.skipTime` relied on a new object counting at once, and now use a confirmed one.

@@ -94,7 +94,6 @@ public final class ClusterClock {
         Math.min(earliestMillis, retentionMillis),
         earliestMillis,
         Math.max(maxMillis, recentMillis + SteadyTime.getPendingStepMillis(record.getRecent())),
-        maxMillis,
         getProvisionalMillis(record.getRetention(), IdWindows.RETENTION_PERIOD_MILLIS),
         getProvisionalMillis(record.getRecent(), IdWindows.RECENT_PERIOD_MILLIS));
   }

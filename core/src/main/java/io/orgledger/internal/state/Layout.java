@@ -64,13 +64,7 @@ record Layout(
    * the cluster's clock set such a floor, during a forward jump of the clocks.
    */
   Layout withValidFloor(TimeBounds now) {
-    // A provisional time may be from the jump in which the floor was set, a window before it.
-    boolean mayShareJump =
-        now.earliestProvisionalMillis() != 0 && IdWindows.isLate(idFloorMillis, now.latestMillis());
-    long latestMillis =
-        Math.max(
-            mayShareJump ? now.latestWallMillis() : now.latestMillis(),
-            SECONDS.toMillis(confirmedSeconds));
+    long latestMillis = Math.max(now.latestMillis(), SECONDS.toMillis(confirmedSeconds));
     if (!now.isKnown() || !IdWindows.isTooNew(idFloorMillis - 1, latestMillis)) {
       return this;
     }

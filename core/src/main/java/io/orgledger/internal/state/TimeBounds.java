@@ -8,7 +8,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  *
  * @param retentionMillis ends the window of 35 days; at most {@code earliestMillis}
  * @param earliestMillis ends the window of 24 hours; 0 in a process that has not read the clock
- * @param latestWallMillis the later of the wall clock and the store's; at most {@code latestMillis}
  * @param retentionProvisionalMillis for how long {@code retentionMillis} stays provisional, or 0
  * @param earliestProvisionalMillis for how long {@code earliestMillis} stays provisional, or 0
  */
@@ -16,11 +15,10 @@ record TimeBounds(
     long retentionMillis,
     long earliestMillis,
     long latestMillis,
-    long latestWallMillis,
     long retentionProvisionalMillis,
     long earliestProvisionalMillis) {
   TimeBounds(long retentionMillis, long earliestMillis, long latestMillis) {
-    this(retentionMillis, earliestMillis, latestMillis, latestMillis, 0, 0);
+    this(retentionMillis, earliestMillis, latestMillis, 0, 0);
   }
 
   /** Returns the delay until the next provisional time is confirmed, or 0 if there is none. */

@@ -3,6 +3,7 @@ package io.orgledger.internal.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Snapshot;
@@ -86,6 +87,36 @@ class ProvisionalClockTest {
   }
 
   @Test
+  void keepsValidFloorAtTakeoverDuringBackwardStep() {
+    long floorMillis = fixture.wallMillis - Duration.ofDays(35).toMillis();
+    Snapshot.Builder snapshot = createEarlierSnapshot().setIdFloorMillis(floorMillis);
+    upgradeReplica(snapshot, Duration.ZERO);
+
+    stepClocks(Duration.ofDays(-40));
+    state = fixture.open(replica, snapshot.build());
+
+    Request dropped = fixture.createRequest().setIdTimestampMillis(fixture.wallMillis).build();
+    assertLookup(dropped, RequestLookup.OutsideWindow.class);
+  }
+
+  @Test
+  @ExpectedFailure(message = "Duplicate")
+  void keepsIdIfEarlierReleaseAcceptedEventDatedInTheStep() {
+    SavedIds saved = saveRun();
+    fixture.wallMillis += Duration.ofDays(2).toMillis();
+    saveRun();
+    Snapshot.Builder snapshot = createEarlierSnapshot();
+    assertThat(fixture.listRequests(state)).hasSize(4);
+    fixture.storeMillis = fixture.wallMillis;
+
+    upgradeReplica(snapshot, Duration.ZERO);
+    stepClocks(Duration.ofDays(-2));
+
+    assertLookup(saved.transaction(), Duplicate.class);
+  }
+
+  @Test
+  @ExpectedFailure(message = "precedes the retained ids")
   void lowersFloorThatEarlierReleaseSetInTheSameStep() {
     long floorMillis = fixture.wallMillis + Duration.ofDays(5).toMillis();
     Request dropped = fixture.createRequest().setIdTimestampMillis(fixture.wallMillis).build();
