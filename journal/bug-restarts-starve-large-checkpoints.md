@@ -1,0 +1,17 @@
+# Continuous restarts starve the checkpoints of large organizations (open)
+
+Suspected by the core tester and reproduced by a developer, both models.
+
+**Symptom.** Three replicas held six organizations of 125 MB, with about 180 transactions/s on scattered entries, on the emulator
+with S3's latency. Each drain began 3 s after the previous replacement was ready. No run lost a write or gave a wrong answer.
+
+| Heap | Drains | Usual drain | Refused writes |
+| --- | ---: | ---: | --- |
+| 512 MB | 15 | 19 s | None of 72,884. Logged writes reached 71 MB on one replica |
+| 256 MB | 10 | 19 s | 1,988 of 43,842 got 503 "writes arrive faster than checkpoints complete", in the last minute |
+
+**Probable cause.** A checkpoint rewrites most leaves of such a key, and `checkpoints_total` stayed 0 for most replicas' whole
+lifetime. The next holder starts again with more carried writes, until the backlog's limit refuses writes or takeovers.
+Which of the two refused was not determined, and there was no 256 MB run without restarts.
+
+**Attempts.** None, and there is no test. A fix would save a large checkpoint's progress, by a head put for each range of names.
