@@ -44,15 +44,20 @@ class MutationTest {
     }
   }
 
+  /** {@code scenario} is {@code Class#method}, optionally with one boolean in parentheses. */
   private static void expectScenarioFailure(Mutant mutant, String scenario, ClassLoader loader)
       throws ReflectiveOperationException {
-    String[] classAndMethod = scenario.split("#", 2);
+    String[] classAndMethod = scenario.split("[#()]", -1);
     Class<?> testClass =
         loader.loadClass(SimulatedCluster.class.getPackageName() + "." + classAndMethod[0]);
-    Method method = testClass.getDeclaredMethod(classAndMethod[1]);
+    boolean hasArgument = classAndMethod.length > 2;
+    Class<?>[] types = hasArgument ? new Class<?>[] {boolean.class} : new Class<?>[0];
+    Object[] arguments =
+        hasArgument ? new Object[] {Boolean.valueOf(classAndMethod[2])} : new Object[0];
+    Method method = testClass.getDeclaredMethod(classAndMethod[1], types);
     Object test = ReflectionSupport.newInstance(testClass);
 
-    assertThatThrownBy(() -> ReflectionSupport.invokeMethod(method, test))
+    assertThatThrownBy(() -> ReflectionSupport.invokeMethod(method, test, arguments))
         .message()
         .containsPattern(mutant.expectedFailure());
   }
