@@ -26,7 +26,7 @@ this release's export had the invoice; after a replica had held the key, it did 
 A `searched_version` above all runs looked like proof that a later run had expired, but an import by 0ae465f sets one too.
 
 The export now keeps such an id as recent, and omits only its result, if the search has selected its run and both the exporter's clock and the store's have passed its 24 hours.
-The retry is then [answered as erased](bug-format1-export-restores-erased-answer.md). If both clocks are a day ahead, a live id loses its answer, but is not applied again.
+The retry was at first [answered as erased](bug-format1-export-restores-erased-answer.md), and [now gets `unavailable`](bug-restore-revives-expired-ids.md), in any run. If both clocks are a day ahead, a live id loses its answer, but is not applied again.
 The export cannot tell that from a day that has passed. My first version also trusted the exporter's clock alone on a store without `Date`; a tester, a model, lost 1,078 of 2,764 live answers with it 48 hours ahead.
 
 ## Cost

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.direct.DirectStoreReader;
+import io.orgledger.internal.direct.DirectStoreWriter;
 import io.orgledger.internal.direct.StoreWorkers;
 import io.orgledger.internal.embedded.ClockAdvancer;
 import io.orgledger.internal.embedded.EmbeddedReplica;
@@ -31,11 +33,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Takes over keys whose heads lack {@code format1_erasure_searched}, as those of 0ae465f do. */
 @Timeout(30)
 class ExpiredResultRemovalTest {
   private static final long EXPIRED_RESULT = 0x1234_5678_9abc_def1L;
+  private static final Write<Long> INVOICE =
+      Write.of("key", RequestId.of("invoice"), Counters.ADD, EXPIRED_RESULT);
+  private static final Write<Long> WITHOUT_RESULT =
+      Write.of("key", RequestId.of("without-result"), Counters.ADD, 1L).withoutStoredResult();
 
   private final InMemoryEnvironment environment = new InMemoryEnvironment();
   @AutoClose private final EventLoop loop = environment.createLoop(error -> {});
@@ -89,45 +96,122 @@ class ExpiredResultRemovalTest {
   @CsvSource({"23, true", "25, true", "25, false"})
   void exportsIdWithoutExpiredResultBeforeFirstTakeover(int runAgeHours, boolean hasStoreClock)
       throws Exception {
-    RequestId invoiceId = RequestId.of("invoice");
-    try (EmbeddedReplica replica = startReplica("first")) {
-      replica.submit("key", invoiceId, Counters.ADD, EXPIRED_RESULT).join();
-      replica.submit("key", RequestId.of("event", Instant.now()), Counters.ADD, 1L).join();
-      new ClockAdvancer(environment, workers, List.of(replica))
-          .advanceClock(Duration.ofDays(10).toMillis());
-    }
-    long flushSeconds = Instant.now().minus(Duration.ofHours(runAgeHours)).getEpochSecond();
-    rewriteSnapshot(
-        "key",
-        snapshot -> {
-          snapshot.clearConfirmedSeconds().getBufferBuilder().clearFormat1ErasureSearched();
-          snapshot
-              .getIdRunsBuilder(0)
-              .setFirstFlushSeconds(flushSeconds)
-              .setLastFlushSeconds(flushSeconds);
-        });
+    saveRunOfEarlierRelease(runAgeHours);
 
     this.hasStoreClock = hasStoreClock;
-    List<SavedRequest> exported = SavedRequests.scanRequests(new DirectStoreReader(workers), "key");
+    List<SavedRequest> exported = exportRequests("key");
 
     boolean isExpired = runAgeHours > 24 && hasStoreClock;
     assertThat(exported)
         .filteredOn(request -> request.result().length > 0)
         .hasSize(isExpired ? 1 : 2);
+    WriteResult<Long> retry = submitAfterRestore(exported, INVOICE);
+    assertThat(retry.status())
+        .isEqualTo(isExpired ? WriteResult.Status.UNAVAILABLE : WriteResult.Status.DUPLICATE);
+    assertThat(retry.errorCode()).isEqualTo(isExpired ? ErrorCodes.UNAVAILABLE : "");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void defersReuseOfIdThatExpiredAfterTheConfirmedTime(boolean isExportedTwice) throws Exception {
+    saveRun();
+    rewriteSnapshot("key", snapshot -> setRunAge(snapshot, 240));
+    if (isExportedTwice) {
+      importRequests(new DirectStoreWriter(workers), "copy", exportRequests("key"));
+      try (EmbeddedReplica replica = startReplica("second")) {
+        replica.submit("copy", RequestId.of("later"), Counters.ADD, 1L).join();
+        advanceTenDays(replica);
+      }
+      rewriteSnapshot("copy", snapshot -> setRunAge(snapshot, 240));
+    }
+
+    List<SavedRequest> exported = exportRequests(isExportedTwice ? "copy" : "key");
+
+    for (Write<Long> write : List.of(INVOICE, WITHOUT_RESULT)) {
+      WriteResult<Long> reuse = submitAfterRestore(exported, write);
+      assertThat(reuse.status()).isEqualTo(WriteResult.Status.UNAVAILABLE);
+      assertThat(reuse.errorMessage()).contains("saved over 24 hours ago");
+    }
+  }
+
+  /** The run is new, and both clocks have jumped by 48 hours since its flush. */
+  @Test
+  @ExpectedFailure(message = "exported live results")
+  void exportsLiveResultWhileBothClocksAreAhead() throws Exception {
+    saveRunOfEarlierRelease(48);
+
+    assertThat(exportRequests("key"))
+        .as("exported live results")
+        .anyMatch(request -> request.version() == 1 && request.result().length > 0);
+  }
+
+  /** Format 1 erased the key after this run, and dropped the run with the erase request. */
+  @Test
+  @ExpectedFailure(message = "exported erased results")
+  void omitsErasedResultOnStoreWithoutClock() throws Exception {
+    saveRunOfEarlierRelease(240);
+    hasStoreClock = false;
+
+    assertThat(exportRequests("key"))
+        .as("exported erased results")
+        .noneMatch(request -> request.version() == 1 && request.result().length > 0);
+  }
+
+  private void saveRun() {
+    try (EmbeddedReplica replica = startReplica("first")) {
+      replica.submit(INVOICE, Duration.ofSeconds(10)).join();
+      replica.submit(WITHOUT_RESULT, Duration.ofSeconds(10)).join();
+      replica.submit("key", RequestId.of("event", Instant.now()), Counters.ADD, 1L).join();
+      advanceTenDays(replica);
+    }
+  }
+
+  private void advanceTenDays(EmbeddedReplica replica) {
+    new ClockAdvancer(environment, workers, List.of(replica))
+        .advanceClock(Duration.ofDays(10).toMillis());
+  }
+
+  private void saveRunOfEarlierRelease(int ageHours) throws Exception {
+    saveRun();
+    rewriteSnapshot(
+        "key",
+        snapshot -> {
+          setRunAge(snapshot, ageHours);
+          snapshot.clearConfirmedSeconds().getBufferBuilder().clearFormat1ErasureSearched();
+        });
+  }
+
+  /** Also sets the key's confirmed time to that of the flush. */
+  private static void setRunAge(Snapshot.Builder snapshot, int ageHours) {
+    long flushSeconds = Instant.now().minus(Duration.ofHours(ageHours)).getEpochSecond();
+    snapshot
+        .setConfirmedSeconds(flushSeconds)
+        .getIdRunsBuilder(0)
+        .setFirstFlushSeconds(flushSeconds)
+        .setLastFlushSeconds(flushSeconds);
+  }
+
+  private List<SavedRequest> exportRequests(String key) {
+    return SavedRequests.scanRequests(new DirectStoreReader(workers), key);
+  }
+
+  private static void importRequests(StoreWriter writer, String key, List<SavedRequest> requests) {
+    writer
+        .importKey(
+            key,
+            content -> {
+              content.restoreVersion(requests.size());
+              requests.forEach(content::restoreRequest);
+            })
+        .join();
+  }
+
+  private static WriteResult<Long> submitAfterRestore(
+      List<SavedRequest> exported, Write<Long> write) {
     try (InMemoryCluster restored = InMemoryCluster.start(Counters.APPLICATION, 1)) {
-      restored
-          .getStoreWriter()
-          .importKey(
-              "key",
-              content -> {
-                content.restoreVersion(2);
-                exported.forEach(content::restoreRequest);
-              })
-          .join();
-      WriteResult<Long> retry =
-          restored.getReplica(0).submit("key", invoiceId, Counters.ADD, EXPIRED_RESULT).join();
-      assertThat(retry.status()).isEqualTo(WriteResult.Status.DUPLICATE);
-      assertThat(retry.errorCode()).isEqualTo(isExpired ? ErrorCodes.ERASED : "");
+      importRequests(restored.getStoreWriter(), "key", exported);
+      restored.getReplica(0).getHolder("key").join();
+      return restored.getReplica(0).submit(write, Duration.ofSeconds(5)).join();
     }
   }
 

@@ -136,7 +136,7 @@ final class KeyScan {
   /** An expired id stays stored while it shares a run with one that has not expired. */
   private RequestBatch omitExpiredResults(RequestBatch batch) {
     long expiredMillis = stored.state.getExpiredTimestampMillis();
-    // These clocks may have jumped together, so their verdict removes only the result, not the id.
+    // These clocks may have jumped together, so an id that they show as expired is not dropped.
     boolean isExpiredByClocks = batch.resultExpiryMillis() < getEarlierClockMillis();
     UnaryOperator<StoredRequest> mapper =
         request -> {
@@ -144,7 +144,7 @@ final class KeyScan {
             return request.timestampMillis() < expiredMillis ? request.withoutResult() : request;
           }
           return isExpiredByClocks && !request.hasTimestamp()
-              ? request.markResultRemoved()
+              ? request.markExpiryUndecided()
               : request;
         };
     return new RequestBatch(

@@ -113,7 +113,7 @@ final class RequestRunner {
           round,
           state,
           ErrorCodes.UNAVAILABLE,
-          "the id was saved over 24 hours ago by the holder's time, which the cluster's clock has not confirmed yet");
+          "the id was saved over 24 hours ago by the holder's or an exporter's time, which the cluster's clock has not confirmed yet");
     }
     if (lookup instanceof RequestLookup.OutsideWindow outside
         && isInWindowByOtherClock(state, request, pins)) {

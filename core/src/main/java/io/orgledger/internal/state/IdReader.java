@@ -65,6 +65,9 @@ final class IdReader {
     }
     if (match != null && (match.late() || !IdWindows.isTooOld(timestampMillis, nowMillis))) {
       StoredRequest stored = match.request().hideErasedResult(erasedVersion);
+      if (stored.requestHash() == StoredRequest.UNDECIDED_EXPIRY_HASH) {
+        return new RequestLookup.Undecided();
+      }
       return IdMatcher.hasSameContent(request, stored)
           ? new RequestLookup.Duplicate(stored.version(), stored.result(), stored.rejected())
           : new RequestLookup.Conflict(stored.version());
@@ -150,7 +153,7 @@ final class IdReader {
    * Returns the page with index {@code cursor}, counted over all runs, or else the buffer. The
    * newest run is first, since a merge replaces a run the sooner the smaller it is.
    */
-  RequestBatch scan(long cursor, @Nullable ExpiredResultRuns expiredResultRuns, PagePins pins) {
+  RequestBatch scan(long cursor, PagePins pins) {
     long pageIndex = cursor;
     for (int index = runs.size() - 1; index >= 0; index--) {
       IdRun run = runs.get(index);
@@ -160,15 +163,21 @@ final class IdReader {
         return new RequestBatch(
             listRequests((IdRecords) pages.get(address, pins, false)),
             index < recentRuns.firstRunIndex,
-            expiredResultRuns != null && expiredResultRuns.containsRun(run)
-                ? IdWindows.getRecentUntilMillis(run.getLastFlushSeconds())
-                : Long.MAX_VALUE,
+            computeRecentUntilMillis(index),
             OptionalLong.of(cursor + 1));
       }
       pageIndex -= run.getPagesCount();
     }
     return new RequestBatch(
         listRequests(buffer.getRecords()), /* old= */ false, Long.MAX_VALUE, OptionalLong.empty());
+  }
+
+  /** A run stays recent for as long as any earlier one does. */
+  private long computeRecentUntilMillis(int runIndex) {
+    return IdWindows.getRecentUntilMillis(
+        runs.subList(0, runIndex + 1).stream()
+            .mapToLong(IdRun::getLastFlushSeconds)
+            .reduce(0, Math::max));
   }
 
   private List<StoredRequest> listRequests(IdRecords records) {

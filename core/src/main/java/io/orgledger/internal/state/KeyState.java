@@ -270,8 +270,8 @@ public interface KeyState {
    * Request ids, possibly none, and the cursor of the next batch unless this is the last.
    *
    * @param old whether all were saved more than 24 hours ago
-   * @param resultExpiryMillis the epoch time at which those without a timestamp expire, if their
-   *     results may precede an unknown erasure of format 1; else {@link Long#MAX_VALUE}
+   * @param resultExpiryMillis the epoch time at which those without a timestamp expire; {@link
+   *     Long#MAX_VALUE} for the buffer
    */
   record RequestBatch(
       List<StoredRequest> requests,

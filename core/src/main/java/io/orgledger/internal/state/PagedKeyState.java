@@ -546,7 +546,7 @@ final class PagedKeyState implements KeyState {
   public RequestBatch scanRequests(long cursor, PagePins pins) {
     beginRead(pins);
     searchFormat1Erasure(pins);
-    return idReader.scan(cursor, expiredResultRuns, pins);
+    return idReader.scan(cursor, pins);
   }
 
   @Override

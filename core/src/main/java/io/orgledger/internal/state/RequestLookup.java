@@ -13,7 +13,7 @@ public sealed interface RequestLookup {
   /** The write with {@code version} has this id and another request hash. */
   record Conflict(long version) implements RequestLookup {}
 
-  /** The id has expired only by a provisional time, so the request may be a retry or a reuse. */
+  /** The id has expired only by an unconfirmed time, so the request may be a retry or a reuse. */
   record Undecided() implements RequestLookup {}
 
   /** The id's timestamp is too old or too far in the future; {@code reason} names the bound. */

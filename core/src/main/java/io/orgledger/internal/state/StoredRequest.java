@@ -22,6 +22,9 @@ public record StoredRequest(
   /** Part of the stored format; "removed" in ASCII. */
   private static final long REMOVED_RESULT_MASK = 0x72656d6f766564L;
 
+  /** The hash after {@link #markExpiryUndecided}. Part of the stored format; "expired" in ASCII. */
+  static final long UNDECIDED_EXPIRY_HASH = 0x65787069726564L;
+
   /** Returns the hash that replaces {@code requestHash} in {@link #markResultRemoved}. */
   public static long toRemovedResultHash(long requestHash) {
     return requestHash ^ REMOVED_RESULT_MASK;
@@ -61,6 +64,15 @@ public record StoredRequest(
     long hash = result.isEmpty() ? requestHash : toRemovedResultHash(requestHash);
     return new StoredRequest(
         idHigh, idLow, hash, timestampMillis, version, ByteString.EMPTY, rejected);
+  }
+
+  /**
+   * Returns this request without its result and hash, so that a request with its id is neither
+   * applied nor answered as a duplicate. Idempotent, since an imported id can be exported again.
+   */
+  public StoredRequest markExpiryUndecided() {
+    return new StoredRequest(
+        idHigh, idLow, UNDECIDED_EXPIRY_HASH, timestampMillis, version, ByteString.EMPTY, rejected);
   }
 
   /** Returns this request with an empty result. */
