@@ -10,7 +10,8 @@ By the code, the key is then marked as searched, so the result stays until the r
 
 **Fix.** The ledger of format 1 deleted an invoice or a job only in an erasure. An answer whose subject is absent therefore precedes one (`Format1Results`), and so do all earlier answers.
 The import omits those results, and keeps their ids with a marked hash. A retry gets `erased`, and other content gets `id_conflict`. The content hash is that of the file, so a repeated import is still recognized.
-An application's `clear()` deleted invoices too, so nothing is omitted if every later version has its id.
+An application's `clear()` deleted invoices too, so nothing is omitted unless two later versions lack their ids, which is the least that a dropped run leaves.
+At first one sufficed, and a tester, a model, lost 6 of 48 live answers after a `clear()` and one timer.
 
 **Failed attempt (43cd420d).** The erase request's id went with a whole run, which leaves at least two versions without ids between two runs. I omitted the answers before each such gap if the earlier events
 were over 23 hours old, and guessed that job runs would rarely look the same. A tester, a model, measured it: 155 of 2,864 live answers were lost, in 12 of 120 organizations that were never erased.
@@ -27,6 +28,8 @@ The file has no time of a write or of the export. A job's `run_count` does not a
 An import by an earlier release has already stored erased answers as recent, and that is not undone. They are returned for 24 hours from that import.
 
 **Cost.** A conflict takes one more lookup, in pages that it has read already. The import takes 8 bytes of heap for each id of a format 1 organization.
-After an application's `clear()` and a later timer, the answers up to the last cleared invoice are omitted too.
+After an application's `clear()` and two later timers, the answers up to the last cleared invoice are omitted too.
+The file cannot always tell: take a run with an invoice's answer, late events and an application's command, and then two versions without ids. Either the command cleared the key and two timers fired,
+or it changed nothing and the two versions are a dropped run with an erasure. The file has only a hash of the command.
 
-**Tests.** `ErasedResultImportTest` and `Format1ResultFilterTest`, whose `removesResultsThatDoNotShowTheirErasure` is expected to fail.
+**Tests.** `ErasedResultImportTest` and `Format1ResultFilterTest`, whose `removesResultsThatDoNotShowTheirErasure` and `keepsResultsBeforeClearAndTwoTimers` are expected to fail.

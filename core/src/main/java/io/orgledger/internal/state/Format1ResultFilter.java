@@ -8,6 +8,9 @@ import java.util.stream.LongStream;
  * journal/bug-format1-export-restores-erased-answer.md.
  */
 public final class Format1ResultFilter {
+  /** Format 1 flushed over 8 KiB of ids at once, so no run had only an erase request. */
+  private static final int MIN_DROPPED_VERSION_COUNT = 2;
+
   private final LongStream.Builder versions = LongStream.builder();
   private long lastErasedVersion;
 
@@ -28,8 +31,8 @@ public final class Format1ResultFilter {
   /** Returns the function that maps each added request to the one to store. Call it once. */
   public UnaryOperator<StoredRequest> createMapper(long keyVersion) {
     long laterIdCount = versions.build().filter(version -> version > lastErasedVersion).count();
-    if (laterIdCount >= keyVersion - lastErasedVersion) {
-      // No id was dropped: the erase request is present, or an application cleared the key.
+    if (keyVersion - lastErasedVersion - laterIdCount < MIN_DROPPED_VERSION_COUNT) {
+      // No run was dropped: the erase request is present, or an application cleared the key.
       return UnaryOperator.identity();
     }
     // Format 1 stored no rejections, so those are from the key that the import replaces.

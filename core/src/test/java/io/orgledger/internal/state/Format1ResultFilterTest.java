@@ -80,6 +80,31 @@ class Format1ResultFilterTest {
   }
 
   @Test
+  void keepsResultsBeforeClearAndOneTimer() {
+    checkResultsBeforeClear(/* timerCount= */ 1);
+  }
+
+  @Test
+  @ExpectedFailure(message = "omitted live results")
+  void keepsResultsBeforeClearAndTwoTimers() {
+    checkResultsBeforeClear(/* timerCount= */ 2);
+  }
+
+  private void checkResultsBeforeClear(int timerCount) {
+    addWrite(RequestId.of("invoice"));
+    for (int index = 0; index < 400; index++) {
+      addWrite(RequestId.of("event-" + index, Instant.now().minus(Duration.ofHours(60))));
+    }
+    addWrite(RequestId.of("clear"));
+    flushIds();
+    version += timerCount;
+
+    importFormat1Requests(/* erasedVersion= */ 1);
+
+    assertThat(listErasedVersions()).as("omitted live results").isEmpty();
+  }
+
+  @Test
   void recognizesImportByEarlierRelease() {
     addRunAndGap();
     importRequests(ImportTransaction::restoreRequest);
