@@ -33,3 +33,4 @@ Expired results within a day of a key's latest event stay for 24 more hours. Era
 With the store ahead as well, that holder has then dropped the ids itself. `ProvisionalClockTest.keepsIdIfEarlierReleaseAcceptedEventDatedInTheStep` is expected to fail.
 
 **Tests.** `ProvisionalClockTest`, `ClusterClockTest.keepsIdIfClockObjectIsCreatedDuringStep`. Three cases of `ClusterClockTest` and `Scenario.skipTime` relied on a new object counting at once, and now use a confirmed one.
+Another developer, a model, reviewed that. Four more cases of `ClusterClockTest` and one of `ClockStepScenarioTest` had come to run only with a provisional time, which hides the rule for steps. They now confirm it first.

@@ -27,6 +27,7 @@ class ClusterClockTest {
   @ParameterizedTest
   @CsvSource({"40, 0", "400, 0", "400, 1380", "-400, 0", "-400, 1380"})
   void keepsBothWindowsAcrossStepAndRestart(int stepDays, int stepMinutes) {
+    runUntilClockIsConfirmed();
     List<Request> requests = new ArrayList<>();
     for (int day = 0; day < 6; day++) {
       fixture.runReplicas(Duration.ofHours(25));
@@ -108,6 +109,7 @@ class ClusterClockTest {
 
   @Test
   void keepsEventThroughStepThatLastsForDays() {
+    runUntilClockIsConfirmed();
     Request event = saveRequest(createEvent(Duration.ZERO));
 
     stepClocks(Duration.ofDays(400));
@@ -120,6 +122,7 @@ class ClusterClockTest {
 
   @Test
   void keepsIdWhenMonotonicClockJumpsWithBothOthers() {
+    runUntilClockIsConfirmed();
     Request request = saveRequest(fixture.createRequest().build());
 
     fixture.advanceClocks(Duration.ofDays(400));
@@ -173,6 +176,7 @@ class ClusterClockTest {
 
   @Test
   void keepsIdsAndObjectWhileClockIsCorrupt() {
+    runUntilClockIsConfirmed();
     Request request = saveRequest(fixture.createRequest().build());
     var corrupt = new Found(ByteString.copyFromUtf8("corrupt"), "corrupt");
     fixture.objects.put(ObjectNames.CLOCK, corrupt);

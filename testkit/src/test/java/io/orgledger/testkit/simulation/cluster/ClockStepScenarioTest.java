@@ -41,10 +41,14 @@ class ClockStepScenarioTest {
     scenario.waitUntil(() -> scenario.audit.getSavedDueMillis(KEY) == 0);
   }
 
-  @Test
-  void recognizesRetryAfterAllWallClocksJumpAndReturn() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recognizesRetryAfterAllWallClocksJumpAndReturn(boolean isClockConfirmed) {
     var tiny = new Scenario(ClusterSettings.TINY);
     SimulatedReplica replica = tiny.startReplica("a");
+    if (isClockConfirmed) {
+      tiny.skipTime(replica, Duration.ZERO);
+    }
     ClientWrite write = tiny.cluster.createWrite(Scenario.KEY, Action.Kind.ADD, 0, 1, false);
     tiny.saveWrite(replica, write);
     tiny.saveWrites(replica, 10);
