@@ -50,6 +50,6 @@ That includes a wall clock that is behind by less than a stop of all replicas. T
 The tests named there are expected failures. In the second row, a job that is due at T runs, so that one wrong clock does not stop the billing. Its time is right in both executions,
 but its invoice's `created_at` is a day early in the second. Holding the job would avoid that, so this part is a choice.
 
-This list once had a store that is behind by less than a stop. That proof was not sound, and [most of the case is fixed](bug-store-behind-after-stop.md).
+This list once had a store that is behind by less than a stop. That proof was not sound, but [the attempted fix failed](bug-store-behind-after-stop.md).
 
 **Tests.** `StartupClockTest`, `ClockStepTest`, `ExecutionClockTest`, `ClusterClockTest`.

@@ -10,7 +10,7 @@ Found by the clock tester, a model.
 Commands then use the store's time, and timers wait for both clocks.
 
 **Cost.** Until the clocks agree, such a replica fires timers late by their difference. If the store is the one ahead, commands see its time, and beyond 35 days current events get `unavailable`.
-A store that is behind by less than the length of the stop was [still trusted](bug-store-behind-after-stop.md).
+A store that is behind by less than the length of the stop is [still trusted](bug-store-behind-after-stop.md).
 
 **Tests.** `ExecutionClockTest`: `limitsTimersWhileStoreIsAheadSinceTheStart`, `ignoresClockThatIsBehindAfterStopOfThreeDays`. `ClockStepScenarioTest.firesNoTimerEarlyAtReplicaThatStartsWhileStoreIsAhead`.
 

@@ -182,7 +182,6 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
   private void startClock() {
     var clusterClock = engine.getClusterClock();
     clock.setPeerClock(clusterClock::isConfirmedByPeer);
-    clock.setStoreContinuityCheck(clusterClock::isStoreClockContinuous);
     clock.startPolling(clusterClock::getSteadyMillis, this::refreshStoreClock);
   }
 

@@ -48,7 +48,7 @@ final class DueWorkRunner {
     long readingMillis = clock.getMillis();
     long timerLimitMillis = clock.getTimerLimitMillis();
     boolean isDisputed = clock.isDisputed(readingMillis);
-    long nowMillis = isDisputed ? Math.min(timerLimitMillis, readingMillis) : readingMillis;
+    long nowMillis = isDisputed ? timerLimitMillis : readingMillis;
     var transaction = new StateTransaction(key, state, pins, nowMillis, isRestored);
 
     boolean paused = transaction.isPaused();

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.orgledger.internal.base.Scheduler;
 import java.time.Instant;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
@@ -40,7 +39,6 @@ public final class ExecutionClock {
   private final LongSupplier storeClock;
   private LongSupplier clusterClock = () -> 0;
   private LongPredicate peerClock = millis -> false;
-  private BooleanSupplier isStoreContinuous = () -> true;
 
   // Epoch times, each with the monotonic time of its reading.
   private long lastMillis;
@@ -84,11 +82,6 @@ public final class ExecutionClock {
   /** {@code peerClock} returns whether a peer confirms an epoch time as the current one. */
   public void setPeerClock(LongPredicate peerClock) {
     this.peerClock = peerClock;
-  }
-
-  /** {@code check} returns whether the store's time at the start continued the cluster's. */
-  public void setStoreContinuityCheck(BooleanSupplier check) {
-    isStoreContinuous = check;
   }
 
   /** Returns epoch milliseconds. They jump only if the wall clock and the store's both do. */
@@ -173,14 +166,11 @@ public final class ExecutionClock {
   }
 
   /**
-   * Returns whether {@code nowMillis}, the latest reading, is too far from a wall clock that may be
-   * right for a command or an outbox attempt. See journal/bug-brief-clock-jump-runs-jobs.md.
+   * Returns whether {@code nowMillis}, the latest reading, is too far ahead of a wall clock that
+   * may be right for a command or an outbox attempt. See journal/bug-brief-clock-jump-runs-jobs.md.
    */
   boolean isDisputed(long nowMillis) {
-    return getTimerLimitMillis() < nowMillis - MAX_UNCERTAINTY_MILLIS
-        || (!haveClocksAgreed
-            && !isStoreContinuous.getAsBoolean()
-            && scheduler.getWallMillis() > nowMillis + MAX_UNCERTAINTY_MILLIS);
+    return getTimerLimitMillis() < nowMillis - MAX_UNCERTAINTY_MILLIS;
   }
 
   private boolean isStoreStep(long storeMillis, long monotonicMillis) {

@@ -36,14 +36,10 @@ public final class ClusterClock {
   /** Above the error of a {@code Date} header. */
   private static final long TOLERANCE_MILLIS = 5_000;
 
-  /** Above the longest interval between two updates of the object, plus a restart. */
-  private static final long MAX_UPDATE_GAP_MILLIS = MINUTES.toMillis(5);
-
   private final Scheduler scheduler;
   private final StoreClient store;
   private long pollIntervalNanos;
   private LongSupplier commandClock;
-  private boolean isStoreClockContinuous;
   private @Nullable Reading latest;
 
   /** The reading before {@link #latest}, if another replica has written that. */
@@ -133,23 +129,6 @@ public final class ClusterClock {
         && ageMillis <= getElapsedMillis(previous) + TOLERANCE_MILLIS;
   }
 
-  /**
-   * Returns whether the store's time was near the object's last update at the first reading. It is
-   * false before that reading, and after a stop of all replicas, which may have had any length.
-   */
-  public boolean isStoreClockContinuous() {
-    return isStoreClockContinuous;
-  }
-
-  private void setLatestReading(Reading reading) {
-    if (latest == null) {
-      ClockRecord record = reading.record();
-      long updateMillis = Math.max(record.getAgreedMillis(), record.getRecent().getMillis());
-      isStoreClockContinuous = Math.abs(getStoreMillis() - updateMillis) <= MAX_UPDATE_GAP_MILLIS;
-    }
-    latest = reading;
-  }
-
   private boolean areClocksInAgreement() {
     return Math.abs(getStoreMillis() - scheduler.getWallMillis()) <= TOLERANCE_MILLIS;
   }
@@ -221,7 +200,7 @@ public final class ClusterClock {
         result -> {
           if (result instanceof Swapped swapped) {
             previous = null;
-            setLatestReading(new Reading(record, swapped.etag(), nanos));
+            latest = new Reading(record, swapped.etag(), nanos);
             scheduler.schedule(pollIntervalNanos, this::pollObject);
           } else {
             adoptObject(((Superseded) result).current());
@@ -235,7 +214,7 @@ public final class ClusterClock {
         ClockRecord record =
             ObjectFormat.CLOCK.decode(ObjectNames.CLOCK, found.body(), ClockRecord.parser());
         previous = latest;
-        setLatestReading(new Reading(record, found.etag(), scheduler.getNanos()));
+        latest = new Reading(record, found.etag(), scheduler.getNanos());
       }
     } catch (CorruptObjectException e) {
       LOGGER.error("no request id expires until this object is deleted: {}", e.getMessage());

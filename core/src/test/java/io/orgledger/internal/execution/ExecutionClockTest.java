@@ -110,29 +110,11 @@ class ExecutionClockTest implements Scheduler {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void disputesStoreThatIsBehindAfterStopUntilOneClockIsConfirmed(boolean hasPeer) {
-    elapsedMillis = 3 * DAY_MILLIS;
-    storeOffsetMillis = -DAY_MILLIS;
-    clock.setStoreContinuityCheck(() -> false);
-    startClock();
-    assertThat(clock.isDisputed(clock.getMillis())).isTrue();
-
-    if (hasPeer) {
-      clock.setPeerClock(millis -> millis == getTrueMillis());
-    } else {
-      storeOffsetMillis = 0;
-    }
-    assertThat(clock.getMillis()).isEqualTo(getTrueMillis());
-    assertThat(clock.isDisputed(getTrueMillis())).isFalse();
-  }
-
   @Test
   @ExpectedFailure(message = "time of commands")
-  void ignoresStoreThatIsBehindByTheLengthOfTheStop() {
+  void ignoresStoreThatIsBehindByLessThanTheStop() {
     elapsedMillis = 3 * DAY_MILLIS;
-    storeOffsetMillis = -elapsedMillis;
+    storeOffsetMillis = -DAY_MILLIS;
     startClock();
 
     assertThat(clock.getMillis()).as("time of commands").isEqualTo(getTrueMillis());

@@ -91,22 +91,6 @@ class ClusterClockTest {
         .noneMatch(clock -> clock.isConfirmedByPeer(fixture.storeMillis));
   }
 
-  @ParameterizedTest
-  @CsvSource({"4, true", "6, false", "2880, false", "-60, false"})
-  void detectsStopAlsoAfterRestartWithDisagreeingClocks(int storeMinutes, boolean isContinuous) {
-    fixture.wallMillis += Duration.ofDays(3).toMillis();
-    fixture.storeMillis += Duration.ofMinutes(storeMinutes).toMillis();
-    for (int count = 0; count < 2; count++) {
-      restartReplica();
-      fixture.runReplicas(Duration.ofMinutes(9));
-      assertThat(replica.getClock().isStoreClockContinuous()).isEqualTo(isContinuous);
-    }
-
-    fixture.storeMillis = fixture.wallMillis;
-    fixture.runReplicas(Duration.ofMinutes(1));
-    assertThat(fixture.startReplica().getClock().isStoreClockContinuous()).isTrue();
-  }
-
   @Test
   void keepsEventThroughStepThatLastsForDays() {
     runUntilClockIsConfirmed();
