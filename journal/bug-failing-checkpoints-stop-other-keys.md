@@ -12,7 +12,7 @@ That left the first writes of many keys, since a key is known to fail only after
 
 **Cost.** Keys with a large backlog together get 32 MB instead of 45 MB. Other keys' large writes can still be refused for the 1 to 3 s in which a failure is detected.
 
-**Still open.** Logged writes cannot leave the heap while the head puts fail, since runs are merged from memory. [A later fix](bug-failing-head-puts-fill-backlog.md) limits the large writes of such keys. A key also keeps its logged writes during an erasure, or if its head already carries over 524,288 entries.
+**Still open.** Logged writes cannot leave the heap while the head puts fail, since runs are merged from memory. 45 MB of first writes to such keys still fill the limit: `servesOtherKeysWhileTheHeadPutsOfManyFail`. A key also keeps its logged writes during an erasure, or if its head already carries over 524,288 entries.
 
 **Failed attempt.** Above a threshold of the backlog, a write that would be due first waited for a checkpoint of its key, and was refused if the key was failing. At half of the limit the healthy key was still refused. At a quarter it was served, but three tests of failing page puts had their writes refused too early. Counting only the keys with a pending head put was not tried: concurrent first writes can fill the limit before any of their head puts starts.
 

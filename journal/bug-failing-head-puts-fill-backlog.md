@@ -1,19 +1,17 @@
-# Writes behind failing head puts blocked other keys' large writes
+# Writes behind failing head puts block other keys' large writes (open)
 
 **Found by** a model, as the remainder of [the fix for failing checkpoints](bug-failing-checkpoints-stop-other-keys.md).
 
-**How it showed.** The head puts of 60 organizations failed on a replica with 512 MB, and 14 of them saved a write of 3 MB. Their reservation stayed at 120 MB, and every write of 4 MB to another organization was refused.
+**Symptom.** The head puts of 60 organizations failed on a replica with 512 MB, and 14 of them saved a write of 3 MB. Their reservation stayed at 120 MB, and every write of 4 MB to another organization was refused.
 
-**Cause.** A key is known to fail only after the write that starts its checkpoint, so such writes can fill the backlog. They cannot leave the heap, since runs are merged from memory, and they kept the reservation for three copies.
+**Cause.** A key is known to fail only after the write that starts its checkpoint, so such writes can fill the backlog. They cannot leave the heap, since runs are merged from memory.
 
-**Fix.** A write that waits only for a failing head put is in a run and in pages, so it releases the copy for those. The freed memory must not go to further failing keys.
-Once such writes took an eighth of the limit, a write above 4 KB needs a successful head put of its key, from after the latest such failure and within 30 s. It starts a checkpoint, and waits for it.
-The same case then reserved 80 MB, and saved each of those writes.
+**Failed attempt.** Writes that waited only for a failing head put released a third of their reservation. Once they took an eighth of the limit, any key's write above 4 KB first waited for a head put of its own.
+That saved the writes of this case. But a tester of the fix, a model, found that it made commoner cases worse, so it was undone:
 
-**Cost.** During the fault, a key with large writes has one more checkpoint every 30 s. A request with a small input and a large effect gets `overloaded` until that is saved.
-These checkpoints share 48 slots: with 400 failing keys, healthy large writes were still refused in the first three of four probes, about 6 s apart. No change of format or protocol.
+- One failing organization got 30 of 30 large invoices of others refused, since their input was small. Letting those wait too fixed that, but the healthy key of the original test was then refused again.
+- A store outage of 4 s looked like failing heads, and got writes of 6 KB refused that had waited and succeeded before.
 
-**Still open.** Small writes are not made to wait, so they can still fill the backlog, as in the expected failure `servesOtherKeysWhileSmallWritesAccumulateBehindFailingHeadPuts`. Nor is the heap of many small entries released.
-Both need merges that read records from the store, which was not attempted.
+**Not tried.** Merges that read the records from the store, so that they can leave the heap.
 
-**Tests.** `HeapAccountingTest.servesOtherKeysWhileTheHeadPutsOfManyFail`, which was an expected failure, and `admitsLargeWritesOnlyForHealthyHeadsWhileTheHeadPutsOfManyFail`, which failed with the release alone.
+**Test.** `HeapAccountingTest.servesOtherKeysWhileTheHeadPutsOfManyFail`, an expected failure.

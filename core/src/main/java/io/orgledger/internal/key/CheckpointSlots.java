@@ -23,9 +23,6 @@ final class CheckpointSlots {
 
   private static final long BASE_RESERVATION_BYTES = 4 << 10;
 
-  /** The buffered items, the snapshot, and the encoded head. */
-  private static final int SNAPSHOT_COPY_COUNT = 3;
-
   private final ConcurrencyLimiter<HeldKey> limiter;
   private final FailingObjects failingObjects;
   private final MemoryBudget.Account account;
@@ -46,17 +43,6 @@ final class CheckpointSlots {
   void addCheckpoint(HeldKey held, KeyState state) {
     long sizeBytes = BASE_RESERVATION_BYTES + state.getStateBytes() + state.getMemoryBytes();
     bytesBySlotHolder.put(held, Math.min(MAX_RESERVATION_BYTES, sizeBytes));
-  }
-
-  /** Notes that the checkpoint has stored its pages, and retains only copies of its snapshot. */
-  void shrinkToHead(HeldKey held, long snapshotBytes) {
-    long sizeBytes = BASE_RESERVATION_BYTES + SNAPSHOT_COPY_COUNT * snapshotBytes;
-    Reservation reservation = reservations.get(held);
-    if (reservation != null) {
-      reservation.resize(Math.min(reservation.getByteCount(), sizeBytes));
-    } else {
-      bytesBySlotHolder.merge(held, sizeBytes, Math::min);
-    }
   }
 
   void removeCheckpoint(HeldKey held) {

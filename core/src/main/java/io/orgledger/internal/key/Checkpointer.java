@@ -75,7 +75,6 @@ final class Checkpointer {
   private final ConcurrencyLimiter<HeldKey> limiter;
   private final CheckpointSlots slots;
   private final LogBacklog backlog;
-  private final HeadPutMonitor headPuts;
   private final Set<HeldKey> keysAwaitingIdFlush = new LinkedHashSet<>();
   private final Map<HeldKey, Long> pageWriteStartNanosByKey = new LinkedHashMap<>();
 
@@ -107,7 +106,6 @@ final class Checkpointer {
     this.settings = settings;
     limiter = new ConcurrencyLimiter<>(scheduler, MAX_CONCURRENCY, this::loadAndStartCheckpoint);
     slots = new CheckpointSlots(limiter, loader.getFailingObjects(), memory, log.getLifetime());
-    headPuts = new HeadPutMonitor(scheduler, loader.getFailingObjects(), backlog);
     metrics.setGauge("checkpoint_slots_used", limiter::getRunningCount);
     loader.setCarriedWritesListener(this::forceCheckpoint);
     checkpointCount = metrics.getCounter("checkpoints_total");
@@ -127,32 +125,8 @@ final class Checkpointer {
 
   /** The writes of keys that are not due count as states, so their limit applies too. */
   boolean admitsWrite(HeldKey held, long writeBytes, long overheadBytes) {
-    if (needsHeadPut(held, writeBytes, overheadBytes)) {
-      // A later event, since a command may be running on the state.
-      scheduler.execute(log.getLifetime().bindTask(() -> probeHead(held)));
-      return false;
-    }
     return (LogBacklog.isSmallWrite(writeBytes, overheadBytes) || !evictor.isMemoryFull())
         && backlog.admitsWrite(held, writeBytes, overheadBytes);
-  }
-
-  /** Returns whether a write that was not admitted waits for a head put that may succeed. */
-  boolean awaitsHeadPut(HeldKey held, long writeBytes) {
-    return needsHeadPut(held, writeBytes, /* overheadBytes= */ 0)
-        && !held.checkpointFailed
-        && !loader.getFailingObjects().isKeyFailing(held.getKey());
-  }
-
-  private boolean needsHeadPut(HeldKey held, long writeBytes, long overheadBytes) {
-    return !LogBacklog.isSmallWrite(writeBytes, overheadBytes) && headPuts.needsHeadPut(held);
-  }
-
-  /** Not urgent, so that the probes of failing keys cannot take the slots of due checkpoints. */
-  private void probeHead(HeldKey held) {
-    if (!held.isCheckpointing()) {
-      held.checkpointForced = true;
-      limiter.submitTask(held);
-    }
   }
 
   boolean admitsFiring(HeldKey held, long writeBytes, long overheadBytes) {
@@ -227,7 +201,6 @@ final class Checkpointer {
   void runTick() {
     long nowNanos = scheduler.getNanos();
     long keyCount = keys.size();
-    headPuts.runTick();
     slots.releaseSlotsOfFailingKeys();
     pageWriteStartNanosByKey.keySet().removeIf(Checkpointer::tryStopClearedRewrite);
     if (backlog.isHalfFull()) {
@@ -330,7 +303,6 @@ final class Checkpointer {
     held.checkpointDueNanos = null;
     held.idExpiryDueMillis = Long.MAX_VALUE;
     pageWriteStartNanosByKey.put(held, scheduler.getNanos());
-    long logBytes = held.logBytes;
     state.prepareCheckpoint(
         held.getRound(),
         result -> {
@@ -339,7 +311,7 @@ final class Checkpointer {
           }
           boolean isAbandoned = pageWriteStartNanosByKey.remove(held) == null;
           if (result instanceof KeyState.Checkpoint checkpoint) {
-            saveCheckpoint(held, checkpoint, /* hasPages= */ true, logBytes);
+            saveCheckpoint(held, checkpoint, /* hasPages= */ true);
           } else {
             failCheckpoint(
                 held, state, isAbandoned ? null : ((KeyState.PageFailure) result).reason());
@@ -347,17 +319,9 @@ final class Checkpointer {
         });
   }
 
-  private void saveCheckpoint(
-      HeldKey held, KeyState.Checkpoint checkpoint, boolean hasPages, long pagedLogBytes) {
+  private void saveCheckpoint(HeldKey held, KeyState.Checkpoint checkpoint, boolean hasPages) {
     long version = checkpoint.snapshot().getBuffer().getLastVersion();
-    held.getListing()
-        .runAfterSave(
-            version,
-            () -> {
-              headPuts.addPut(held, pagedLogBytes);
-              slots.shrinkToHead(held, checkpoint.snapshot().getSerializedSize());
-              writeHead(held, checkpoint, version, hasPages);
-            });
+    held.getListing().runAfterSave(version, () -> writeHead(held, checkpoint, version, hasPages));
   }
 
   private void writeHead(
@@ -370,7 +334,6 @@ final class Checkpointer {
               held.headPut = null;
               slots.removeCheckpoint(held);
               if (stored != null) {
-                headPuts.finishPut(held);
                 held.replaceHead(stored);
                 held.getListing().advanceBaseVersion(version);
                 checkpoint.onSaved().run();
@@ -402,7 +365,7 @@ final class Checkpointer {
             ? state.prepareCheckpointWithoutPages(held.getRound())
             : null;
     if (checkpoint != null) {
-      saveCheckpoint(held, checkpoint, /* hasPages= */ false, /* pagedLogBytes= */ 0);
+      saveCheckpoint(held, checkpoint, /* hasPages= */ false);
       return;
     }
     slots.removeCheckpoint(held);

@@ -49,7 +49,6 @@ public final class HeldKey {
 
   @Nullable Long checkpointDueNanos;
   @Nullable PendingSwap headPut;
-  long headPutNanos;
   boolean checkpointForced;
   boolean checkpointFailed;
   long idExpiryDueMillis = Long.MAX_VALUE;
@@ -81,7 +80,6 @@ public final class HeldKey {
     this.takeoverEvent = takeoverEvent;
     lastUseNanos = nowNanos;
     busyUntilNanos = nowNanos;
-    headPutNanos = nowNanos;
     keyHash = listing.getKeyHash();
   }
 

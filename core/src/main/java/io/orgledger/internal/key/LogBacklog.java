@@ -39,9 +39,6 @@ final class LogBacklog {
   private long dueOverheadBytes;
   private long dueCarriedBytes;
 
-  /** Due writes that wait only for a failing head put, so no spill or checkpoint copies them. */
-  private long stalledLogBytes;
-
   LogBacklog(OwnershipSettings settings, MemoryBudget memory, Lifetime lifetime) {
     this.settings = settings;
     MemoryBudget.Account account =
@@ -65,21 +62,6 @@ final class LogBacklog {
 
   private long getDueLogBytes() {
     return Math.max(dueLogBytes, logBytes - settings.maxLogBytes());
-  }
-
-  private long getDueHeapBytes() {
-    return computeHeapBytes(getDueLogBytes(), dueOverheadBytes)
-        - Math.min(stalledLogBytes, dueLogBytes);
-  }
-
-  void setStalledLogBytes(long byteCount) {
-    stalledLogBytes = byteCount;
-    updateReservation();
-  }
-
-  /** Returns whether the writes behind failing head puts took over an eighth of the limit. */
-  boolean exceedsStalledLimit() {
-    return COPY_COUNT * stalledLogBytes > maxDueHeapBytes / 8;
   }
 
   private static long computeHeapBytes(long encodedBytes, long overheadBytes) {
@@ -153,7 +135,9 @@ final class LogBacklog {
 
   /** Carried writes have their own limit, so one large head cannot stop the other keys. */
   private long getFreeBytes() {
-    return maxDueHeapBytes - getDueHeapBytes() - Math.min(dueCarriedBytes, maxDueHeapBytes / 2);
+    return maxDueHeapBytes
+        - computeHeapBytes(getDueLogBytes(), dueOverheadBytes)
+        - Math.min(dueCarriedBytes, maxDueHeapBytes / 2);
   }
 
   /**
@@ -194,17 +178,15 @@ final class LogBacklog {
     held.overheadBytes = overheadBytes;
     held.carriedBytes = carriedBytes;
     addToSums(held, 1);
-    updateReservation();
-    return growthBytes;
-  }
-
-  private void updateReservation() {
-    long addedBytes = getDueHeapBytes() + dueCarriedBytes - reservation.getUsedBytes();
+    long addedBytes =
+        computeHeapBytes(getDueLogBytes(), dueOverheadBytes + dueCarriedBytes)
+            - reservation.getUsedBytes();
     if (addedBytes > 0) {
       reservation.addBytes(addedBytes);
     } else if (addedBytes < 0) {
       reservation.removeBytes(-addedBytes);
     }
+    return growthBytes;
   }
 
   private void addToSums(HeldKey held, int sign) {

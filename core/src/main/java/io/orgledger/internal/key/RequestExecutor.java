@@ -75,13 +75,10 @@ final class RequestExecutor {
     if (!fairScheduler.tryStartRun(held, call, startNanos)) {
       return;
     }
-    int inputBytes = call.request.getInput().size();
-    if (call.isWrite() && !checkpointer.admitsWrite(held, inputBytes, /* overheadBytes= */ 0)) {
-      if (checkpointer.awaitsHeadPut(held, inputBytes)) {
-        router.delayCall(call);
-      } else {
-        router.refuseCall(call, Refusals.LOG_FULL);
-      }
+    if (call.isWrite()
+        && !checkpointer.admitsWrite(
+            held, call.request.getInput().size(), /* overheadBytes= */ 0)) {
+      router.refuseCall(call, Refusals.LOG_FULL);
       return;
     }
     PagePins pins =

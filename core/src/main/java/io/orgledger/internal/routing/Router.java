@@ -298,8 +298,7 @@ public final class Router {
     }
   }
 
-  /** Routes {@code call} again shortly. */
-  public void delayCall(Call call) {
+  private void delayCall(Call call) {
     call.location = Location.DELAYED;
     if (delayedCalls.isEmpty()) {
       scheduler.schedule(RETRY_DELAY_NANOS, this::retryDelayedCalls);

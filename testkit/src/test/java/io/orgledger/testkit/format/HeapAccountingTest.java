@@ -22,7 +22,6 @@ import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.cluster.ClusterSettings;
 import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
 import java.lang.management.ManagementFactory;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -78,21 +77,10 @@ class HeapAccountingTest {
           "schedule_put",
           (transaction, byteCount) ->
               transaction.setTimerAfter("timer", Duration.ofSeconds(1), PUT_VALUE, byteCount));
-  private static final Command<String, Long> PUT_TEXT =
-      Command.of(
-          "put_text",
-          1,
-          Codec.STRING,
-          Codec.LONG,
-          (transaction, text) -> {
-            transaction.put("text", text.getBytes(StandardCharsets.UTF_8));
-            return 0L;
-          });
   private static final Application APPLICATION =
       Application.newBuilder()
           .addCommand(PUT_BATCH)
           .addCommand(PUT_VALUE)
-          .addCommand(PUT_TEXT)
           .addCommand(READ_VALUES)
           .addCommand(SET_TIMER)
           .addCommand(SCHEDULE_PUT)
@@ -255,45 +243,9 @@ class HeapAccountingTest {
   }
 
   @Test
+  @ExpectedFailure(message = "the healthy key's write is saved")
   void servesOtherKeysWhileTheHeadPutsOfManyFail() {
     assertHealthyKeyIsServed(ObjectNames::getHeadName);
-  }
-
-  @Test
-  void admitsLargeWritesOnlyForHealthyHeadsWhileTheHeadPutsOfManyFail() {
-    SimulatedReplica replica = startReplica("a", 64 * MEGABYTE);
-    assertThat(trySave(replica, "healthy", PUT_VALUE, 1)).isTrue();
-    assertThat(trySave(replica, "timers", PUT_VALUE, 1)).isTrue();
-    List<String> keys = createFailingKeys(replica, 40, ObjectNames::getHeadName);
-
-    for (int step = 0; step < 3; step++) {
-      keys.forEach(key -> trySave(replica, key, PUT_VALUE, 600_000));
-      bucket.world.runFor(Duration.ofSeconds(31));
-      var write = Write.of("healthy", RequestId.of("text-" + step), PUT_TEXT, "x".repeat(600_000));
-      assertThat(bucket.submitRequest(replica, Messages.encodeWrite(write)).getStatus())
-          .isEqualTo(Status.STATUS_SAVED);
-      assertThat(trySave(replica, "timers", SCHEDULE_PUT, 5000)).isTrue();
-      bucket.world.waitUntil(
-          () -> replica.getMetric("keys_with_timers") == 0, Duration.ofSeconds(5));
-    }
-
-    assertKeysRecover(replica, keys, 1);
-    assertThat(trySave(replica, keys.get(0), PUT_VALUE, 600_000)).isTrue();
-  }
-
-  @Test
-  @ExpectedFailure(message = "the healthy key's write is saved")
-  void servesOtherKeysWhileSmallWritesAccumulateBehindFailingHeadPuts() {
-    SimulatedReplica replica = startReplica("a", 64 * MEGABYTE);
-    List<String> keys = createFailingKeys(replica, 40, ObjectNames::getHeadName);
-    for (int step = 0; step < 180; step++) {
-      keys.forEach(key -> trySave(replica, key, PUT_VALUE, 3000));
-    }
-    bucket.world.runFor(Duration.ofSeconds(3));
-
-    assertThat(trySave(replica, "healthy", PUT_VALUE, 1_000_000))
-        .as("the healthy key's write is saved")
-        .isTrue();
   }
 
   @Test
@@ -462,17 +414,11 @@ class HeapAccountingTest {
         () -> replica.getMemoryBudget().getReservedBytes() == 0, Duration.ofMinutes(2));
   }
 
-  private List<String> createFailingKeys(
-      SimulatedReplica replica, int keyCount, UnaryOperator<String> getFailingPrefix) {
-    List<String> keys = IntStream.range(0, keyCount).mapToObj(index -> "stalled-" + index).toList();
-    keys.forEach(key -> trySave(replica, key, PUT_VALUE, 1));
-    failPagePuts(keys.stream().map(getFailingPrefix).toArray(String[]::new));
-    return keys;
-  }
-
   private void assertHealthyKeyIsServed(UnaryOperator<String> getFailingPrefix) {
     SimulatedReplica replica = startReplica("a", 64 * MEGABYTE);
-    List<String> keys = createFailingKeys(replica, 24, getFailingPrefix);
+    List<String> keys = IntStream.range(0, 24).mapToObj(index -> "stalled-" + index).toList();
+    keys.forEach(key -> trySave(replica, key, PUT_VALUE, 1));
+    failPagePuts(keys.stream().map(getFailingPrefix).toArray(String[]::new));
     keys.forEach(key -> trySave(replica, key, PUT_VALUE, 600_000));
     // An object counts as failing after a second.
     bucket.world.runFor(Duration.ofSeconds(3));
