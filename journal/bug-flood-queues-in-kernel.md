@@ -20,4 +20,5 @@ and the p99 rose from 246 and 268 ms to 281 and 287 ms.
 
 **Not covered.** Batches and the other routes, whose waiting answers could hold much memory, and pipelined or new connections.
 
-**Test.** `EventFloodTest`, `AnswerPacerTest`
+**Test.** `EventFloodTest`, `AnswerPacerTest`. `EventFloodTest.answersOtherOrganizationBeforeBacklogOfBatches` is an expected failure.
+It shows that the answers to batches are not paced, and does not measure the delay.

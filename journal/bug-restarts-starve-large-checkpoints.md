@@ -14,4 +14,8 @@ with S3's latency. Each drain began 3 s after the previous replacement was ready
 lifetime. The next holder starts again with more carried writes, until the backlog's limit refuses writes or takeovers.
 Which of the two refused was not determined, and there was no 256 MB run without restarts.
 
-**Attempts.** None, and there is no test. A fix would save a large checkpoint's progress, by a head put for each range of names.
+**Attempts.** None. A fix would save a large checkpoint's progress, by a head put for each range of names.
+
+**Test.** `CheckpointStarvationTest.completesCheckpointOfManyLeavesDuringRestarts`, an expected failure. Its key has small pages, and as many leaves as one of 240 MB.
+In 2 simulated minutes, with each of five seeds, it completed no checkpoint during restarts, 3 without them, and 26 during restarts with pages of 64 KiB.
+With the leaves of 128 MB, one completed during restarts (one seed). The test does not reach the refused writes.

@@ -4,41 +4,63 @@ import static io.orgledger.server.ApiClient.formatEvent;
 import static io.orgledger.server.RawConnection.formatRequest;
 import static io.orgledger.server.TestFleet.FREE_PORT;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.api.InMemoryCluster;
 import io.orgledger.api.Replica;
 import io.orgledger.api.WriteListener;
 import io.orgledger.api.WriteResult;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.ledger.Ledger;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** One organization has a single event pending on each of many connections. */
+/** One organization has a request pending on each of many connections. */
 class EventFloodTest {
   private static final int FLOOD_CONNECTION_COUNT = 300;
 
   private final BlockingQueue<Submission> submissions = new LinkedBlockingQueue<>();
 
-  private record Submission(ExecutorService eventLoop, WriteListener<?> listener) {}
+  private record Submission(ExecutorService eventLoop, WriteListener<?> listener, int writeCount) {
+    void completeWrites() {
+      for (int index = 0; index < writeCount; index++) {
+        listener.onResult(index, new WriteResult<>(WriteResult.Status.SAVED, 1, 1, null, "", ""));
+      }
+    }
+  }
 
   @Test
   void answersOtherOrganizationBeforeBacklogOfFlood() throws Exception {
+    checkAnswerOrder(/* floodBatchSize= */ 1, Duration.ZERO);
+  }
+
+  @Test
+  @ExpectedFailure(message = "the flood is answered first")
+  void answersOtherOrganizationBeforeBacklogOfBatches() throws Exception {
+    // The kernel may reorder the answers of two connections, which must not make this test pass.
+    checkAnswerOrder(/* floodBatchSize= */ 2, Duration.ofSeconds(10));
+  }
+
+  private void checkAnswerOrder(int floodBatchSize, Duration inputTimeout) throws Exception {
     List<RawConnection> connections = new ArrayList<>();
     try (var cluster = InMemoryCluster.start(Ledger.newApplication(), 1);
         var server = startServer(cluster.getReplica(0))) {
       List<Submission> pending = new ArrayList<>();
       for (int index = 0; index <= FLOOD_CONNECTION_COUNT; index++) {
         String org = index < FLOOD_CONNECTION_COUNT ? "hot" : "other";
-        String body = "{'events':[" + formatEvent("e" + index, org, "m", 1, Instant.now()) + "]}";
+        int eventCount = index < FLOOD_CONNECTION_COUNT ? floodBatchSize : 1;
+        String body = formatBatch("e" + index, org, eventCount);
         connections.add(
             new RawConnection(server).sendText(formatRequest("POST", "/v1/events", body)));
         pending.add(submissions.poll(20, SECONDS));
@@ -51,21 +73,14 @@ class EventFloodTest {
               .eventLoop()
               .submit(
                   () -> {
-                    pending.forEach(
-                        submission ->
-                            submission
-                                .listener()
-                                .onResult(
-                                    0,
-                                    new WriteResult<>(
-                                        WriteResult.Status.SAVED, 1, 1, null, "", "")));
+                    pending.forEach(Submission::completeWrites);
                     assertThat(connections.get(FLOOD_CONNECTION_COUNT).readAnswer())
                         .contains("saved");
-                    return connections.get(FLOOD_CONNECTION_COUNT - 1).hasInput();
+                    return waitForInput(connections.get(FLOOD_CONNECTION_COUNT - 1), inputTimeout);
                   })
               .get();
 
-      assertThat(isFloodAnsweredFirst).isFalse();
+      assertThat(isFloodAnsweredFirst).as("the flood is answered first").isFalse();
       for (RawConnection connection : connections.subList(0, FLOOD_CONNECTION_COUNT)) {
         assertThat(connection.readAnswer()).contains("saved");
       }
@@ -74,6 +89,22 @@ class EventFloodTest {
         connection.close();
       }
     }
+  }
+
+  /** Returns whether {@code connection} has input within {@code timeout}. */
+  private static boolean waitForInput(RawConnection connection, Duration timeout)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    while (!connection.hasInput() && System.nanoTime() - startNanos < timeout.toNanos()) {
+      Thread.sleep(1);
+    }
+    return connection.hasInput();
+  }
+
+  private static String formatBatch(String idPrefix, String org, int eventCount) {
+    return IntStream.range(0, eventCount)
+        .mapToObj(index -> formatEvent(idPrefix + "-" + index, org, "m", 1, Instant.now()))
+        .collect(joining(",", "{'events':[", "]}"));
   }
 
   private LedgerServer startServer(Replica delegate) throws IOException {
@@ -88,7 +119,9 @@ class EventFloodTest {
                   }
                   submissions.add(
                       new Submission(
-                          (ExecutorService) arguments[2], (WriteListener<?>) arguments[3]));
+                          (ExecutorService) arguments[2],
+                          (WriteListener<?>) arguments[3],
+                          ((List<?>) arguments[0]).size()));
                   return null;
                 });
     var settings = new ServerSettings(FREE_PORT, null, null, null, null, 1);
