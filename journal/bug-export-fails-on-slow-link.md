@@ -11,6 +11,8 @@ The tester's export then had all 300 organizations, after 203 s. It still transf
 
 **Failed attempt.** One limit for all requests, starting at 512, worked on the real link. In the simulator every transfer timed out, so no slow response ever lowered it.
 Lowering it at timeouts was rejected, since a few unanswered objects would then stall all others.
+At first any slow response halved it. A tester of the fix, a model, delayed half of the responses by 1.2 s, and an export took about 200 s instead of 15 to 41.
+A slow transfer now counts only if no later one of a similar size was fast.
 
 **Cost.** A tool takes five round trips to reach its full concurrency. On a slow link, a failing organization is reported later, by three times the queue's delay.
 

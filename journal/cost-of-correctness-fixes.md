@@ -28,3 +28,15 @@ The same command, four times each, for the later commit 2e77eb2:
 | Write p99, ms | 281, 334, 289, 254 | 344, 266, 279, 255 |
 | `unavailable` answers, thousand | 4, 9, 6, 20 | 10, 6, 14, 18 |
 | Dollars per million writes | 0.017, 0.018, 0.018, 0.019 | 0.019, 0.021, 0.021, 0.022 |
+
+And for ddbdb53, on a host that became less busy with each pair:
+
+| Figure | 0ae465f | ddbdb53 |
+| --- | --- | --- |
+| Single-event writes, thousand/s | 75, 95, 100, 157 | 79, 95, 128, 132 |
+| Replica CPU per write, µs | 89, 74, 73, 47 | 88, 74, 57, 56 |
+| Write p99, ms | 416, 272, 243, 142 | 356, 224, 162, 176 |
+| `unavailable` answers, thousand | 9, 2, 6, 1 | 13, 16, 7, 2 |
+| Dollars per million writes | 0.018, 0.018, 0.018, 0.014 | 0.022, 0.019, 0.019, 0.019 |
+
+The ranges overlap. In the only pair that did not wait for the host, throughput was 16% lower.

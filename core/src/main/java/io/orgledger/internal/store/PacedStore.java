@@ -56,7 +56,7 @@ public final class PacedStore extends ForwardingObjectStore {
   @Override
   public void get(GetRequest request, Consumer<GetResult> callback) {
     if (isPageName(request.name())) {
-      enqueueRequest(request.name(), done -> delegate.get(request, done), callback);
+      enqueueRequest(request.name(), 0, done -> delegate.get(request, done), callback);
     } else {
       delegate.get(request, callback);
     }
@@ -66,7 +66,8 @@ public final class PacedStore extends ForwardingObjectStore {
   public void put(
       String name, ByteString body, PutCondition condition, Consumer<PutResult> callback) {
     if (isPageName(name) && !Uploader.isPlaceholder(body)) {
-      enqueueRequest(name, done -> delegate.put(name, body, condition, done), callback);
+      enqueueRequest(
+          name, body.size(), done -> delegate.put(name, body, condition, done), callback);
     } else {
       delegate.put(name, body, condition, callback);
     }
@@ -77,10 +78,11 @@ public final class PacedStore extends ForwardingObjectStore {
   }
 
   private <T> void enqueueRequest(
-      String name, Consumer<Consumer<T>> request, Consumer<T> callback) {
+      String name, int sentBytes, Consumer<Consumer<T>> request, Consumer<T> callback) {
     Shard shard = shards.get(getShardIndex(name));
     shard.queue.add(
-        new QueuedRequest(scheduler.getNanos(), () -> shard.sendRequest(request, callback)));
+        new QueuedRequest(
+            scheduler.getNanos(), () -> shard.sendRequest(sentBytes, request, callback)));
     shard.dispatchRequests();
   }
 
@@ -91,6 +93,10 @@ public final class PacedStore extends ForwardingObjectStore {
     int decreaseCount;
     long baseLatencyNanos = Long.MAX_VALUE;
     long lastSuccessNanos;
+    long sentCount;
+
+    /** The sequence number of the latest fast transfer, by the bit length of its size. */
+    final long[] fastSequences = new long[Integer.SIZE];
 
     /** The longest wait since this shard was last idle. */
     long queueDelayNanos;
@@ -107,9 +113,10 @@ public final class PacedStore extends ForwardingObjectStore {
       }
     }
 
-    <T> void sendRequest(Consumer<Consumer<T>> request, Consumer<T> callback) {
+    <T> void sendRequest(int sentBytes, Consumer<Consumer<T>> request, Consumer<T> callback) {
       long startNanos = scheduler.getNanos();
       int startDecreaseCount = decreaseCount;
+      long sequence = ++sentCount;
       activeCount++;
       request.accept(
           result -> {
@@ -117,7 +124,8 @@ public final class PacedStore extends ForwardingObjectStore {
             if (!(result instanceof Failed)) {
               lastSuccessNanos = scheduler.getNanos();
               if (startDecreaseCount == decreaseCount) {
-                updateLimit(lastSuccessNanos - startNanos);
+                int sizeBytes = result instanceof Found found ? found.body().size() : sentBytes;
+                updateLimit(sequence, sizeBytes, lastSuccessNanos - startNanos);
               }
             } else if (decreaseCount == 0) {
               // Unanswered pages would otherwise fill the initial limit.
@@ -131,9 +139,14 @@ public final class PacedStore extends ForwardingObjectStore {
           });
     }
 
-    private void updateLimit(long latencyNanos) {
+    private void updateLimit(long sequence, int sizeBytes, long latencyNanos) {
+      int sizeClass = Integer.SIZE - Integer.numberOfLeadingZeros(sizeBytes);
       baseLatencyNanos = Math.min(baseLatencyNanos, latencyNanos);
       if (latencyNanos - baseLatencyNanos <= MAX_ADDED_LATENCY_NANOS) {
+        fastSequences[sizeClass] = Math.max(fastSequences[sizeClass], sequence);
+        raiseLimit();
+      } else if (fastSequences[sizeClass] > sequence) {
+        // A saturated link would have delayed that later transfer too.
         raiseLimit();
       } else if (limit == MIN_LIMIT) {
         // The store is slow at any concurrency.

@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -44,7 +45,7 @@ class SlowLinkTransferTest {
   private final SharedLink link = new SharedLink();
   private StoreWorkers workers;
   private long bytesPerMillisecond = Long.MAX_VALUE;
-  private long latencyMillis = 20;
+  private LongSupplier latencyMillis = () -> 20;
   private Predicate<String> isUnanswered = name -> false;
   private int entryCount = 30;
   private int visitedCount;
@@ -94,9 +95,17 @@ class SlowLinkTransferTest {
   @Test
   void keepsConcurrencyIfEveryRequestBecomesSlow() {
     countFailures(this::importKey, 10);
-    world.schedule(MILLISECONDS.toNanos(100), () -> latencyMillis = 1500);
+    world.schedule(MILLISECONDS.toNanos(100), () -> latencyMillis = () -> 1500);
 
     assertThat(countFailures(this::scanKey, 45)).isZero();
+  }
+
+  @Test
+  void keepsConcurrencyIfHalfOfRequestsAreSlow() {
+    countFailures(this::importKey, 10);
+    latencyMillis = () -> process.getRandom().nextBoolean() ? 20 : 1220;
+
+    assertThat(countFailures(this::scanKey, 30)).isZero();
   }
 
   private int countFailures(Function<String, CompletableFuture<?>> operation, int timeoutSeconds) {
@@ -166,7 +175,7 @@ class SlowLinkTransferTest {
       long durationMillis =
           isUnanswered.test(name)
               ? Long.MAX_VALUE
-              : latencyMillis + bytesInFlight / bytesPerMillisecond;
+              : latencyMillis.getAsLong() + bytesInFlight / bytesPerMillisecond;
       process.schedule(
           MILLISECONDS.toNanos(Math.min(durationMillis, REQUEST_TIMEOUT_MILLIS)),
           () -> {
