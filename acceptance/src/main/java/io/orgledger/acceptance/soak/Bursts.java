@@ -201,6 +201,7 @@ record Bursts(SoakClient client, Totals totals, Set<String> dueJobIds) {
   }
 
   void sendFleetListings(Sampler sampler) {
+    client.sendWithRetries(Operation.of("GET /v1/lost-heads"));
     for (String path : List.of("/v1/orgs", "/v1/jobs", "/v1/deliveries")) {
       sendConcurrently(
           sampler, "GET " + path + "?scan_limit={limit}", sampler.drawSize("scan_limit", 20_000));
