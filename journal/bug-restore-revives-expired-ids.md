@@ -17,6 +17,9 @@ The export marked ids by its own clocks only in runs that the search for erasure
 **Cost.** For their 24 hours after the import, such keys cannot be reused; 0ae465f applied them at once. An export while both clocks are a day ahead now omits the live answers of any key's runs, not only before its first takeover.
 A client that retries such a request past those 24 hours has it applied again.
 
+**Correction.** A tester of the fix, a model, saw that refusal after an ordinary restore, for 58 to 74 hours, since a small key's ids stay in its buffer. The export of a fleet that had been stopped for a day also lost answers.
+The export now reads the cluster's clock for such a run, with one more GET for that key. If that time is confirmed, it decides, so the costs above apply only until then (`expiresExportedIdsByConfirmedClusterTime`).
+
 **Still open.** On a store without `Date`, nothing is marked, since [one wrong clock lost live answers](bug-expired-results-kept.md).
 
 **Tests.** `ExpiredResultRemovalTest.defersReuseOfIdThatExpiredAfterTheConfirmedTime`. Its `exportsLiveResultWhileBothClocksAreAhead` and `omitsErasedResultOnStoreWithoutClock` are expected to fail.

@@ -11,6 +11,7 @@ import io.orgledger.internal.direct.StoreWorkers;
 import io.orgledger.internal.embedded.ClockAdvancer;
 import io.orgledger.internal.embedded.EmbeddedReplica;
 import io.orgledger.internal.embedded.InMemoryEnvironment;
+import io.orgledger.internal.proto.ClockRecord;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.runtime.EventLoop;
@@ -132,6 +133,29 @@ class ExpiredResultRemovalTest {
       assertThat(reuse.status()).isEqualTo(WriteResult.Status.UNAVAILABLE);
       assertThat(reuse.errorMessage()).contains("saved over 24 hours ago");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false, SAVED", "20, false, DUPLICATE", "0, true, UNAVAILABLE"})
+  void expiresExportedIdsByConfirmedClusterTime(
+      int clusterLagHours, boolean isProvisional, WriteResult.Status expectedStatus)
+      throws Exception {
+    saveRun();
+    rewriteSnapshot("key", snapshot -> setRunAge(snapshot, 40));
+    var time =
+        ClockRecord.Time.newBuilder()
+            .setMillis(Instant.now().minus(Duration.ofHours(clusterLagHours)).toEpochMilli())
+            .setProvisional(isProvisional);
+    var stored = new CompletableFuture<>();
+    store.put(
+        ObjectNames.CLOCK,
+        ObjectFormat.CLOCK.encode(ClockRecord.newBuilder().setRecent(time).build()),
+        PutCondition.NONE,
+        stored::complete);
+    stored.join();
+
+    assertThat(submitAfterRestore(exportRequests("key"), INVOICE).status())
+        .isEqualTo(expectedStatus);
   }
 
   /** The run is new, and both clocks have jumped by 48 hours since its flush. */

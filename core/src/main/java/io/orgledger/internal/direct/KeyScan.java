@@ -9,6 +9,7 @@ import io.orgledger.api.SavedRequest;
 import io.orgledger.internal.execution.EntryCursor;
 import io.orgledger.internal.execution.KeyMetadata;
 import io.orgledger.internal.execution.StateReader;
+import io.orgledger.internal.state.ClusterClock;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.KeyState.RequestBatch;
 import io.orgledger.internal.state.StoredRequest;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Streams one version of a key to a visitor, reading each batch after the last is consumed. */
 final class KeyScan {
@@ -29,6 +31,16 @@ final class KeyScan {
   private final StoreOperation<Void> operation;
   private final StoredKey stored;
   private final KeyVisitor visitor;
+
+  /** The result of {@link ClusterClock#readConfirmedMillis}, or null until it is needed. */
+  private @Nullable Long clusterMillis;
+
+  private enum Expiry {
+    RECENT,
+    /** Expired only by this process's clock and the store's, which may have jumped together. */
+    UNDECIDED,
+    EXPIRED
+  }
 
   private interface Lister<T> {
     List<T> list(StateReader view, NameRange range, int limit);
@@ -122,36 +134,45 @@ final class KeyScan {
   }
 
   private void scanRequests(long cursor) {
-    stored.read(
-        (view, pins) -> omitExpiredResults(stored.state.scanRequests(cursor, pins)),
-        batch ->
-            operation.runCallback(
-                () ->
-                    batch
-                        .requests()
-                        .forEach(request -> visitor.onRequest(convert(request, batch.old()))),
-                () -> batch.nextCursor().ifPresentOrElse(this::scanRequests, this::finish)));
+    stored.read((view, pins) -> stored.state.scanRequests(cursor, pins), this::classifyRequests);
   }
 
-  /** An expired id stays stored while it shares a run with one that has not expired. */
-  private RequestBatch omitExpiredResults(RequestBatch batch) {
+  /** The key's own confirmed time is that of its last checkpoint, so the cluster's may be later. */
+  private void classifyRequests(RequestBatch batch) {
+    if (batch.old() || batch.resultExpiryMillis() >= getEarlierClockMillis()) {
+      visitRequests(batch, batch.old() ? Expiry.EXPIRED : Expiry.RECENT);
+    } else if (clusterMillis == null) {
+      ClusterClock.readConfirmedMillis(
+          operation.session.client.createScopedClient(operation::isActive),
+          millis -> {
+            clusterMillis = millis;
+            classifyRequests(batch);
+          });
+    } else if (clusterMillis == 0) {
+      visitRequests(batch, Expiry.UNDECIDED);
+    } else {
+      visitRequests(
+          batch, batch.resultExpiryMillis() < clusterMillis ? Expiry.EXPIRED : Expiry.RECENT);
+    }
+  }
+
+  private void visitRequests(RequestBatch batch, Expiry expiry) {
     long expiredMillis = stored.state.getExpiredTimestampMillis();
-    // These clocks may have jumped together, so an id that they show as expired is not dropped.
-    boolean isExpiredByClocks = batch.resultExpiryMillis() < getEarlierClockMillis();
+    // An expired id stays stored while it shares a run with one that has not expired.
     UnaryOperator<StoredRequest> mapper =
-        request -> {
-          if (batch.old()) {
-            return request.timestampMillis() < expiredMillis ? request.withoutResult() : request;
-          }
-          return isExpiredByClocks && !request.hasTimestamp()
-              ? request.markExpiryUndecided()
-              : request;
-        };
-    return new RequestBatch(
-        batch.requests().stream().map(mapper).toList(),
-        batch.old(),
-        batch.resultExpiryMillis(),
-        batch.nextCursor());
+        request ->
+            switch (expiry) {
+              case RECENT -> request;
+              case UNDECIDED -> request.hasTimestamp() ? request : request.markExpiryUndecided();
+              case EXPIRED ->
+                  request.timestampMillis() < expiredMillis ? request.withoutResult() : request;
+            };
+    operation.runCallback(
+        () ->
+            batch.requests().stream()
+                .map(mapper)
+                .forEach(request -> visitor.onRequest(convert(request, expiry == Expiry.EXPIRED))),
+        () -> batch.nextCursor().ifPresentOrElse(this::scanRequests, this::finish));
   }
 
   /** Returns 0 if the store sends no {@code Date}, since one clock proves no expiry. */

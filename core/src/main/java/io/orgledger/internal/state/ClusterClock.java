@@ -14,6 +14,7 @@ import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreClient.Superseded;
 import io.orgledger.internal.store.StoreClient.Swapped;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -92,6 +93,29 @@ public final class ClusterClock {
         Math.max(maxMillis, recentMillis + SteadyTime.getPendingStepMillis(record.getRecent())),
         getProvisionalMillis(record.getRetention(), IdWindows.RETENTION_PERIOD_MILLIS),
         getProvisionalMillis(record.getRecent(), IdWindows.RECENT_PERIOD_MILLIS));
+  }
+
+  /**
+   * Reports the stored epoch time that ends the window of 24 hours, or 0 if that is absent, corrupt
+   * or provisional.
+   */
+  public static void readConfirmedMillis(StoreClient store, LongConsumer callback) {
+    store.get(
+        GetRequest.of(ObjectNames.CLOCK),
+        result ->
+            callback.accept(result instanceof Found found ? decodeConfirmedMillis(found) : 0));
+  }
+
+  private static long decodeConfirmedMillis(Found found) {
+    try {
+      ClockRecord.Time time =
+          ObjectFormat.CLOCK
+              .decode(ObjectNames.CLOCK, found.body(), ClockRecord.parser())
+              .getRecent();
+      return time.getProvisional() ? 0 : time.getMillis();
+    } catch (CorruptObjectException reportedByReplicas) {
+      return 0;
+    }
   }
 
   /** Returns for how long {@code time} stays provisional, or 0. */
