@@ -158,6 +158,14 @@ class ExpiredResultRemovalTest {
         .isEqualTo(expectedStatus);
   }
 
+  /** Replicas of 0ae465f have run for the last 20 hours, without updating the cluster's clock. */
+  @Test
+  @ExpectedFailure(message = "DUPLICATE")
+  void expiresExportedIdsAfterRollback() throws Exception {
+    expiresExportedIdsByConfirmedClusterTime(
+        20, /* isProvisional= */ false, WriteResult.Status.SAVED);
+  }
+
   /** The run is new, and both clocks have jumped by 48 hours since its flush. */
   @Test
   @ExpectedFailure(message = "exported live results")
