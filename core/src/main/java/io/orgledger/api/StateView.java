@@ -22,7 +22,7 @@ public interface StateView {
 
   /**
    * Returns the time at the start of this run: the wall clock, unless the store's contradicts it.
-   * It can move backward between runs.
+   * It can move backward between runs. A {@link StoreReader} without a replica uses the wall clock.
    */
   Instant getTime();
 

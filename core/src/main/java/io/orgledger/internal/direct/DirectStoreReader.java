@@ -12,6 +12,7 @@ import io.orgledger.internal.execution.Messages;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link StoreReader}. */
@@ -20,12 +21,19 @@ public final class DirectStoreReader implements StoreReader {
 
   private final @Nullable Containment containment;
 
+  private final @Nullable LongSupplier clock;
+
   public DirectStoreReader(StoreWorkers workers) {
-    this(workers, null);
+    this(workers, null, null);
   }
 
-  /** Creates a reader; {@code containment} is that of the replica whose thread it uses. */
-  public DirectStoreReader(StoreWorkers workers, @Nullable Containment containment) {
+  /**
+   * Creates a reader; {@code containment} and {@code clock} are those of the replica whose thread
+   * it uses.
+   */
+  public DirectStoreReader(
+      StoreWorkers workers, @Nullable Containment containment, @Nullable LongSupplier clock) {
+    this.clock = clock;
     this.containment = containment;
     this.workers = workers;
   }
@@ -34,14 +42,18 @@ public final class DirectStoreReader implements StoreReader {
   public <I, R> CompletableFuture<QueryResult<R>> query(String key, Query<I, R> query, I input) {
     return readKey(
         key,
-        (operation, stored) ->
-            stored.read(
-                (view, pins) ->
-                    containment == null
-                        ? runQuery(query, input, view, stored.round)
-                        : containment.runStoreQuery(
-                            key, query.getName(), () -> runQuery(query, input, view, stored.round)),
-                operation::complete));
+        (operation, stored) -> {
+          if (clock != null) {
+            operation.clock = clock;
+          }
+          stored.read(
+              (view, pins) ->
+                  containment == null
+                      ? runQuery(query, input, view, stored.round)
+                      : containment.runStoreQuery(
+                          key, query.getName(), () -> runQuery(query, input, view, stored.round)),
+              operation::complete);
+        });
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,9 @@ final class StoreOperation<T> {
   final Duration timeout;
   final ReadReservation readMemory;
   final Executor callbackExecutor;
+
+  /** Returns the time that queries see, in epoch milliseconds. */
+  LongSupplier clock;
 
   /** Runs when the operation finishes. */
   Runnable cleanupAction = () -> {};
@@ -57,6 +61,7 @@ final class StoreOperation<T> {
       CompletableFuture<T> future,
       Consumer<Runnable> onFinished) {
     this.scheduler = scheduler;
+    clock = scheduler::getWallMillis;
     this.session = session;
     this.timeout = timeout;
     this.callbackExecutor = callbackExecutor;

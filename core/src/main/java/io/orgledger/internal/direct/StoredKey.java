@@ -182,8 +182,7 @@ final class StoredKey {
       PagePins pins,
       Consumer<T> next,
       Runnable onMiss) {
-    var view =
-        new StateReader(reading.key, state, pins, reading.operation.scheduler.getWallMillis());
+    var view = new StateReader(reading.key, state, pins, reading.operation.clock.getAsLong());
     T result;
     try {
       result = reader.apply(view, pins);

@@ -136,7 +136,8 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
             READER_SETTINGS,
             memory.getAccount("store_scans", MemoryBudget.Priority.BACKGROUND));
     storeReader =
-        new DirectStoreReader(new StoreWorkers(List.of(storeWorker), () -> {}), containment);
+        new DirectStoreReader(
+            new StoreWorkers(List.of(storeWorker), () -> {}), containment, clock::getMillis);
   }
 
   /** Blocks until the engine serves. */
