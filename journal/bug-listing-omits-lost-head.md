@@ -11,4 +11,4 @@ So the three HTTP listings themselves still omit such an organization.
 
 **Cost.** One more listing of the heads and one read of each log's index for each command, and 30 s for each log that the store does not serve.
 
-**Test.** `DeletedHeadExportTest.listingReportsOrganization`.
+**Test.** `DeletedHeadExportTest.listingReportsOrganization`; `httpListingNamesOrganization` is an expected failure.

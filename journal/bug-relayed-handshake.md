@@ -22,3 +22,5 @@ acknowledgements have no MAC; a forged one only keeps a connection open.
 
 **Test.** `TcpNetworkTest.rejectsFrameThatProxyReplacesAfterRelayingHandshake`, `rejectsFrameThatProxyReplays` and `refusesHandshakeWhoseMacOfferProxyRemoves`.
 `ErasureUpgradeTest` connects processes of both releases, and `TcpProxyTest.holdsWholeFramesWithMacsIfBothSidesOfferThem` covers the proxy.
+
+**Open, with no attempt.** Without a certificate the frames are not encrypted (`encryptsPayloadWithoutCertificate`, an expected failure).

@@ -8,4 +8,4 @@
 - **Rejected.** About 70 variants: longer or more frequent windows, a confidence margin, and a margin in proportion to the baseline. Each moved the misses
   between random throttling and saturation, or lost over 5% of a saturated store's rate.
 - **Cost.** One replica that saturates 2,000 puts a second makes 1.21 attempts for each, not 1.18.
-- **Test.** `keepsThroughputAtModerateRandomThrottlingWithOtherSeeds`; `keepsThroughputAtRandomThrottlingWithEverySeed` is an expected failure.
+- **Test.** `keepsThroughputAtModerateRandomThrottlingWithOtherSeeds`; `keepsThroughputAtRandomThrottlingWithEverySeed` and `backsOffFromSaturatedStoreWithEverySeed` are expected failures.

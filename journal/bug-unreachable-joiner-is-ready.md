@@ -14,3 +14,5 @@ silence may be a partition that heals.
 **Cost.** After a loss of all replicas, ones with new names are ready when the old logs are shown dead, not after 1 s.
 
 **Test.** `EngineFaultTest.joinerIsNotReadyUntilItReachesRunningPeers`
+
+**Open, with no attempt.** A rolling change needs a second accepted token, or a mode that accepts plaintext beside TLS, and both are features (`TcpNetworkTest.connectsPeersWhileTlsIsTurnedOn`, an expected failure).

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.api.Replica;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.ledger.webhook.WebhookHandler;
 import java.net.URI;
@@ -81,5 +82,16 @@ class DeletedHeadExportTest {
         0,
         deployment.runCommand(
             "resume", "--json", "--all", "--except=acme", "--store=s3://ledger/test"));
+  }
+
+  @Test
+  @ExpectedFailure(message = "the listing of organizations")
+  void httpListingNamesOrganization() throws Exception {
+    deployment.sendRequest("POST", "/v1/orgs/other/pause", "");
+
+    String listing = deployment.requestJson("GET", "/v1/orgs", "").toString();
+
+    assertThat(listing).contains("other");
+    assertThat(listing).as("the listing of organizations").contains("acme");
   }
 }

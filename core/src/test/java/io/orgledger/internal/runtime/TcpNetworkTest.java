@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import io.orgledger.api.TlsSettings;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.network.Network;
@@ -613,5 +614,45 @@ class TcpNetworkTest {
     public void onConnectionFailure(String target, boolean refused) {
       events.add(new Failure(target, refused));
     }
+  }
+
+  @Test
+  @ExpectedFailure(message = "the payload is readable")
+  void encryptsPayloadWithoutCertificate() throws Exception {
+    Peer sender = new Peer(bucket, null, false);
+    Peer receiver = new Peer(bucket, null, false);
+    List<String> proxiedHex = new CopyOnWriteArrayList<>();
+    String proxyAddress =
+        startProxy(
+            receiver,
+            new CopyOnWriteArrayList<>(),
+            bytes -> {
+              proxiedHex.add(HexFormat.of().formatHex(bytes.getBytes()));
+              return bytes;
+            });
+
+    sender.sendMessages(proxyAddress, List.of(createMessage(400)));
+
+    assertThat(receiver.events.take()).isEqualTo(createMessage(400));
+    assertThat(
+            String.join("", proxiedHex)
+                .indexOf(HexFormat.of().formatHex(createMessage(400).toByteArray())))
+        .withFailMessage("the payload is readable")
+        .isNegative();
+  }
+
+  @Test
+  @ExpectedFailure(message = "the message of a peer with TLS")
+  void connectsPeersWhileTlsIsTurnedOn(@TempDir Path directory) throws Exception {
+    TestCertificate files = TestCertificate.createCertificate(directory, "replicas.test");
+    Peer sender =
+        new Peer(bucket, TlsSettings.forReplica(files.certificate(), files.privateKey()), false);
+    Peer receiver = new Peer(bucket, null, false);
+
+    sender.sendMessages(receiver.address, List.of(createMessage(1)));
+
+    assertThat(receiver.events.poll(1_000, MILLISECONDS))
+        .as("the message of a peer with TLS")
+        .isEqualTo(createMessage(1));
   }
 }

@@ -75,6 +75,16 @@ class StoreThrottlingTest {
   }
 
   @Test
+  @ExpectedFailure(message = "to be greater than")
+  void backsOffFromSaturatedStoreWithEverySeed() {
+    for (long seed = 1001; seed <= 1100; seed++) {
+      createWithSeed(seed).backsOffFromSaturatedStore(1, 500);
+      createWithSeed(seed).backsOffFromSaturatedStore(1, 2000);
+      createWithSeed(seed).backsOffFromSaturatedStore(3, 2000);
+    }
+  }
+
+  @Test
   void backsOffFromSaturatedStoreAfterRandomThrottlingHasEnded() {
     store.setFaultProbabilities(Map.of(StoreFault.THROTTLE, 0.5));
     startWriters(1, Priority.TAKEOVER);
