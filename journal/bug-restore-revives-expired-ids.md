@@ -20,6 +20,15 @@ A client that retries such a request past those 24 hours has it applied again.
 **Correction.** A tester of the fix, a model, saw that refusal after an ordinary restore, for 58 to 74 hours, since a small key's ids stay in its buffer. The export of a fleet that had been stopped for a day also lost answers.
 The export now reads the cluster's clock for such a run, with one more GET for that key. If that time is confirmed, it decides, so the costs above apply only until then (`expiresExportedIdsByConfirmedClusterTime`).
 
-**Still open.** On a store without `Date`, nothing is marked, since [one wrong clock lost live answers](bug-expired-results-kept.md).
+**Still open, and without a fix in the export.** [A stop and a rollback are now told apart](bug-export-after-rollback-keeps-expired-ids.md). But where 0ae465f ran last, the bucket has no monotonic time,
+and an idle key's head does not change. Two histories then give the exporter the same bucket and the same clock readings: two days have passed since the flush, or none has and its clocks are two days ahead.
+The answer must go in the first, since its key may be reused and format 1 may have erased it. It must stay in the second.
+
+| Store | Choice | Why |
+| --- | --- | --- |
+| With `Date` | Omit the answer, and refuse the id | The second history needs two wrong clocks. The refusal lasts at least 24 hours from the import, so it outlasts the id's window |
+| Without | Keep the answer | Omitting it was tried, and [one wrong clock lost live answers](bug-expired-results-kept.md) |
+
+Leaving the choice to the importer's clocks would put erased answers into every such file.
 
 **Tests.** `ExpiredResultRemovalTest.defersReuseOfIdThatExpiredAfterTheConfirmedTime`. Its `exportsLiveResultWhileBothClocksAreAhead` and `omitsErasedResultOnStoreWithoutClock` are expected to fail.

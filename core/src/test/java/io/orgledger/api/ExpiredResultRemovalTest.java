@@ -13,6 +13,7 @@ import io.orgledger.internal.embedded.EmbeddedReplica;
 import io.orgledger.internal.embedded.InMemoryEnvironment;
 import io.orgledger.internal.proto.ClockRecord;
 import io.orgledger.internal.proto.Head;
+import io.orgledger.internal.proto.MemberRecord;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.runtime.EventLoop;
 import io.orgledger.internal.store.ForwardingObjectStore;
@@ -140,30 +141,55 @@ class ExpiredResultRemovalTest {
   void expiresExportedIdsByConfirmedClusterTime(
       int clusterLagHours, boolean isProvisional, WriteResult.Status expectedStatus)
       throws Exception {
-    saveRun();
-    rewriteSnapshot("key", snapshot -> setRunAge(snapshot, 40));
-    var time =
-        ClockRecord.Time.newBuilder()
-            .setMillis(Instant.now().minus(Duration.ofHours(clusterLagHours)).toEpochMilli())
-            .setProvisional(isProvisional);
-    var stored = new CompletableFuture<>();
-    store.put(
-        ObjectNames.CLOCK,
-        ObjectFormat.CLOCK.encode(ClockRecord.newBuilder().setRecent(time).build()),
-        PutCondition.NONE,
-        stored::complete);
-    stored.join();
+    saveRunWithClusterTime(createTime(clusterLagHours, isProvisional));
 
     assertThat(submitAfterRestore(exportRequests("key"), INVOICE).status())
         .isEqualTo(expectedStatus);
   }
 
-  /** Replicas of 0ae465f have run for the last 20 hours, without updating the cluster's clock. */
   @Test
-  @ExpectedFailure(message = "DUPLICATE")
-  void expiresExportedIdsAfterRollback() throws Exception {
-    expiresExportedIdsByConfirmedClusterTime(
-        20, /* isProvisional= */ false, WriteResult.Status.SAVED);
+  void exportsLiveResultOfFleetThatStoppedWhileProvisional() throws Exception {
+    saveRunWithClusterTime(createTime(20, /* isProvisional= */ true));
+
+    WriteResult<Long> retry = submitAfterRestore(exportRequests("key"), INVOICE);
+
+    assertThat(retry.status()).isEqualTo(WriteResult.Status.DUPLICATE);
+    assertThat(retry.value()).isEqualTo(EXPIRED_RESULT);
+  }
+
+  /** Replicas of 0ae465f have run for the last 20 hours, without updating the cluster's clock. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void defersReuseOfIdThatExpiredAfterRollback(boolean isProvisional) throws Exception {
+    saveRunWithClusterTime(createTime(20, isProvisional));
+    assertThat(submitAfterRestore(exportRequests("key"), INVOICE).status())
+        .isEqualTo(WriteResult.Status.DUPLICATE);
+
+    putObject(
+        ObjectNames.MEMBER_PREFIX + "ffffffffffffffff.1.YQ.YQ",
+        ObjectFormat.MEMBER.encode(MemberRecord.newBuilder().setLogId(-1).build()));
+
+    assertThat(submitAfterRestore(exportRequests("key"), INVOICE).status())
+        .isEqualTo(WriteResult.Status.UNAVAILABLE);
+  }
+
+  @Test
+  void defersReuseOfIdThatExpiredBeforeSecondUpgrade() throws Exception {
+    saveRunWithClusterTime(
+        createTime(20, /* isProvisional= */ true)
+            .setMaxOffsetMillis(Duration.ofHours(20).toMillis()));
+
+    assertThat(submitAfterRestore(exportRequests("key"), INVOICE).status())
+        .isEqualTo(WriteResult.Status.UNAVAILABLE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false, SAVED", "20, false, DUPLICATE"})
+  void expiresExportedIdsOnStoreWithoutClock(
+      int clusterLagHours, boolean isProvisional, WriteResult.Status expectedStatus)
+      throws Exception {
+    hasStoreClock = false;
+    expiresExportedIdsByConfirmedClusterTime(clusterLagHours, isProvisional, expectedStatus);
   }
 
   /** The run is new, and both clocks have jumped by 48 hours since its flush. */
@@ -196,6 +222,21 @@ class ExpiredResultRemovalTest {
       replica.submit("key", RequestId.of("event", Instant.now()), Counters.ADD, 1L).join();
       advanceTenDays(replica);
     }
+  }
+
+  private static ClockRecord.Time.Builder createTime(int lagHours, boolean isProvisional) {
+    return ClockRecord.Time.newBuilder()
+        .setMillis(Instant.now().minus(Duration.ofHours(lagHours)).toEpochMilli())
+        .setProvisional(isProvisional);
+  }
+
+  /** Saves a run that is 40 hours old by the wall clock. */
+  private void saveRunWithClusterTime(ClockRecord.Time.Builder time) throws Exception {
+    saveRun();
+    rewriteSnapshot("key", snapshot -> setRunAge(snapshot, 40));
+    putObject(
+        ObjectNames.CLOCK,
+        ObjectFormat.CLOCK.encode(ClockRecord.newBuilder().setRecent(time).build()));
   }
 
   private void advanceTenDays(EmbeddedReplica replica) {
@@ -262,8 +303,12 @@ class ExpiredResultRemovalTest {
     String name = ObjectNames.getHeadName(key);
     Head.Builder head = ObjectFormat.HEAD.decode(name, readObject(name), Head.parser()).toBuilder();
     editor.accept(head.getSnapshotBuilder());
+    putObject(name, ObjectFormat.HEAD.encode(head.build()));
+  }
+
+  private void putObject(String name, ByteString body) {
     var result = new CompletableFuture<>();
-    store.put(name, ObjectFormat.HEAD.encode(head.build()), PutCondition.NONE, result::complete);
+    store.put(name, body, PutCondition.NONE, result::complete);
     result.join();
   }
 

@@ -9,6 +9,7 @@ import io.orgledger.api.SavedRequest;
 import io.orgledger.internal.execution.EntryCursor;
 import io.orgledger.internal.execution.KeyMetadata;
 import io.orgledger.internal.execution.StateReader;
+import io.orgledger.internal.state.ClockSupportCheck;
 import io.orgledger.internal.state.ClusterClock;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.KeyState.RequestBatch;
@@ -32,8 +33,11 @@ final class KeyScan {
   private final StoredKey stored;
   private final KeyVisitor visitor;
 
-  /** The result of {@link ClusterClock#readConfirmedMillis}, or null until it is needed. */
-  private @Nullable Long clusterMillis;
+  /** Null until it is needed. */
+  private ClusterClock.@Nullable StoredTime clusterTime;
+
+  /** Null until it is needed. */
+  private ClockSupportCheck.@Nullable Result clockSupport;
 
   private enum Expiry {
     RECENT,
@@ -139,20 +143,39 @@ final class KeyScan {
 
   /** The key's own confirmed time is that of its last checkpoint, so the cluster's may be later. */
   private void classifyRequests(RequestBatch batch) {
-    if (batch.old() || batch.resultExpiryMillis() >= getEarlierClockMillis()) {
-      visitRequests(batch, batch.old() ? Expiry.EXPIRED : Expiry.RECENT);
-    } else if (clusterMillis == null) {
-      ClusterClock.readConfirmedMillis(
+    long expiryMillis = batch.resultExpiryMillis();
+    long wallMillis = operation.scheduler.getWallMillis();
+    long storeMillis = operation.session.client.getClockMillis();
+    if (batch.old()) {
+      visitRequests(batch, Expiry.EXPIRED);
+    } else if (expiryMillis >= wallMillis || (storeMillis != 0 && expiryMillis >= storeMillis)) {
+      visitRequests(batch, Expiry.RECENT);
+    } else if (clusterTime == null) {
+      ClusterClock.readStoredTime(
           operation.session.client.createScopedClient(operation::isActive),
-          millis -> {
-            clusterMillis = millis;
+          time -> {
+            clusterTime = time;
             classifyRequests(batch);
           });
-    } else if (clusterMillis == 0) {
+    } else if (expiryMillis < clusterTime.confirmedMillis()) {
+      visitRequests(batch, Expiry.EXPIRED);
+    } else if (storeMillis == 0) {
+      // The store sends no Date, and one clock proves no expiry.
+      visitRequests(batch, Expiry.RECENT);
+    } else if (expiryMillis < clusterTime.liveFromMillis()) {
       visitRequests(batch, Expiry.UNDECIDED);
+    } else if (clockSupport == null) {
+      operation.session.clockSupport.checkMembers(
+          operation.session.client.createScopedClient(operation::isActive),
+          operation::reportProgress,
+          result -> {
+            clockSupport = result;
+            classifyRequests(batch);
+          });
     } else {
       visitRequests(
-          batch, batch.resultExpiryMillis() < clusterMillis ? Expiry.EXPIRED : Expiry.RECENT);
+          batch,
+          clockSupport == ClockSupportCheck.Result.SUPPORTED ? Expiry.RECENT : Expiry.UNDECIDED);
     }
   }
 
@@ -173,11 +196,6 @@ final class KeyScan {
                 .map(mapper)
                 .forEach(request -> visitor.onRequest(convert(request, expiry == Expiry.EXPIRED))),
         () -> batch.nextCursor().ifPresentOrElse(this::scanRequests, this::finish));
-  }
-
-  /** Returns 0 if the store sends no {@code Date}, since one clock proves no expiry. */
-  private long getEarlierClockMillis() {
-    return Math.min(operation.scheduler.getWallMillis(), operation.session.client.getClockMillis());
   }
 
   private void finish() {

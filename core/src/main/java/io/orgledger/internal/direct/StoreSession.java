@@ -4,6 +4,7 @@ import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.head.StoredKeyLoader;
 import io.orgledger.internal.log.LogReaderCache;
+import io.orgledger.internal.state.ClockSupportCheck;
 import io.orgledger.internal.state.PagedStateStore;
 import io.orgledger.internal.state.StateSettings;
 import io.orgledger.internal.state.StateStore;
@@ -31,6 +32,7 @@ final class StoreSession {
   final StoredKeyLoader loader;
   final AbsentKeyCheck absentKeys;
   final ChallengeIssuer challenges;
+  final ClockSupportCheck clockSupport = new ClockSupportCheck();
   final Comparator<String> listingOrder;
 
   private final BooleanSupplier isStopped;

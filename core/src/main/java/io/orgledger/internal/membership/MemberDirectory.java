@@ -121,7 +121,8 @@ final class MemberDirectory {
   void putMember(Member member, Runnable onStored) {
     storeClient.put(
         MemberCodec.getObjectName(member),
-        ObjectFormat.MEMBER.encode(MemberCodec.toRecord(member)),
+        ObjectFormat.MEMBER.encode(
+            MemberCodec.toRecord(member).toBuilder().setAdvancesClock(true).build()),
         onStored);
   }
 

@@ -14,7 +14,7 @@ import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreClient.Superseded;
 import io.orgledger.internal.store.StoreClient.Swapped;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,6 +48,16 @@ public final class ClusterClock {
 
   /** A version of the object, which was computed at or before {@code nanos}. */
   private record Reading(ClockRecord record, String etag, long nanos) {}
+
+  /**
+   * What the object shows of the window of 24 hours, in epoch times.
+   *
+   * @param confirmedMillis has passed; 0 if the object is absent, corrupt or provisional
+   * @param liveFromMillis ids that expire at or after it were live at the object's last update
+   */
+  public record StoredTime(long confirmedMillis, long liveFromMillis) {
+    private static final StoredTime UNKNOWN = new StoredTime(0, Long.MAX_VALUE);
+  }
 
   ClusterClock(Scheduler scheduler, StoreClient store) {
     this.scheduler = scheduler;
@@ -95,26 +105,27 @@ public final class ClusterClock {
         getProvisionalMillis(record.getRecent(), IdWindows.RECENT_PERIOD_MILLIS));
   }
 
-  /**
-   * Reports the stored epoch time that ends the window of 24 hours, or 0 if that is absent, corrupt
-   * or provisional.
-   */
-  public static void readConfirmedMillis(StoreClient store, LongConsumer callback) {
+  /** Reads the object once, for a process that does not advance it. */
+  public static void readStoredTime(StoreClient store, Consumer<StoredTime> callback) {
     store.get(
         GetRequest.of(ObjectNames.CLOCK),
         result ->
-            callback.accept(result instanceof Found found ? decodeConfirmedMillis(found) : 0));
+            callback.accept(
+                result instanceof Found found ? decodeStoredTime(found) : StoredTime.UNKNOWN));
   }
 
-  private static long decodeConfirmedMillis(Found found) {
+  private static StoredTime decodeStoredTime(Found found) {
     try {
       ClockRecord.Time time =
           ObjectFormat.CLOCK
               .decode(ObjectNames.CLOCK, found.body(), ClockRecord.parser())
               .getRecent();
-      return time.getProvisional() ? 0 : time.getMillis();
+      // The offset may be time in which an earlier release ran, between two upgrades.
+      return time.getProvisional()
+          ? new StoredTime(0, time.getMillis() + Math.max(0, time.getMaxOffsetMillis()))
+          : new StoredTime(time.getMillis(), time.getMillis());
     } catch (CorruptObjectException reportedByReplicas) {
-      return 0;
+      return StoredTime.UNKNOWN;
     }
   }
 
