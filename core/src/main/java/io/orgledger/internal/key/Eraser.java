@@ -3,12 +3,14 @@ package io.orgledger.internal.key;
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Text;
+import io.orgledger.internal.proto.Acquired;
 import io.orgledger.internal.proto.PurgeRequest;
 import io.orgledger.internal.state.KeyState;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -101,7 +103,7 @@ final class Eraser {
   void runTick() {
     entries.forEach(this::reportCompletion);
     entries.values().removeIf(entry -> !entry.state.isErasurePending());
-    Map<String, KeyState.PurgeLogs> purges = new LinkedHashMap<>();
+    Map<HeldKey, KeyState.PurgeLogs> purges = new LinkedHashMap<>();
     List<HeldKey> checkpoints = new ArrayList<>();
     entries.forEach(
         (held, entry) -> {
@@ -114,7 +116,7 @@ final class Eraser {
           } else if (step instanceof KeyState.PurgeLogs purge
               && !purging
               && purges.size() < MAX_PURGED_KEY_COUNT) {
-            purges.put(held.getKey(), purge);
+            purges.put(held, purge);
           }
         });
     checkpoints.forEach(checkpointer::forceCheckpoint);
@@ -123,15 +125,27 @@ final class Eraser {
     }
   }
 
-  private void purgeLogs(Map<String, KeyState.PurgeLogs> purges) {
+  /** Safety rule 9: a sealed log may drop a key only after a later round's acquire is saved. */
+  private static List<Acquired> listSavedAcquires(Set<HeldKey> keys) {
+    return keys.stream()
+        .filter(held -> held.getListing().isAcquireSaved())
+        .map(held -> Acquired.newBuilder().setKey(held.getKey()).setRound(held.getRound()).build())
+        .toList();
+  }
+
+  private void purgeLogs(Map<HeldKey, KeyState.PurgeLogs> purges) {
     purging = true;
     List<PurgeRequest.Key> keys = new ArrayList<>();
     purges.forEach(
-        (key, purge) ->
+        (held, purge) ->
             keys.add(
-                PurgeRequest.Key.newBuilder().setKey(key).setVersion(purge.version()).build()));
+                PurgeRequest.Key.newBuilder()
+                    .setKey(held.getKey())
+                    .setVersion(purge.version())
+                    .build()));
     purger.purgeLogs(
         keys,
+        () -> listSavedAcquires(purges.keySet()),
         () -> {
           purging = false;
           purges.values().forEach(purge -> purge.onPurged().run());

@@ -7,6 +7,7 @@ import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.log.LogTrim;
 import io.orgledger.internal.log.LogWriter;
 import io.orgledger.internal.membership.MemberCodec;
+import io.orgledger.internal.proto.Acquired;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.PurgeRequest;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,7 +56,11 @@ final class FleetPurger {
 
   private @Nullable Purge purge;
 
-  private record Purge(PurgeRequest request, Set<Long> remainingLogIds, Runnable onPurged) {}
+  private record Purge(
+      PurgeRequest request,
+      Supplier<List<Acquired>> savedAcquires,
+      Set<Long> remainingLogIds,
+      Runnable onPurged) {}
 
   FleetPurger(Scheduler scheduler, LogWriter log, StoreClient store, PeerOutbox outbox) {
     this.scheduler = scheduler;
@@ -63,8 +69,12 @@ final class FleetPurger {
     this.outbox = outbox;
   }
 
-  /** Runs {@code onPurged} once no log has a write below the versions. One call at a time. */
-  void purgeLogs(List<PurgeRequest.Key> keys, Runnable onPurged) {
+  /**
+   * Runs {@code onPurged} once no log has a write below the versions. One call at a time. {@code
+   * savedAcquires} lets a sealed log drop the keys before its recoverer has offered them.
+   */
+  void purgeLogs(
+      List<PurgeRequest.Key> keys, Supplier<List<Acquired>> savedAcquires, Runnable onPurged) {
     PurgeRequest request =
         PurgeRequest.newBuilder()
             .setPurgeId(scheduler.getRandom().nextLong())
@@ -72,7 +82,7 @@ final class FleetPurger {
             .build();
     listLogs(
         logIds -> {
-          purge = new Purge(request, logIds, onPurged);
+          purge = new Purge(request, savedAcquires, logIds, onPurged);
           sendRequests(purge, 1);
           purgeOwnLog(request, () -> receiveCompletion(log.getLogId(), request.getPurgeId()));
         });
@@ -158,19 +168,23 @@ final class FleetPurger {
           if (!running.remainingLogIds().isEmpty()) {
             sendRequests(running, attempt);
             if (attempt % RETRIES_PER_ROOT_READ == 0) {
-              requestTrims(running.remainingLogIds(), logIds);
+              requestTrims(running, logIds);
             }
           }
         });
   }
 
   /** Any log that has answered, this one too, may be the recoverer of one that has not. */
-  private void requestTrims(Set<Long> awaitedLogIds, Set<Long> listedLogIds) {
+  private void requestTrims(Purge running, Set<Long> listedLogIds) {
+    Set<Long> awaitedLogIds = running.remainingLogIds();
+    List<Acquired> savedAcquires = running.savedAcquires().get();
+    int sizeBytes = Long.BYTES * awaitedLogIds.size() + running.request().getSerializedSize();
     for (long logId : listedLogIds) {
       if (!awaitedLogIds.contains(logId)) {
         outbox
-            .getMessage(logId, Long.BYTES * awaitedLogIds.size())
-            .addAllAwaitedLogIds(awaitedLogIds);
+            .getMessage(logId, sizeBytes)
+            .addAllAwaitedLogIds(awaitedLogIds)
+            .addAllAcquired(savedAcquires);
       }
     }
   }

@@ -114,12 +114,15 @@ public final class LogTrim {
   /** Returns whether {@code stored} is a sealed root that references no run of its holder. */
   public static boolean isTrimmed(long logId, Found stored) {
     try {
-      Root root = ObjectFormat.decodeRoot(logId, stored.body());
-      return root.getState() == LogState.LOG_STATE_SEALED
-          && root.getRunsList().stream().allMatch(run -> getGeneration(run.getRunId()) > 0);
+      return isTrimmed(ObjectFormat.decodeRoot(logId, stored.body()));
     } catch (CorruptObjectException e) {
       return false;
     }
+  }
+
+  public static boolean isTrimmed(Root root) {
+    return root.getState() == LogState.LOG_STATE_SEALED
+        && root.getRunsList().stream().allMatch(run -> getGeneration(run.getRunId()) > 0);
   }
 
   private static long getLatestGeneration(List<RunReference> runs) {

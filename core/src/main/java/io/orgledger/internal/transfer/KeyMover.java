@@ -258,7 +258,11 @@ public final class KeyMover implements LocalKeys {
     message.getPrefetchHintsList().forEach(this::receivePrefetchHint);
     for (Acquired acquired : message.getAcquiredList()) {
       custody.onAcquired(acquired.getKey(), acquired.getRound());
-      recoverer.onAcquired(acquired);
+      if (acquired.getOfferedLogId() == 0) {
+        recoverer.onErasureWaiting(acquired, message.getAwaitedLogIdsList());
+      } else {
+        recoverer.onAcquired(acquired);
+      }
     }
   }
 

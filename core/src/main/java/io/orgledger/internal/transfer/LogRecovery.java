@@ -16,6 +16,7 @@ import io.orgledger.internal.key.CorruptionReporter;
 import io.orgledger.internal.log.LogImage;
 import io.orgledger.internal.log.LogImage.KeyListing;
 import io.orgledger.internal.log.LogReader;
+import io.orgledger.internal.log.LogTrim;
 import io.orgledger.internal.log.RecordQuery;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.Delta;
@@ -50,6 +51,12 @@ final class LogRecovery {
 
   /** A trim copies all remaining keys, so each takeover must not cause another one at once. */
   private static final long TRIM_PAUSE_NANOS_PER_KEY = MILLISECONDS.toNanos(2);
+
+  /**
+   * An erasure waits this long for the other keys' takeovers, which saves most logs a trim. It also
+   * separates the trims for successive erasures.
+   */
+  private static final long ERASURE_WAIT_NANOS = SECONDS.toNanos(15);
 
   /** Each batch costs a packet for every successor, so it is as large as its records allow. */
   private static final long MAX_BATCH_BYTES = 8 << 20;
@@ -110,6 +117,14 @@ final class LogRecovery {
   private long nextTrimNanos;
   private long urgentUntilMillis;
   private int trimmedKeyCount = Integer.MAX_VALUE;
+
+  /** The time of the trim that an erasure needs, or null if none does. */
+  private @Nullable Long erasureTrimNanos;
+
+  private boolean isTrimming;
+
+  /** Whether the ended trim has swapped the root, until no batch is being read. */
+  private @Nullable Boolean trimResult;
 
   private enum Phase {
     UNLISTED,
@@ -232,6 +247,12 @@ final class LogRecovery {
     }
     if (phase == Phase.UNLISTED) {
       readLog(List.of(), records -> listKeys(records.image()));
+    } else if (phase == Phase.OFFERING && trimResult != null) {
+      finishTrim(trimResult);
+    } else if (phase == Phase.OFFERING && isTrimming) {
+      // Timers must not wait for the copy of a large log.
+      repeatOffers();
+      return offerBatch(selectBatch(/* freeCount= */ 0));
     } else if (phase == Phase.OFFERING && entriesByKey.isEmpty()) {
       retireLog(requireNonNull(image));
     } else if (phase == Phase.OFFERING && isTrimDue() && trimSupport.pollMembers()) {
@@ -249,6 +270,18 @@ final class LogRecovery {
       lastProgressNanos = scheduler.getNanos();
       entriesByKey.remove(entry.encodedKey);
       waitingEntries.remove(entry);
+    }
+  }
+
+  /** Like {@link #onAcquired}, and schedules a trim if the erasure of {@code key} needs one. */
+  void onErasureWaiting(String key, long round) {
+    onAcquired(key, round);
+    if (erasureTrimNanos == null
+        && image != null
+        && unlistedKeyCount == 0
+        && !entriesByKey.containsKey(ByteString.copyFromUtf8(key))
+        && (!LogTrim.isTrimmed(image.getRoot()) || image.findListing(key) != null)) {
+      erasureTrimNanos = scheduler.getNanos() + ERASURE_WAIT_NANOS;
     }
   }
 
@@ -453,12 +486,17 @@ final class LogRecovery {
     retirer.retireLog(ended, this::reloadImage);
   }
 
-  /** Keys that nobody can take over must not keep the other keys' erased records in the log. */
+  /** Keys that nobody has taken over must not keep the other keys' erased records in the log. */
   private boolean isTrimDue() {
+    long nowNanos = scheduler.getNanos();
     return entriesByKey.size() < trimmedKeyCount
-        && scheduler.getNanos() - nextTrimNanos >= 0
-        && (overdueCount == entriesByKey.size() || (waitingEntries.isEmpty() && isStalled()))
+        && ((erasureTrimNanos != null && nowNanos - erasureTrimNanos >= 0)
+            || (nowNanos - nextTrimNanos >= 0 && areAllOffersStalled()))
         && requireNonNull(image).getRoot().getState() == LogState.LOG_STATE_SEALED;
+  }
+
+  private boolean areAllOffersStalled() {
+    return overdueCount == entriesByKey.size() || (waitingEntries.isEmpty() && isStalled());
   }
 
   private boolean isStalled() {
@@ -469,7 +507,7 @@ final class LogRecovery {
   }
 
   private void trimLog() {
-    phase = Phase.BUSY;
+    isTrimming = true;
     trimmedKeyCount = entriesByKey.size();
     retirer.trimLog(
         requireNonNull(image),
@@ -481,18 +519,27 @@ final class LogRecovery {
         // A member may have joined meanwhile.
         () -> !closed && trimSupport.pollMembers(),
         isTrimmed -> {
-          if (!isTrimmed) {
-            scheduler.schedule(FAILURE_PAUSE_NANOS, () -> trimmedKeyCount = Integer.MAX_VALUE);
-          }
-          // Without the store, a reload would stop the offers.
-          if (reader.isFailing()) {
-            phase = Phase.OFFERING;
-          } else if (isTrimmed) {
-            restartListing();
-          } else {
-            reloadImage();
-          }
+          trimResult = isTrimmed;
+          onStepDone.run();
         });
+  }
+
+  private void finishTrim(boolean isTrimmed) {
+    isTrimming = false;
+    trimResult = null;
+    erasureTrimNanos = null;
+    if (!isTrimmed) {
+      scheduler.schedule(FAILURE_PAUSE_NANOS, () -> trimmedKeyCount = Integer.MAX_VALUE);
+    }
+    // Without the store, a reload would stop the offers.
+    if (reader.isFailing()) {
+      return;
+    }
+    if (isTrimmed) {
+      restartListing();
+    } else {
+      reloadImage();
+    }
   }
 
   private void reloadImage() {

@@ -195,6 +195,16 @@ final class Recoverer {
     dueKeyRecoveries.clear();
   }
 
+  /** The erasure of the key of {@code acquired} waits for {@code awaitedLogIds}. */
+  void onErasureWaiting(Acquired acquired, List<Long> awaitedLogIds) {
+    recoveries.forEach(
+        (logId, recovery) -> {
+          if (awaitedLogIds.contains(logId)) {
+            recovery.onErasureWaiting(acquired.getKey(), acquired.getRound());
+          }
+        });
+  }
+
   void onAcquired(Acquired acquired) {
     LogRecovery recovery = recoveries.get(acquired.getOfferedLogId());
     if (recovery != null) {
