@@ -138,6 +138,36 @@ class WebhookResponseTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"204, true", "204, false", "304, false"})
+  void closesConnectionAfterChunksThatStatusForbids(int status, boolean hasSentChunk)
+      throws Exception {
+    CompletableFuture<CollectionAnswer> first = sendCollection();
+    try (Socket socket = listener.accept()) {
+      String head = "HTTP/1.1 " + status + " Empty\r\ntransfer-encoding: chunked\r\n\r\n";
+      writeResponse(socket, head + (hasSentChunk ? "0\r\n\r\n" : ""));
+      assertThatThrownBy(() -> awaitAmount(first)).hasMessageContaining("answered " + status);
+
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+      assertThat(exchangeOnce(formatResponse("", "\"amount\":7"))).isEqualTo(7);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"204 No Content\r\n\r\n", "200 OK\r\ntransfer-encoding: chunked\r\n\r\n0\r\n\r\n"})
+  void reusesConnectionAfterValidEmptyResponse(String response) throws Exception {
+    CompletableFuture<CollectionAnswer> first = sendCollection();
+    try (Socket socket = listener.accept()) {
+      writeResponse(socket, "HTTP/1.1 " + response);
+      assertThatThrownBy(() -> awaitAmount(first)).hasMessageContaining("answered 20");
+
+      CompletableFuture<CollectionAnswer> second = sendCollection();
+      writeResponse(socket, formatResponse("", "\"amount\":2"));
+      assertThat(awaitAmount(second)).isEqualTo(2);
+    }
+  }
+
   @Test
   void namesTheLimitOfAMemberName() {
     String response = formatResponse("", "\"" + "x".repeat(50_001) + "\":1");

@@ -62,9 +62,6 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
   /** In addition to {@link #MAX_CONNECTION_COUNT}, so that they never delay a new attempt. */
   private static final int MAX_LATE_CONNECTION_COUNT = 256;
 
-  /** Of the status line, and of all headers together. */
-  private static final int MAX_HEADER_BYTES = 256 << 10;
-
   private static final Duration ADDRESS_LIFETIME = Duration.ofSeconds(5);
 
   private final URI url;
@@ -106,17 +103,17 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
     signer = new WebhookSigner(secrets);
     vertx = EventLoops.newVertx(1);
     context = vertx.getOrCreateContext();
-    HttpClientOptions options =
-        new HttpClientOptions()
-            .setMaxInitialLineLength(MAX_HEADER_BYTES)
-            .setMaxHeaderSize(MAX_HEADER_BYTES);
     client =
         vertx
             .httpClientBuilder()
-            .with(options)
+            .with(new HttpClientOptions())
             .with(
                 new PoolOptions().setHttp1MaxSize(MAX_CONNECTION_COUNT + MAX_LATE_CONNECTION_COUNT))
-            .withConnectHandler(InterimResponseFilter::addToConnection)
+            .withConnectHandler(
+                connection -> {
+                  ResponseDecoder.replaceCodec(connection);
+                  InterimResponseFilter.addToConnection(connection);
+                })
             .build();
     String host = new RequestOptions().setAbsoluteURI(url.toASCIIString()).getHost();
     addresses =
