@@ -34,6 +34,11 @@ final class RawConnection implements AutoCloseable {
     return this;
   }
 
+  RawConnection shutDownOutput() throws IOException {
+    socket.shutdownOutput();
+    return this;
+  }
+
   boolean hasInput() throws IOException {
     return socket.getInputStream().available() > 0;
   }
