@@ -9,7 +9,7 @@ final class ReadLimit {
   private ReadLimit() {}
 
   static void checkPages(PagePins pins) {
-    if (pins.getRequiredBytes() > pins.getLimitBytes()) {
+    if (!pins.tryFitLimit()) {
       throw new RejectedException(
           ErrorCodes.LIMIT_EXCEEDED,
           "the request reads more than "

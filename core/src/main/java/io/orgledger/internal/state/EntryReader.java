@@ -67,14 +67,13 @@ final class EntryReader {
     if (root.items().getCount() == 0) {
       return LeafLookups.Result.of(null);
     }
-    LeafLookups lookups = pins.getLookups();
     Node node = root;
     PageAddress address = null;
     while (!node.isLeaf()) {
       address = node.getAddress(key, node.items().get(node.findChildIndex(name)));
       if (address.height() == 0) {
         lastLeaf = address;
-        var retained = lookups == null ? null : lookups.findResult(address, name, needsItem);
+        var retained = pins.findRetainedResult(address, name, needsItem);
         if (retained != null) {
           return retained;
         }
@@ -82,8 +81,8 @@ final class EntryReader {
       node = (Node) pages.get(address, pins, true);
     }
     Item item = node.items().find(name);
-    if (lookups != null && address != null && pins.find(address) != null) {
-      lookups.addResult(address, name, item, needsItem);
+    if (address != null) {
+      pins.recordRead(address, name, item, needsItem, pages);
     }
     return LeafLookups.Result.of(item);
   }

@@ -14,7 +14,9 @@ final class LeafLookups {
   /** Fits the lookups of the largest ledger transaction. Further leaves stay pinned. */
   private static final int MAX_HEAP_BYTES = 4 << 20;
 
-  private static final int MAX_PAYLOAD_BYTES = 2 << 10;
+  /** {@link LeafExcerpts} has the larger values. */
+  static final int MAX_PAYLOAD_BYTES = 2 << 10;
+
   private static final int RESULT_OVERHEAD_BYTES = 200;
 
   private final Map<Lookup, Result> results = new HashMap<>();
@@ -42,18 +44,17 @@ final class LeafLookups {
   /** Retains what the caller needs of {@code item}, unless that exceeds a limit. */
   void addResult(PageAddress leaf, String name, @Nullable Item item, boolean needsItem) {
     int payloadBytes = item == null ? 0 : item.payload().size();
-    boolean retainsItem = needsItem && payloadBytes <= MAX_PAYLOAD_BYTES;
     long resultBytes =
         RESULT_OVERHEAD_BYTES
             + (long) Character.BYTES * name.length()
-            + (retainsItem ? payloadBytes : 0);
-    if ((needsItem && !retainsItem) || heapBytes + resultBytes > MAX_HEAP_BYTES) {
+            + (needsItem ? payloadBytes : 0);
+    if (heapBytes + resultBytes > MAX_HEAP_BYTES) {
       return;
     }
     heapBytes += resultBytes;
     results.put(
         new Lookup(leaf, name),
-        item == null || retainsItem ? Result.of(item) : new Result(null, item.getStateBytes()));
+        item == null || needsItem ? Result.of(item) : new Result(null, item.getStateBytes()));
     readLeaves.add(leaf);
   }
 

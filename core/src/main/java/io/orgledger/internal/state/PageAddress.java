@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * A page object or a byte range of one, with the contents that its referrer expects.
  *
  * @param height of a tree node, and 0 for other kinds
- * @param length 0 for a node; for a value, the size of its entry; for a whole id page, the length
- *     of its filter
+ * @param length 0 for a node, unless it is an {@link #toExcerpt excerpt}; for a value, the size of
+ *     its entry; for a whole id page, the length of its filter
  */
 record PageAddress(
     String key, long round, long pageId, Kind kind, int height, int offset, int length) {
@@ -60,10 +60,24 @@ record PageAddress(
     return new PageAddress(key, round, pageId, Kind.ID_PAGE, 0, 0, length);
   }
 
+  /** Returns an excerpt of this leaf. Its unique {@code excerptId} keeps its reservation apart. */
+  PageAddress toExcerpt(int excerptId, long heapBytes) {
+    return new PageAddress(key, round, pageId, Kind.NODE, 0, excerptId, Math.toIntExact(heapBytes));
+  }
+
+  boolean isExcerpt() {
+    return kind == Kind.NODE && length > 0;
+  }
+
+  /** Returns the leaf of an excerpt, and otherwise this address. */
+  PageAddress toStoredPage() {
+    return isExcerpt() ? new PageAddress(key, round, pageId, Kind.NODE, 0, 0, 0) : this;
+  }
+
   /** Estimates the heap of the decoded page. Only the size of a value is known exactly. */
   long estimateBytes(int nodeBytes) {
     return switch (kind) {
-      case NODE -> nodeBytes;
+      case NODE -> isExcerpt() ? length : nodeBytes;
       case VALUE, ID_FILTER -> length;
       case ID_BLOCK -> 2L * length;
       // A filter has about two bytes for each record.

@@ -35,6 +35,7 @@ public final class PagePins {
   private @Nullable Set<PageAddress> misses;
   private @Nullable List<PageAddress> measuredLeaves;
   private @Nullable LeafLookups lookups;
+  private @Nullable LeafExcerpts excerpts;
   private @Nullable Set<PageAddress> unpinnedPages;
   private @Nullable Prerequisite prerequisite;
 
@@ -184,6 +185,17 @@ public final class PagePins {
     return limitBytes;
   }
 
+  /**
+   * Returns whether the pages fit the limit. Replaces leaves by excerpts only if they otherwise do
+   * not, since requests share the memory of a leaf, but not that of an excerpt.
+   */
+  public boolean tryFitLimit() {
+    if (excerpts != null && getRequiredBytes() > limitBytes) {
+      excerpts.replaceLeaves(this);
+    }
+    return getRequiredBytes() <= limitBytes;
+  }
+
   public void discardMisses() {
     misses = null;
   }
@@ -205,8 +217,30 @@ public final class PagePins {
     }
   }
 
-  @Nullable LeafLookups getLookups() {
-    return lookups;
+  /** Returns the result of an earlier point read, or null if that needs {@code leaf}. */
+  LeafLookups.@Nullable Result findRetainedResult(
+      PageAddress leaf, String name, boolean needsItem) {
+    if (lookups == null) {
+      return null;
+    }
+    Item item = excerpts == null ? null : excerpts.findItem(leaf, name, this);
+    return item != null ? LeafLookups.Result.of(item) : lookups.findResult(leaf, name, needsItem);
+  }
+
+  /** Records a point read, so that {@code leaf} can be unpinned later. */
+  void recordRead(
+      PageAddress leaf, String name, @Nullable Item item, boolean needsItem, PageStore store) {
+    if (lookups == null || find(leaf) == null) {
+      return;
+    }
+    if (!needsItem || item == null || item.payload().size() <= LeafLookups.MAX_PAYLOAD_BYTES) {
+      lookups.addResult(leaf, name, item, needsItem);
+      return;
+    }
+    if (excerpts == null) {
+      excerpts = new LeafExcerpts();
+    }
+    excerpts.recordRead(leaf, name, store);
   }
 
   List<PageAddress> getPinnedAddresses() {
@@ -228,10 +262,13 @@ public final class PagePins {
     return copy;
   }
 
-  /** Moves the pages of {@code source} to these pins, which have none. */
+  /** Moves the pages of {@code source} to these pins, which have none. Drops excerpts. */
   public void takePages(PagePins source) {
     pages = source.pages;
     source.pages = null;
+    if (pages != null) {
+      pages.keySet().removeIf(PageAddress::isExcerpt);
+    }
   }
 
   void retainPages(Set<PageAddress> addresses) {
@@ -248,7 +285,11 @@ public final class PagePins {
     if (pages == null) {
       pages = new HashMap<>();
     }
-    pages.put(address, page);
+    pages.put(
+        address,
+        address.isExcerpt() && page instanceof Node leaf
+            ? requireNonNull(excerpts).createExcerpt(address.toStoredPage(), leaf)
+            : page);
     if (lookups == null
         && limitBytes < Long.MAX_VALUE
         && pages.size() > MAX_PAGE_COUNT_WITHOUT_LOOKUPS) {

@@ -47,6 +47,7 @@ final class PageStore {
   private BiFunction<String, Long, Uploader.LogConfirmation> confirmations =
       (key, round) -> Uploader.LogConfirmation.NONE;
   private WriteSizeProbe sizeProbe = WriteSizeProbe.UNLIMITED;
+  private int nextExcerptId;
 
   /** The loads in flight at one priority, each with the callbacks that wait for it. */
   private record Loader(
@@ -234,7 +235,7 @@ final class PageStore {
               countdown.succeed();
             };
         load(
-            address,
+            address.toStoredPage(),
             priority,
             new Waiter(
                 this::handleFailedRead,
@@ -384,6 +385,10 @@ final class PageStore {
 
   private void reportTransfer(PageAddress address) {
     transferListeners.forEach(listener -> listener.accept(address.key()));
+  }
+
+  int createExcerptId() {
+    return nextExcerptId++;
   }
 
   long createPageId() {

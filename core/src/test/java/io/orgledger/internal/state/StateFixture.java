@@ -3,6 +3,7 @@ package io.orgledger.internal.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.proto.Delta;
@@ -48,6 +49,7 @@ final class StateFixture implements Scheduler {
   long wallMillis = Instant.parse("2027-01-07T10:00:00Z").toEpochMilli();
   long storeMillis = wallMillis;
   boolean storeHasClock = true;
+  boolean ignoresTimers;
 
   private final SplittableRandom random;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -73,6 +75,11 @@ final class StateFixture implements Scheduler {
   PagedStateStore createStore() {
     StoreClient client = new StoreClient(new DelayedStore(), this, () -> true);
     return new PagedStateStore(this, client, client, metrics, settings);
+  }
+
+  PagedStateStore createStore(MemoryBudget memory) {
+    StoreClient client = new StoreClient(new DelayedStore(), this, () -> true);
+    return new PagedStateStore(this, client, client, metrics, settings, memory, "pinned_pages");
   }
 
   /** Returns the store of a new replica that maintains the cluster's clock. */
@@ -286,6 +293,9 @@ final class StateFixture implements Scheduler {
 
   @Override
   public Cancellable schedule(long delayNanos, Runnable task) {
+    if (ignoresTimers) {
+      return () -> {};
+    }
     assertThat(delayNanos)
         .as("no store request fails, so none is retried")
         .isEqualTo(CLOCK_POLL_INTERVAL.toNanos());
