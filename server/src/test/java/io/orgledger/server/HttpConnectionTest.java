@@ -151,13 +151,14 @@ class HttpConnectionTest {
 
   @Test
   void answersProbeWhileRequestsOfDisconnectedClientsArePending() throws IOException {
-    var settings = new ServerSettings(FREE_PORT, null, null, null, null, 1);
+    String pending = "GET /v1/members HTTP/1.1\r\nAuthorization: Bearer token\r\n\r\n";
+    var settings = new ServerSettings(FREE_PORT, "token", null, null, null, 1);
     // This budget allows about 200 connections.
     try (var limited =
         LedgerServer.start(replica, settings, new MemoryBudget(2 << 20), () -> false)) {
       for (int index = 0; index < 400; index++) {
         try (var client = new RawConnection(limited)) {
-          client.sendText(PROBE + formatRequest("GET", "/v1/members", ""));
+          client.sendText(PROBE + pending);
           assertThat(client.readAnswer()).startsWith("HTTP/1.1 200");
         }
       }
