@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,35 +38,35 @@ final class LeafExcerpts {
   }
 
   /** Returns the item if a pinned excerpt has it. */
-  @Nullable Item findItem(PageAddress leaf, String name, PagePins pins) {
+  @Nullable Item findItem(PageAddress leaf, String name, Map<PageAddress, Page> pinnedPages) {
     Selection selection = selectionsByLeaf.get(leaf);
     return selection != null
             && selection.excerptAddress != null
-            && pins.find(selection.excerptAddress) instanceof Excerpt excerpt
+            && pinnedPages.get(selection.excerptAddress) instanceof Excerpt excerpt
         ? excerpt.itemsByName().get(name)
         : null;
   }
 
   /** Records a read of the existing entry {@code name} from the pinned {@code leaf}. */
-  void recordRead(PageAddress leaf, String name, PageStore pages) {
+  void recordRead(PageAddress leaf, String name, IntSupplier excerptIds) {
     Selection selection =
-        selectionsByLeaf.computeIfAbsent(leaf, unused -> new Selection(pages.createExcerptId()));
+        selectionsByLeaf.computeIfAbsent(leaf, unused -> new Selection(excerptIds.getAsInt()));
     selection.names.add(name);
     selection.hasReadLeaf = true;
   }
 
-  void replaceLeaves(PagePins pins) {
+  void replaceLeaves(Map<PageAddress, Page> pinnedPages) {
     selectionsByLeaf.forEach(
         (leaf, selection) -> {
-          if (selection.hasReadLeaf && pins.find(leaf) instanceof Node node) {
+          if (selection.hasReadLeaf && pinnedPages.get(leaf) instanceof Node node) {
             selection.hasReadLeaf = false;
-            pins.unpin(leaf);
+            pinnedPages.remove(leaf);
             if (selection.excerptAddress != null) {
-              pins.unpin(selection.excerptAddress);
+              pinnedPages.remove(selection.excerptAddress);
             }
             Page excerpt = createExcerpt(leaf, node);
             selection.excerptAddress = leaf.toExcerpt(selection.excerptId, excerpt.getHeapBytes());
-            pins.pin(selection.excerptAddress, excerpt);
+            pinnedPages.put(selection.excerptAddress, excerpt);
           }
         });
   }

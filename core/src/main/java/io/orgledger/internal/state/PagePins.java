@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -190,8 +191,8 @@ public final class PagePins {
    * not, since requests share the memory of a leaf, but not that of an excerpt.
    */
   public boolean tryFitLimit() {
-    if (excerpts != null && getRequiredBytes() > limitBytes) {
-      excerpts.replaceLeaves(this);
+    if (excerpts != null && pages != null && getRequiredBytes() > limitBytes) {
+      excerpts.replaceLeaves(pages);
     }
     return getRequiredBytes() <= limitBytes;
   }
@@ -223,13 +224,17 @@ public final class PagePins {
     if (lookups == null) {
       return null;
     }
-    Item item = excerpts == null ? null : excerpts.findItem(leaf, name, this);
+    Item item = excerpts == null || pages == null ? null : excerpts.findItem(leaf, name, pages);
     return item != null ? LeafLookups.Result.of(item) : lookups.findResult(leaf, name, needsItem);
   }
 
   /** Records a point read, so that {@code leaf} can be unpinned later. */
   void recordRead(
-      PageAddress leaf, String name, @Nullable Item item, boolean needsItem, PageStore store) {
+      PageAddress leaf,
+      String name,
+      @Nullable Item item,
+      boolean needsItem,
+      IntSupplier excerptIds) {
     if (lookups == null || find(leaf) == null) {
       return;
     }
@@ -240,7 +245,7 @@ public final class PagePins {
     if (excerpts == null) {
       excerpts = new LeafExcerpts();
     }
-    excerpts.recordRead(leaf, name, store);
+    excerpts.recordRead(leaf, name, excerptIds);
   }
 
   List<PageAddress> getPinnedAddresses() {
