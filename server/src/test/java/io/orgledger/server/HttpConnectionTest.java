@@ -151,16 +151,19 @@ class HttpConnectionTest {
 
   @Test
   void answersProbeWhileRequestsOfDisconnectedClientsArePending() throws IOException {
-    String pending = "GET /v1/members HTTP/1.1\r\nAuthorization: Bearer token\r\n\r\n";
+    String pending =
+        "GET /v1/members HTTP/1.1\r\nAuthorization: Bearer token\r\nExpect: 100-continue\r\n\r\n";
     var settings = new ServerSettings(FREE_PORT, "token", null, null, null, 1);
     // This budget allows about 200 connections.
     try (var limited =
         LedgerServer.start(replica, settings, new MemoryBudget(2 << 20), () -> false)) {
       for (int index = 0; index < 400; index++) {
         try (var client = new RawConnection(limited)) {
-          client.sendText(PROBE + pending);
-          assertThat(client.readAnswer()).startsWith("HTTP/1.1 200");
+          assertThat(client.sendText(pending).readHead()).startsWith("HTTP/1.1 100");
         }
+      }
+      try (var prober = new RawConnection(limited)) {
+        assertThat(prober.sendText(PROBE).readAnswer()).startsWith("HTTP/1.1 200");
       }
       members.complete(List.of());
     }
