@@ -82,7 +82,7 @@ final class EntryReader {
     }
     Item item = node.items().find(name);
     if (address != null) {
-      pins.recordRead(address, name, item, needsItem, pages.getExcerptIds());
+      pins.recordRead(address, name, item, needsItem, pages::createExcerptId);
     }
     return LeafLookups.Result.of(item);
   }

@@ -22,7 +22,6 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's page I/O and cache. */
@@ -49,7 +48,6 @@ final class PageStore {
       (key, round) -> Uploader.LogConfirmation.NONE;
   private WriteSizeProbe sizeProbe = WriteSizeProbe.UNLIMITED;
   private int nextExcerptId;
-  private final IntSupplier excerptIds = () -> nextExcerptId++;
 
   /** The loads in flight at one priority, each with the callbacks that wait for it. */
   private record Loader(
@@ -389,8 +387,8 @@ final class PageStore {
     transferListeners.forEach(listener -> listener.accept(address.key()));
   }
 
-  IntSupplier getExcerptIds() {
-    return excerptIds;
+  int createExcerptId() {
+    return nextExcerptId++;
   }
 
   long createPageId() {
