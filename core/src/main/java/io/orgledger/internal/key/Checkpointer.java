@@ -134,6 +134,10 @@ final class Checkpointer {
         && admitsWrite(held, writeBytes, overheadBytes);
   }
 
+  void measureFiring(HeldKey held, Runnable commit) {
+    backlog.measureFiring(held, commit);
+  }
+
   /** Counts the writes that the head of a new round carries, and flushes them if they are due. */
   void addKey(HeldKey held) {
     measureKey(held);

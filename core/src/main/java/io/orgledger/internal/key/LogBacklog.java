@@ -5,6 +5,8 @@ import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.PooledReservation;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.StateSettings;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * The writes of all keys that are not in pages. Those that are due for a checkpoint by their size
@@ -38,6 +40,10 @@ final class LogBacklog {
   private long dueLogBytes;
   private long dueOverheadBytes;
   private long dueCarriedBytes;
+  private long dueFiredBytes;
+
+  /** The part of each due key's heap that its timers have written. */
+  private final Map<HeldKey, Long> firedBytesByKey = new HashMap<>();
 
   LogBacklog(OwnershipSettings settings, MemoryBudget memory, Lifetime lifetime) {
     this.settings = settings;
@@ -127,17 +133,47 @@ final class LogBacklog {
     return true;
   }
 
-  /** Returns whether a timer's write leaves three times the headroom of a request. */
+  /**
+   * Returns whether a timer's write leaves three times the headroom of a request. Requests can keep
+   * the backlog above that forever, so their due writes count only against their own headroom.
+   */
   boolean hasFiringHeadroom(long writeBytes, long overheadBytes) {
     long heapBytes = computeHeapBytes(writeBytes, overheadBytes);
-    return getFreeBytes() >= 3 * MemoryBudget.getHeadroomBytes(heapBytes, maxDueHeapBytes);
+    long requestBytes =
+        computeHeapBytes(dueLogBytes, dueOverheadBytes) - dueFiredBytes + getCarriedHeapBytes();
+    return getFreeBytes() >= MemoryBudget.getHeadroomBytes(3 * heapBytes, maxDueHeapBytes)
+        && getFreeBytes() + requestBytes
+            >= 3 * MemoryBudget.getHeadroomBytes(heapBytes, maxDueHeapBytes);
   }
 
-  /** Carried writes have their own limit, so one large head cannot stop the other keys. */
+  /** Runs {@code commit}, and counts the growth of {@code held} as the write of a timer. */
+  void measureFiring(HeldKey held, Runnable commit) {
+    long previousBytes = getDueHeapBytes(held);
+    commit.run();
+    addFiredBytes(held, Math.max(0, getDueHeapBytes(held) - previousBytes));
+  }
+
+  private long getDueHeapBytes(HeldKey held) {
+    return isDue(held) ? computeHeapBytes(held.logBytes, held.overheadBytes) : 0;
+  }
+
+  private void addFiredBytes(HeldKey held, long addedBytes) {
+    if (addedBytes != 0) {
+      dueFiredBytes += addedBytes;
+      firedBytesByKey.merge(held, addedBytes, Long::sum);
+      firedBytesByKey.remove(held, 0L);
+    }
+  }
+
   private long getFreeBytes() {
     return maxDueHeapBytes
         - computeHeapBytes(getDueLogBytes(), dueOverheadBytes)
-        - Math.min(dueCarriedBytes, maxDueHeapBytes / 2);
+        - getCarriedHeapBytes();
+  }
+
+  /** Carried writes have their own limit, so one large head cannot stop the other keys. */
+  private long getCarriedHeapBytes() {
+    return Math.min(dueCarriedBytes, maxDueHeapBytes / 2);
   }
 
   /**
@@ -173,11 +209,16 @@ final class LogBacklog {
             + overheadBytes
             - held.overheadBytes
             + Math.min(0, carriedBytes - held.carriedBytes);
+    long previousBytes = getDueHeapBytes(held);
     addToSums(held, -1);
     held.logBytes = keyLogBytes;
     held.overheadBytes = overheadBytes;
     held.carriedBytes = carriedBytes;
     addToSums(held, 1);
+    long freedBytes = previousBytes - getDueHeapBytes(held);
+    if (freedBytes > 0) {
+      addFiredBytes(held, -Math.min(freedBytes, firedBytesByKey.getOrDefault(held, 0L)));
+    }
     long addedBytes =
         computeHeapBytes(getDueLogBytes(), dueOverheadBytes + dueCarriedBytes)
             - reservation.getUsedBytes();

@@ -454,7 +454,8 @@ final class TimerQueue {
 
   private void completeFiring(HeldKey held, Completed completed) {
     if (completed.response().getStatus() == Status.STATUS_SAVED) {
-      committer.commitOutcome(held, completed, null, scheduler.getNanos());
+      checkpointer.measureFiring(
+          held, () -> committer.commitOutcome(held, completed, null, scheduler.getNanos()));
     } else if (completed.response().getStatus() == Status.STATUS_REJECTED) {
       corruption.reportCorruption(
           "object "

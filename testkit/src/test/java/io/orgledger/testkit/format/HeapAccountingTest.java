@@ -238,6 +238,36 @@ class HeapAccountingTest {
   }
 
   @Test
+  void firesLargeTimerWhileRequestsOfAnotherKeyAwaitACheckpoint() {
+    SimulatedReplica replica = startReplica("a", DEFAULT_MEMORY_BYTES);
+    failPagePuts(ObjectNames.getPagePrefix("stalled"));
+    assertThat(trySave(replica, "stalled", SCHEDULE_PUT, 1)).isTrue();
+    assertThat(trySave(replica, "stalled", PUT_VALUE, 7_000_000)).isTrue();
+    assertThat(trySave(replica, "healthy", SCHEDULE_PUT, 200_000)).isTrue();
+
+    bucket.world.runFor(Duration.ofSeconds(5));
+
+    assertThat(replica.getMetric("timers_fired_total")).isEqualTo(2);
+  }
+
+  @Test
+  void limitsTheBacklogOfLargeTimersToATenth() {
+    SimulatedReplica replica = startReplica("a", DEFAULT_MEMORY_BYTES);
+    failPagePuts(ObjectNames.PAGE_PREFIX);
+    for (int index = 0; index < 30; index++) {
+      assertThat(trySave(replica, "org-" + index, SCHEDULE_PUT, MEGABYTE)).isTrue();
+    }
+    bucket.world.runFor(Duration.ofSeconds(5));
+
+    // A logged byte counts as three bytes of heap.
+    long limitBytes = replica.getMemoryBudget().getWorkLimitBytes() / 10 / 3;
+    assertThat(replica.getMetric("log_bytes")).isBetween(limitBytes / 2, limitBytes + MEGABYTE);
+    bucket.world.getStore().heal();
+    bucket.world.waitUntil(
+        () -> replica.getMetric("timers_fired_total") == 30, Duration.ofMinutes(1));
+  }
+
+  @Test
   void servesOtherKeysWhileTheCheckpointsOfManyNeverComplete() {
     assertHealthyKeyIsServed(ObjectNames::getPagePrefix);
   }
