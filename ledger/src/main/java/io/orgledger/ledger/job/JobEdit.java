@@ -46,10 +46,8 @@ final class JobEdit {
 
   /** Returns the edited job. {@code failed} says that its next run has failed. */
   Job.Builder apply(boolean failed) {
-    if (!job.hasLastRunEpochDay()
-        && job.hasLastRunAtMillis()
-        && job.getUpdatedAtMillis() <= job.getLastRunAtMillis()) {
-      // Format 1 has no date, but its definition has not changed since that run.
+    if (!job.hasLastRunEpochDay() && job.hasLastRunAtMillis() && hasScheduleOfLastRun()) {
+      // Format 1 has no date.
       JobRuns.setLastRun(job, oldSchedule, Instant.ofEpochMilli(job.getLastRunAtMillis()));
     }
     Instant oldNextRun = separateDueRuns(failed);
@@ -85,6 +83,13 @@ final class JobEdit {
     Optional<Instant> firstRun = findFirstRun(caughtUp, oldNextRun, runShift);
     job.setDefinition(newDefinition).setUpdatedAtMillis(now.toEpochMilli());
     return JobRuns.setDefinitionRun(job, firstRun);
+  }
+
+  /** A cancellation and an edit of the action set the update time too, but keep the schedule. */
+  private boolean hasScheduleOfLastRun() {
+    CronSchedule cron = oldSchedule.getCron();
+    return job.getUpdatedAtMillis() <= job.getLastRunAtMillis()
+        || (job.getScheduleHistoryCount() == 0 && cron != null && cron.isRun(getLastRun(job)));
   }
 
   /** Moves the due runs of the old definition to the earlier runs, and returns its next run. */
