@@ -10,9 +10,12 @@ import io.orgledger.acceptance.history.Call;
 import io.orgledger.acceptance.history.Json;
 import io.orgledger.acceptance.history.Kind;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 
 /** The invoices of one organization. */
@@ -20,8 +23,13 @@ final class InvoiceModel {
   private static final List<String> MUTABLE_MEMBERS =
       List.of("org", "round", "version", "status", "collection");
 
+  private static final Duration MAX_CLOCK_OFFSET = Duration.ofSeconds(30);
+
   /** The API's minute, plus the allowed difference between the clocks. */
-  private static final Duration FUTURE_MARGIN = Duration.ofSeconds(90);
+  private static final Duration FUTURE_MARGIN = MAX_CLOCK_OFFSET.plusMinutes(1);
+
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
+  private static final Pattern ATTEMPT_DEADLINE = Pattern.compile("in flight.* until (\\S+Z)");
 
   private static final class Invoice {
     final JsonNode content;
@@ -123,18 +131,37 @@ final class InvoiceModel {
     }
   }
 
-  /**
-   * A rejection is always allowed, since the history does not show when an attempt is in flight.
-   */
   private void settleCollection(Invoice invoice, Call call) {
     boolean isSaved = call.getOutcome().isSuccess();
-    checkErrorCode(isSaved && invoice.status.equals("collecting") ? "" : "invalid_status", call);
+    Matcher deadline = ATTEMPT_DEADLINE.matcher(Json.getText(call.response(), "detail"));
+    boolean isInFlight = deadline.find();
+    if (isInFlight) {
+      checkAttemptDeadline(Instant.parse(deadline.group(1)), call);
+    } else if (!isSaved) {
+      endCollection(invoice, call);
+    }
+    boolean isCollecting = invoice.status.equals("collecting");
+    findings.checkThat(
+        COLLECTIONS, isCollecting || !isInFlight, "an attempt only during a collection", call);
+    checkErrorCode(isCollecting && !isInFlight ? "" : "invalid_status", call);
     if (isSaved) {
       applyDeclinedResend(invoice, call.response(), call);
       invoice.status = getStatusAfter(call.request().body());
       invoice.isSettled = true;
       checkInvoice(call.response(), call);
     }
+  }
+
+  /** An attempt can be lost before the provider sees it, so only its deadline can be checked. */
+  private void checkAttemptDeadline(Instant deadline, Call call) {
+    Instant earliest = Instant.ofEpochMilli(call.startMicros() / 1000).minus(MAX_CLOCK_OFFSET);
+    Instant latest =
+        Instant.ofEpochMilli(call.endMicros() / 1000).plus(ATTEMPT_TIMEOUT).plus(MAX_CLOCK_OFFSET);
+    findings.checkThat(
+        COLLECTIONS,
+        (call.replayed() || deadline.isAfter(earliest)) && deadline.isBefore(latest),
+        "an attempt's deadline between the request and one attempt timeout after it",
+        call);
   }
 
   private boolean isCollectable(Invoice invoice) {
@@ -226,6 +253,11 @@ final class InvoiceModel {
 
   private void startCollection(Invoice invoice, Call call) {
     String webhookId = getWebhookId(call.response());
+    // The provider's decline may have been lost or recorded late, so it allows either id.
+    if (invoice.isSettled && !getDecidedStatus(invoice, call).equals("open")) {
+      findings.checkEqual(
+          COLLECTIONS, "the unanswered webhook_id", invoice.webhookId, webhookId, call);
+    }
     invoice.isSettled &= webhookId.equals(invoice.webhookId);
     findings.checkThat(
         COLLECTIONS,

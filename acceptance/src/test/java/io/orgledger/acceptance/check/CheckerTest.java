@@ -197,6 +197,22 @@ final class CheckerTest {
             "settled invoices",
             "/invoices/0/collection/payments",
             "[]"),
+        inResponse(INVOICES, "error code", "early settlement", "/detail", "'is paid'"),
+        inResponse(
+            COLLECTIONS,
+            "attempt's deadline",
+            "early settlement",
+            "/detail",
+            SampleHistory.formatAttemptDetail("10:01:59")),
+        inResponse(
+            COLLECTIONS,
+            "attempt's deadline",
+            "early settlement",
+            "/detail",
+            SampleHistory.formatAttemptDetail("10:03:31")),
+        inResponse(COLLECTIONS, "only during a collection", "early settlement", "/version", "8"),
+        inResponse(
+            COLLECTIONS, "unanswered webhook_id", "resend", "/collection/webhook_id", "'s2'"),
         inResponse(INVOICES, "number", "settled collection", "/number", "2"),
         inResponse(INVOICES, "the invoice", "settled invoices", "/invoices/0/total", "9"),
         inResponse(COLLECTIONS, "status and webhook_id", "settlement", "/status", "'collecting'"),

@@ -164,6 +164,13 @@ final class SampleHistory {
         formatCollection("collecting", "s1") + "," + formatPosition(1, 1));
     addWebhook("unanswered charge", "s1", CHARGE, "paid");
     editStep("unanswered charge", step -> step.status = Call.NO_RESPONSE);
+    addRejection(
+        "early settlement",
+        Kind.SETTLE,
+        "{'status':'declined'}",
+        "invalid_status",
+        formatPosition(1, 3));
+    setMember("early settlement", "/detail", formatAttemptDetail("10:02:59"));
     addWrite(
         "settlement",
         Kind.SETTLE,
@@ -307,6 +314,11 @@ final class SampleHistory {
     return INVOICE
         + "'total':7,'lines':[{'amount':7}],'status':'%s','collection':{'webhook_id':'%s'}"
             .formatted(status, webhookId);
+  }
+
+  static String formatAttemptDetail(String deadlineTime) {
+    return "'has an attempt in flight, which the provider may answer until 2027-01-07T%sZ; settle'"
+        .formatted(deadlineTime);
   }
 
   static String formatPosition(int round, int version) {
