@@ -16,4 +16,8 @@ A slow transfer now counts only if no later one of a similar size was fast.
 
 **Cost.** A tool takes five round trips to reach its full concurrency. On a slow link, a failing organization is reported later, by three times the queue's delay.
 
-**Test.** `SlowLinkTransferTest`.
+**Still open.** A reviewer, a model, ran a size that had been dropped from the test: 256 keys whose heads have 10 KB, at 4 Mbit/s. Head reads are not paced, so they and the first pages time out.
+Each of those failures raises the limit, and no page arrives. With real processes, a heap of 4 GB and a queue of 1,000 packets, 2 of 5 exports stopped after about 95 s; 0ae465f stopped too.
+With 512 MB, exports completed with and without `--concurrency 8`. No fix was tried.
+
+**Test.** `SlowLinkTransferTest`. `scansKeysWithLargeHeadsOnSlowLink` is an expected failure.

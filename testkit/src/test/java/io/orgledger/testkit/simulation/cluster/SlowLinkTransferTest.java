@@ -10,6 +10,7 @@ import io.orgledger.api.OutboxEntry;
 import io.orgledger.api.SavedRequest;
 import io.orgledger.api.StoreAccessSettings;
 import io.orgledger.api.Timer;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.direct.DirectStoreReader;
 import io.orgledger.internal.direct.DirectStoreWriter;
@@ -73,6 +74,21 @@ class SlowLinkTransferTest {
     bytesPerMillisecond = SLOW_BYTES_PER_MILLISECOND;
 
     assertThat(countFailures(this::scanKey, 4000)).isZero();
+    assertThat(visitedCount).isEqualTo(KEY_COUNT * entryCount);
+  }
+
+  /** The last of 100 entries stays in the head, and the reads of heads are not paced. */
+  @Test
+  @ExpectedFailure(message = "failed scans of keys with large heads")
+  void scansKeysWithLargeHeadsOnSlowLink() {
+    entryCount = 100;
+    assertThat(countFailures(this::importKey, 10)).isZero();
+    bytesPerMillisecond = SLOW_BYTES_PER_MILLISECOND;
+
+    assertThat(countFailures(this::scanKey, 1400))
+        .as("failed scans of keys with large heads")
+        .isZero();
+    assertThat(visitedCount).isEqualTo(KEY_COUNT * entryCount);
   }
 
   @Test
