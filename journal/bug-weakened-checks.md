@@ -32,3 +32,15 @@ A third review, by a model that wrote none of the changes, covered six more. The
 | `StreamScenarioTest` | One test no longer counted the slots, and one had only the case with an extra tombstone | Exact counts, and both cases |
 | `UnloadedKeyScenarioTest.skipTime` | As strict. A step of the wall clocks must not expire ids, and `ClusterClockTest` covers elapsed time | Unchanged |
 | `AdmissionScenarioTest`, the last second | The same bound and load as at 0ae465f | Unchanged |
+
+A fourth review, by a model that wrote none of the tests, covered every test and checker that had lost lines since 0ae465f. The restored forms pass with no change of the product.
+
+| Check | Finding | Now |
+| --- | --- | --- |
+| `OwnerReadScenarioTest`, `StaleDuplicateScenarioTest` | An explicit seal had shortened the pause | Both pauses. After the long one, the holder loads no page |
+| `keepsSlowJoinerDuringMassRecovery` | The fleet had become 61 s older | Both ages |
+| `BlockingFaults` | The wait for a stable period did not check the number of blocked holders, so it had no bound | It checks that number |
+| `InvoiceModel` | Any `settle` could get `invalid_status`, and the next `collect` any webhook id | A rejection needs the provider's answer or a plausible deadline, and a new id its decline. Five new defects in `CheckerTest` |
+| `SlowLinkTransferTest` | A key size had been dropped after it failed | [An expected failure](bug-export-fails-on-slow-link.md), the exception in this table |
+| The simulator's latency after the faults | At most 1 s, the documented tolerance | Unchanged |
+| `OutboxIsolationTest`, `MemoryBoundTest`, `StoreAudit` | They follow the slots of one key, the release of expired calls, placeholders and trims, and are as exact | Unchanged |

@@ -57,12 +57,16 @@ final class BlockingFaults {
     }
   }
 
-  /** Runs for {@code period}, and further until no process has been blocked for that long. */
-  void waitForStablePeriod(Duration period) {
+  /**
+   * Runs for {@code period}, and further until no process has been blocked for that long. The check
+   * of {@link #waitUntilContained} bounds that time.
+   */
+  void waitForStablePeriod(Duration period, List<Integer> initialCounts) {
     SimulatedWorld world = cluster.getWorld();
     Duration remaining = period;
     while (remaining.compareTo(Duration.ZERO) > 0) {
       world.runFor(remaining);
+      checkRunCounts(initialCounts);
       remaining = period.plusNanos(commands.getLastResumeNanos() - world.getNanos());
     }
   }
@@ -77,10 +81,14 @@ final class BlockingFaults {
     while (!previousCounts.equals(getRunCounts())) {
       previousCounts = getRunCounts();
       cluster.getWorld().runFor(QUIET_PERIOD);
-      for (int index = 0; index < keys.size(); index++) {
-        int runCount = commands.getRunCount(keys.get(index)) - initialCounts.get(index);
-        check(runCount <= 2, "key=%s: a command blocked %d holders", keys.get(index), runCount);
-      }
+      checkRunCounts(initialCounts);
+    }
+  }
+
+  private void checkRunCounts(List<Integer> initialCounts) {
+    for (int index = 0; index < keys.size(); index++) {
+      int runCount = commands.getRunCount(keys.get(index)) - initialCounts.get(index);
+      check(runCount <= 2, "key=%s: a command blocked %d holders", keys.get(index), runCount);
     }
   }
 

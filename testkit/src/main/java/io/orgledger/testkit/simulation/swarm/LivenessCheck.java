@@ -85,7 +85,7 @@ final class LivenessCheck {
       processes.startNewReplica();
     }
     List<Integer> blockCounts = blocking.getRunCounts();
-    blocking.waitForStablePeriod(STABLE_PERIOD);
+    blocking.waitForStablePeriod(STABLE_PERIOD, blockCounts);
     long lastFaultNanos = world.getNanos() - STABLE_PERIOD.toNanos();
     cluster.getLiveReplicas().forEach(SimulatedReplica::checkCallsAnswered);
     // A write would wake a key whose timer is orphaned, so keys with jobs get theirs afterwards.

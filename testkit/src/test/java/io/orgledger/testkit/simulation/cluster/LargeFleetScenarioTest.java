@@ -199,8 +199,14 @@ class LargeFleetScenarioTest {
   }
 
   @Test
-  void keepsSlowJoinerDuringMassRecovery() {
+  void keepsSlowJoinerOfOlderFleetDuringMassRecovery() {
     scenario.world.runFor(Duration.ofSeconds(61));
+
+    keepsSlowJoinerDuringMassRecovery();
+  }
+
+  @Test
+  void keepsSlowJoinerDuringMassRecovery() {
     SimulatedReplica joiner = scenario.startReplica("joiner");
 
     long logId = joiner.getLogId();

@@ -27,14 +27,25 @@ class OwnerReadScenarioTest {
         Duration.ZERO);
   }
 
+  /** The seal keeps the pause short. After a second, the holder loads no page unconfirmed. */
   @Test
   void servesNoStaleReadWhenFencedHolderLoadsPages() {
+    checkReadAtFencedHolder(/* sendsSeal= */ true);
+  }
+
+  @Test
+  void servesNoStaleReadAfterLongPause() {
+    checkReadAtFencedHolder(/* sendsSeal= */ false);
+  }
+
+  private void checkReadAtFencedHolder(boolean sendsSeal) {
     scenario.saveWrites(a, CHECKPOINTED_WRITE_COUNT);
     scenario.waitForCheckpoint();
-    // The seal keeps the pause short. After a second, the holder would load no page unconfirmed.
     a.getProcess().pause();
     scenario.isolateReplica(a);
-    scenario.cluster.sendSeal(a.getLogId());
+    if (sendsSeal) {
+      scenario.cluster.sendSeal(a.getLogId());
+    }
     scenario.saveWrites(b, 1);
     // The holder reaches its pages, but neither a peer nor a root, which would reveal the seal.
     scenario.store.heal();
@@ -55,7 +66,7 @@ class OwnerReadScenarioTest {
     scenario.world.runFor(Duration.ofMillis(500));
 
     assertThat(a.holdsKey(KEY)).isTrue();
-    assertThat(pageGetCount).isPositive();
+    assertThat(pageGetCount > 0).as("the holder has loaded a page").isEqualTo(sendsSeal);
     assertThat(read.isDone()).isFalse();
     scenario.healAll();
     assertThat(scenario.waitForResponse(read).getResponse().getVersion())

@@ -15,16 +15,27 @@ import org.junit.jupiter.api.Test;
 class StaleDuplicateScenarioTest {
   private final Scenario scenario = new Scenario(ClusterSettings.DEFAULT);
 
+  /** The seal keeps the pause short. After a second, the holder confirms its log first. */
   @Test
   void returnsNoResultThatSuccessorHasErased() {
+    checkRetryAfterErasure(/* sendsSeal= */ true);
+  }
+
+  @Test
+  void returnsNoErasedResultAfterLongPause() {
+    checkRetryAfterErasure(/* sendsSeal= */ false);
+  }
+
+  private void checkRetryAfterErasure(boolean sendsSeal) {
     SimulatedReplica holder = scenario.startReplica("a");
     SimulatedReplica successor = scenario.startReplica("b");
     ClientWrite write = scenario.createWrite(KEY);
     scenario.saveWrite(holder, write);
     holder.getProcess().pause();
     scenario.world.getNetwork().partition(List.of("a"), List.of("b"));
-    // The seal keeps the pause short. After a second, the holder would confirm its log first.
-    scenario.cluster.sendSeal(holder.getLogId());
+    if (sendsSeal) {
+      scenario.cluster.sendSeal(holder.getLogId());
+    }
     scenario.saveWrite(
         successor, scenario.cluster.createWrite(KEY, Action.Kind.ERASE, 0, 0, false));
 
