@@ -14,4 +14,4 @@ prevented the backup and the resumption of healthy organizations, in every rerun
 
 **Cost.** If such a fault begins during a run, the command reports each remaining organization instead of stopping. A failing range that covers all of `fsck`'s first reads stops it.
 
-**Tests.** `RestoreProcedureTest.stopsOnlyTheFirstExportWhileStoredHeadsFail` and `UnreadableObjectsTest`.
+**Tests.** `RestoreProcedureTest.stopsOnlyTheFirstExportWhileStoredHeadsFail`, `ResumeCommandTest.findsPausedOrganizationsBesideManyFailingHeads` and `UnreadableObjectsTest`.

@@ -11,4 +11,4 @@ A new invoice that had been declined and collected again stayed `open`, because 
 
 **Cost.** That webhook has another job id.
 
-**Test.** `RestoreReconciliationTest` follows the steps for collections. The other two were checked only with the tester's script.
+**Test.** `RestoreReconciliationTest` follows the steps for collections. `RestoreRepetitionTest` follows the other two, and fails without either.

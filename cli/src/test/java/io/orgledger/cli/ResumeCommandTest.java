@@ -1,19 +1,26 @@
 package io.orgledger.cli;
 
 import static io.orgledger.cli.TestDeployment.expectJson;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.api.Pauses;
 import io.orgledger.api.Replica;
+import io.orgledger.api.StoreAccessSettings;
 import io.orgledger.api.StoreReader;
+import io.orgledger.emulator.admin.FaultRule;
+import io.orgledger.emulator.admin.RequestType;
 import io.orgledger.internal.embedded.EmbeddedReplica;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.ledger.Ledger;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -112,6 +119,31 @@ class ResumeCommandTest extends RestoreFixture {
     assertThat(listPausedOrgs()).isEmpty();
     assertThat(expectJson(1, result).path("failed_orgs").asInt()).isEqualTo(1);
     assertThat(result.err()).contains("/v1/orgs/damaged");
+  }
+
+  /** Calls the search of {@code resume --store --all}, whose own timeout is too long for a test. */
+  @Test
+  void findsPausedOrganizationsBesideManyFailingHeads() throws IOException {
+    List<String> failingOrgs = IntStream.range(0, 40).mapToObj(index -> "org" + index).toList();
+    expectJson(0, target.importText(failingOrgs.stream().map(LINE::formatted).collect(joining())));
+    // "b3Jn" is "org" in base64. The pattern does not match the name of a probe.
+    target
+        .emulator
+        .createAdminClient()
+        .addFault(
+            FaultRule.of(FaultRule.Action.ERROR)
+                .withMethod(RequestType.GET)
+                .withNamePattern("heads/.*-b3Jn[\\w-]+$"));
+    List<String> pausedOrgs = new ArrayList<>();
+    List<String> unreadableOrgs = new ArrayList<>();
+
+    var settings = StoreAccessSettings.DEFAULT.withTimeout(Duration.ofSeconds(4));
+    try (StoreReader reader = StoreReader.open(target.getLocation(), settings)) {
+      Pauses.forEachPage(reader, pausedOrgs::addAll, (org, failure) -> unreadableOrgs.add(org));
+    }
+
+    assertThat(pausedOrgs).containsExactlyInAnyOrder("acme", "globex");
+    assertThat(unreadableOrgs).containsExactlyInAnyOrderElementsOf(failingOrgs);
   }
 
   private List<String> listPausedOrgs() {

@@ -33,6 +33,7 @@ import io.vertx.core.net.NetSocket;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.impl.ConnectionBase;
 import io.vertx.core.parsetools.RecordParser;
+import java.io.BufferedReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
@@ -50,6 +51,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -317,11 +319,7 @@ class S3ResponseTest {
     AtomicInteger putCount = new AtomicInteger();
     handler = request -> putCount.incrementAndGet();
     while (putCount.get() < RequestLimiter.MAX_REQUEST_COUNT) {
-      var expired = new CountDownLatch(256);
-      for (int index = 0; index < 256; index++) {
-        store.put("a" + index, ByteString.EMPTY, PutCondition.NONE, result -> expired.countDown());
-      }
-      expired.await();
+      sendPutsAndWait(store, 256);
     }
 
     handler =
@@ -332,6 +330,38 @@ class S3ResponseTest {
         };
 
     assertThat(getObject(store)).isEqualTo(new Absent());
+  }
+
+  @Test
+  void boundsConnectionsOfExpiredPutsByHeap(@TempDir Path directory) throws Exception {
+    int maxConnectionCount = (32 << 20) / (56 << 10);
+    AtomicInteger putCount = new AtomicInteger();
+    Semaphore closedConnections = new Semaphore(0);
+    handler =
+        request -> {
+          request.connection().closeHandler(unused -> closedConnections.release());
+          putCount.incrementAndGet();
+        };
+    Process process =
+        startChildProcess(
+            directory,
+            ExpiringPutProcess.class,
+            "http://127.0.0.1:" + startServer(new HttpServerOptions()),
+            Map.of("JAVA_TOOL_OPTIONS", "-Xmx32m"));
+    try (BufferedReader output = process.inputReader(UTF_8)) {
+      while (putCount.get() <= maxConnectionCount) {
+        process.getOutputStream().write(0);
+        process.getOutputStream().flush();
+        assertThat(output.lines().anyMatch("expired"::equals)).as("the child is alive").isTrue();
+      }
+
+      assertThat(closedConnections.tryAcquire(putCount.get() - maxConnectionCount, 10, SECONDS))
+          .as("at most %d of %s connections stay open", maxConnectionCount, putCount)
+          .isTrue();
+      assertThat(process.isAlive()).isTrue();
+    } finally {
+      process.destroyForcibly();
+    }
   }
 
   @Test
@@ -765,6 +795,30 @@ class S3ResponseTest {
         test.closeLoop();
       }
     }
+  }
+
+  /** For each byte of its input, sends 400 puts and prints a line when all have ended. */
+  static final class ExpiringPutProcess {
+    public static void main(String[] arguments) throws Exception {
+      var test = new S3ResponseTest();
+      try {
+        ObjectStore store = test.createStore(newLocation(arguments[0]));
+        while (System.in.read() >= 0) {
+          sendPutsAndWait(store, 400);
+          System.out.println("expired");
+        }
+      } finally {
+        test.closeLoop();
+      }
+    }
+  }
+
+  private static void sendPutsAndWait(ObjectStore store, int putCount) throws InterruptedException {
+    var ended = new CountDownLatch(putCount);
+    for (int index = 0; index < putCount; index++) {
+      store.put("a" + index, ByteString.EMPTY, PutCondition.NONE, result -> ended.countDown());
+    }
+    ended.await();
   }
 
   /** Prints the outcome of one compare-and-swap that is hedged before its first timeout. */
