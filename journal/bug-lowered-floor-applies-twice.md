@@ -17,8 +17,17 @@ The buckets are equal, and X now arrives. Saving it counts it twice in 1, and re
 That does not rule out a safe fix, which would refuse only up to the latest dropped timestamp, as a valid floor does. But the bucket need not have that timestamp.
 Let a library command add 1 under the id X dated t in execution 1, and under Y dated 30 minutes earlier in execution 2. The buckets are equal again, and X arrives at t. The fault case W7 requires `saved` in 2, which applies it twice in 1.
 
-The ledger does store the latest timestamp of its unbilled usage, so a partial fix is possible. It was not built. The takeover would have to ask the application, which takes a new interface and a scan of all meters.
-Also, a jump of over 35 days runs a monthly invoice job, which bills that usage.
+**Failed attempt: the ledger's timestamps.** A meter stores the latest timestamp of its unbilled usage. In a prototype, the first event after a lowered floor recorded that timestamp, and the meter refused new ids up to it.
+On real processes, 0ae465f saved five days of events, its clocks jumped by 40 days, and the upgrade followed their correction.
+
+| Organization | Retry of the dropped event | 1,000 new events with the current time |
+| --- | --- | --- |
+| Had one event dated 30 minutes ahead; without the prototype | Counted again | Saved |
+| The same, with it | Rejected | All rejected |
+| The same, with an invoice in the jump, which empties the meter's slots | Counted again | Saved |
+| Had no such event, with it | | Saved |
+
+It prevents one double count by rejecting 30 minutes of valid events for good, and does nothing once the usage is billed, as by a monthly job that the jump runs. It was discarded.
 
 **Cost.** An event that was in flight for over 3 s at that takeover is rejected.
 

@@ -122,7 +122,7 @@ public final class ClusterClock {
               .getRecent();
       // The offset may be time in which an earlier release ran, between two upgrades.
       return time.getProvisional()
-          ? new StoredTime(0, time.getMillis() + Math.max(0, time.getMaxOffsetMillis()))
+          ? new StoredTime(0, SteadyTime.getMaxMillis(time))
           : new StoredTime(time.getMillis(), time.getMillis());
     } catch (CorruptObjectException reportedByReplicas) {
       return StoredTime.UNKNOWN;
@@ -188,13 +188,12 @@ public final class ClusterClock {
         GetRequest.of(ObjectNames.CLOCK),
         result -> {
           if (!(result instanceof Found found)) {
-            long storeMillis = getStoreMillis();
-            // Only the earlier of the two times has certainly passed.
-            ClockRecord.Time time =
-                SteadyTime.createTime(
-                    Math.min(scheduler.getWallMillis(), storeMillis), storeMillis);
+            ClockRecord.Time time = createProvisionalTime();
             putRecord(ClockRecord.newBuilder().setRecent(time).setRetention(time), null);
-          } else if (latest == null || !latest.etag().equals(found.etag())) {
+          } else if (latest == null) {
+            decodeReading(found);
+            resetTimeAfterRollback();
+          } else if (!latest.etag().equals(found.etag())) {
             adoptObject(found);
           } else if (areClocksInAgreement() || getElapsedMillis(latest) >= MAX_ELAPSED_MILLIS) {
             putRecord(advanceRecord(latest), found.etag());
@@ -202,6 +201,40 @@ public final class ClusterClock {
             scheduler.schedule(pollIntervalNanos, this::pollObject);
           }
         });
+  }
+
+  private ClockRecord.Time createProvisionalTime() {
+    long storeMillis = getStoreMillis();
+    // Only the earlier of the two times has certainly passed.
+    return SteadyTime.createTime(Math.min(scheduler.getWallMillis(), storeMillis), storeMillis);
+  }
+
+  /**
+   * Restarts the time for 24 hours, as at the first upgrade, if the object has had no update for
+   * that window and an earlier release has run. That release has expired ids by its own clocks.
+   */
+  private void resetTimeAfterRollback() {
+    Reading reading = latest;
+    if (reading == null
+        || createProvisionalTime().getMillis()
+                - SteadyTime.getMaxMillis(reading.record().getRecent())
+            <= IdWindows.RECENT_PERIOD_MILLIS) {
+      scheduler.schedule(pollIntervalNanos, this::pollObject);
+      return;
+    }
+    new ClockSupportCheck()
+        .checkMembers(
+            store,
+            /* onProgress= */ () -> {},
+            result -> {
+              if (result == ClockSupportCheck.Result.UNSUPPORTED) {
+                putRecord(
+                    reading.record().toBuilder().setRecent(createProvisionalTime()),
+                    reading.etag());
+              } else {
+                scheduler.schedule(pollIntervalNanos, this::pollObject);
+              }
+            });
   }
 
   private ClockRecord.Builder advanceRecord(Reading reading) {
@@ -244,6 +277,11 @@ public final class ClusterClock {
   }
 
   private void adoptObject(@Nullable Found found) {
+    decodeReading(found);
+    scheduler.schedule(pollIntervalNanos, this::pollObject);
+  }
+
+  private void decodeReading(@Nullable Found found) {
     try {
       if (found != null) {
         ClockRecord record =
@@ -254,6 +292,5 @@ public final class ClusterClock {
     } catch (CorruptObjectException e) {
       LOGGER.error("no request id expires until this object is deleted: {}", e.getMessage());
     }
-    scheduler.schedule(pollIntervalNanos, this::pollObject);
   }
 }

@@ -27,6 +27,11 @@ final class SteadyTime {
     return Math.max(time.getMillis(), Math.min(time.getMillis() + elapsedMillis, referenceMillis));
   }
 
+  /** Returns an upper bound of both {@code time} and the reference at its last update. */
+  static long getMaxMillis(Time time) {
+    return time.getMillis() + Math.max(0, time.getMaxOffsetMillis());
+  }
+
   /** Returns the largest forward step that the end of the current period can apply. */
   static long getPendingStepMillis(Time time) {
     return Math.max(0, time.getMinOffsetMillis());

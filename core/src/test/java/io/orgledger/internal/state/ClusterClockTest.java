@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.harness.ExpectedFailure;
+import io.orgledger.internal.proto.MemberRecord;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.state.RequestLookup.Duplicate;
 import io.orgledger.internal.state.RequestLookup.New;
 import io.orgledger.internal.state.RequestLookup.OutsideWindow;
+import io.orgledger.internal.state.RequestLookup.Undecided;
+import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import java.time.Duration;
@@ -62,6 +65,40 @@ class ClusterClockTest {
     restartReplica();
 
     assertLookup(request, Duplicate.class);
+  }
+
+  @Test
+  void expiresIdAfterRollbackAndSecondUpgrade() {
+    Request request = saveRequestWithConfirmedRecentTime();
+
+    restartAfterTenDays(/* advancesClock= */ false);
+    assertLookup(request, Undecided.class);
+
+    fixture.runReplicas(Duration.ofHours(25));
+    assertLookup(request, New.class);
+  }
+
+  @Test
+  void keepsIdAfterStopOfUpgradedFleet() {
+    Request request = saveRequestWithConfirmedRecentTime();
+
+    restartAfterTenDays(/* advancesClock= */ true);
+
+    assertLookup(request, Duplicate.class);
+  }
+
+  @Test
+  void keepsIdIfSecondUpgradeIsDuringStep() {
+    Request request = saveRequestWithConfirmedRecentTime();
+
+    restartAfterTenDays(/* advancesClock= */ false);
+    flushAndReopen();
+    stepClocks(Duration.ofDays(-10));
+    fixture.runReplicas(Duration.ofHours(24));
+    flushAndReopen();
+
+    assertLookup(request, Duplicate.class);
+    assertLookup(createEvent(Duration.ZERO), New.class);
   }
 
   @Test
@@ -222,6 +259,21 @@ class ClusterClockTest {
 
   private void runUntilClockIsConfirmed() {
     fixture.runReplicas(Duration.ofMillis(IdWindows.RETENTION_PERIOD_MILLIS));
+  }
+
+  private Request saveRequestWithConfirmedRecentTime() {
+    fixture.runReplicas(Duration.ofHours(25));
+    return saveRequest(fixture.createRequest().build());
+  }
+
+  /** {@code advancesClock} is the field of the last member before the restart. */
+  private void restartAfterTenDays(boolean advancesClock) {
+    MemberRecord member = MemberRecord.newBuilder().setAdvancesClock(advancesClock).build();
+    fixture.objects.put(
+        ObjectNames.MEMBER_PREFIX + "0000000000000000.1.YQ.YQ",
+        new Found(ObjectFormat.MEMBER.encode(member), "member"));
+    stepClocks(Duration.ofDays(10));
+    restartReplica();
   }
 
   private void openWithFloorInFuture() {
