@@ -21,6 +21,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Exporter {
   static final String PARTIAL_SUFFIX = ".partial";
+
+  /** The heap for the items of finished scans, whose encoding is up to six times as large. */
+  private static final int QUEUE_HEAP_DIVISOR = 64;
 
   private final StoreReader reader;
   private final int concurrency;
@@ -39,6 +43,9 @@ public final class Exporter {
   private final Path checkpointFile;
   private final BlockingQueue<FinishedScan> finishedScans = new LinkedBlockingQueue<>();
   private final ConsecutiveTimeoutCounter timeouts = new ConsecutiveTimeoutCounter();
+  private final Semaphore queueBytes =
+      new Semaphore(
+          (int) Math.min(Integer.MAX_VALUE, Runtime.getRuntime().maxMemory() / QUEUE_HEAP_DIVISOR));
   private long startedScanCount;
   private boolean isResumed;
 
@@ -197,7 +204,7 @@ public final class Exporter {
   }
 
   private void startScan(String org) {
-    var spool = new SnapshotSpool(org, Objects.requireNonNull(file.getParent()));
+    var spool = new SnapshotSpool(org, Objects.requireNonNull(file.getParent()), queueBytes);
     long position = ++startedScanCount;
     var unused =
         reader

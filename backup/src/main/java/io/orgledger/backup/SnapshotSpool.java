@@ -20,11 +20,13 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the lines of one organization until its scan has ended, since a scan can start over. Only
- * the last part is in memory; earlier ones are in a temporary file.
+ * the last part is in memory; earlier ones are in a temporary file. So is the last, if too many
+ * finished scans wait for the output.
  */
 final class SnapshotSpool implements KeyVisitor, Closeable {
   private static final int PART_BYTES = 256 << 10;
@@ -33,15 +35,20 @@ final class SnapshotSpool implements KeyVisitor, Closeable {
   private static final int ITEM_OVERHEAD_BYTES = 120;
 
   private final Path temporaryDirectory;
+  private final Semaphore queueBytes;
   private Header header;
   private Totals totals = new Totals();
   private JsonWriter line = new JsonWriter();
   private int partNumber;
   private long estimatedBytes;
+  private int acquiredBytes;
+  private boolean isLastPartSpilled;
   private @Nullable FileChannel earlierParts;
   private Manifest earlierManifest = Manifest.EMPTY;
 
-  SnapshotSpool(String org, Path temporaryDirectory) {
+  /** {@code queueBytes} limits the items that all finished scans keep in memory. */
+  SnapshotSpool(String org, Path temporaryDirectory, Semaphore queueBytes) {
+    this.queueBytes = queueBytes;
     this.temporaryDirectory = temporaryDirectory;
     header = new Header(org, 0, false, 0);
   }
@@ -85,13 +92,26 @@ final class SnapshotSpool implements KeyVisitor, Closeable {
     endItem(Count.REQUEST_IDS);
   }
 
+  @Override
+  public void onEnd() {
+    int byteCount = Math.toIntExact(estimatedBytes);
+    if (queueBytes.tryAcquire(byteCount)) {
+      acquiredBytes = byteCount;
+    } else {
+      spillPart(/* hasMore= */ false);
+      isLastPartSpilled = true;
+    }
+  }
+
   /** Writes all lines, and returns their totals. A key that was only read has none. */
   Totals writeLines(ExportOutput output) throws IOException {
     if (header.version() > 0) {
       if (earlierParts != null) {
         output.copyLines(Channels.newInputStream(earlierParts.position(0)), earlierManifest);
       }
-      output.writeLine(SnapshotFormat.endLine(line, /* hasMore= */ false));
+      if (!isLastPartSpilled) {
+        output.writeLine(SnapshotFormat.endLine(line, /* hasMore= */ false));
+      }
       totals.addCount(Count.EXPORTED_ORGS, 1);
     }
     return totals;
@@ -99,6 +119,9 @@ final class SnapshotSpool implements KeyVisitor, Closeable {
 
   @Override
   public void close() {
+    queueBytes.release(acquiredBytes);
+    acquiredBytes = 0;
+    isLastPartSpilled = false;
     line = new JsonWriter();
     earlierManifest = Manifest.EMPTY;
     try {
@@ -119,7 +142,7 @@ final class SnapshotSpool implements KeyVisitor, Closeable {
 
   private JsonWriter beginItem(int contentBytes) {
     if (estimatedBytes >= PART_BYTES) {
-      spillPart();
+      spillPart(/* hasMore= */ true);
     }
     estimatedBytes += contentBytes + ITEM_OVERHEAD_BYTES;
     return line.beginObject();
@@ -130,13 +153,13 @@ final class SnapshotSpool implements KeyVisitor, Closeable {
     totals.addCount(count, 1);
   }
 
-  private void spillPart() {
+  private void spillPart(boolean hasMore) {
     try {
       if (earlierParts == null) {
         Path file = Files.createTempFile(temporaryDirectory, ".orgledger-export", ".tmp");
         earlierParts = FileChannel.open(file, READ, WRITE, DELETE_ON_CLOSE);
       }
-      LineChecksum.Line part = SnapshotFormat.endLine(line, /* hasMore= */ true);
+      LineChecksum.Line part = SnapshotFormat.endLine(line, hasMore);
       Channels.newOutputStream(earlierParts).write(part.bytes());
       earlierManifest = earlierManifest.addLine(part.checksum());
     } catch (IOException e) {

@@ -6,23 +6,32 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.api.ImportTransaction;
 import io.orgledger.api.RequestId;
+import io.orgledger.api.StoreReader;
 import io.orgledger.api.StoreWriter;
+import io.orgledger.backup.BackupListener;
+import io.orgledger.backup.Exporter;
+import io.orgledger.backup.Totals;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 /** Runs the commands in JVMs whose heap is smaller than the organizations in flight. */
 @Timeout(300)
 class BackupMemoryTest {
   private static final int LARGE_ORG_COUNT = 8;
   private static final int LARGE_ORG_BYTES = 6 << 20;
+  private static final int QUEUED_ORG_COUNT = 64;
   private static final int ID_COUNT = 250_000;
 
   @TempDir Path directory;
@@ -70,6 +79,65 @@ class BackupMemoryTest {
     }
   }
 
+  @Test
+  void exportsMoreThanTheHeapHoldsToBlockedOutput() throws Exception {
+    try (var deployment = new TestDeployment(directory)) {
+      try (StoreWriter writer = StoreWriter.open(deployment.getLocation())) {
+        for (int index = 0; index < QUEUED_ORG_COUNT; index++) {
+          writer.importKey("org-" + index, org -> org.put("value", new byte[1 << 20])).join();
+        }
+      }
+
+      JsonNode exported =
+          runProcess(
+              BlockedExport.class, deployment, "test", directory.resolve("backup").toString());
+
+      assertThat(exported.asLong()).isEqualTo(QUEUED_ORG_COUNT);
+    }
+  }
+
+  /** Blocks the output thread of an export until all scans have ended, and prints their count. */
+  static final class BlockedExport {
+    private BlockedExport() {}
+
+    public static void main(String[] arguments) throws Exception {
+      ExportCommand command = CommandLine.populateCommand(new ExportCommand(), arguments);
+      List<CompletableFuture<?>> futures = new ArrayList<>();
+      BackupListener listener =
+          new BackupListener() {
+            @Override
+            public void onProblem(String message) {
+              throw new AssertionError(message);
+            }
+
+            @Override
+            public void onProgress(long orgCount) {
+              futures.forEach(CompletableFuture::join);
+            }
+          };
+      try (StoreReader reader =
+          StoreReader.open(command.store.getLocation(), command.backup.getSettings())) {
+        InvocationHandler handler =
+            (proxy, method, values) -> {
+              var future = (CompletableFuture<?>) method.invoke(reader, values);
+              futures.add(future);
+              return future;
+            };
+        var recordingReader =
+            (StoreReader)
+                Proxy.newProxyInstance(
+                    StoreReader.class.getClassLoader(),
+                    new Class<?>[] {StoreReader.class},
+                    handler);
+        Totals totals =
+            new Exporter(
+                    recordingReader, QUEUED_ORG_COUNT, QUEUED_ORG_COUNT, listener, command.file)
+                .exportStore("source", /* resume= */ false);
+        System.out.println(totals.getCount(Totals.Count.EXPORTED_ORGS));
+      }
+    }
+  }
+
   private static void putValues(ImportTransaction org, int valueBytes) {
     for (int index = 0; index < LARGE_ORG_BYTES / valueBytes; index++) {
       org.put("value-" + index, new byte[valueBytes]);
@@ -86,6 +154,12 @@ class BackupMemoryTest {
 
   private JsonNode runProcess(TestDeployment deployment, String prefix, String... arguments)
       throws IOException, InterruptedException {
+    return runProcess(Main.class, deployment, prefix, arguments);
+  }
+
+  private JsonNode runProcess(
+      Class<?> mainClass, TestDeployment deployment, String prefix, String... arguments)
+      throws IOException, InterruptedException {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -95,7 +169,7 @@ class BackupMemoryTest {
                 "-XX:+ExitOnOutOfMemoryError",
                 "-cp",
                 System.getProperty("java.class.path"),
-                Main.class.getName()));
+                mainClass.getName()));
     command.addAll(List.of(arguments));
     command.add("--json");
     command.add("--store=s3://ledger/" + prefix);

@@ -30,4 +30,7 @@ public interface KeyVisitor {
 
   /** Receives the request ids, in no particular order. */
   void onRequest(SavedRequest request);
+
+  /** Follows the last item, while the scan still has its memory reservation. */
+  default void onEnd() {}
 }

@@ -191,10 +191,14 @@ final class KeyScan {
                   request.timestampMillis() < expiredMillis ? request.withoutResult() : request;
             };
     operation.runCallback(
-        () ->
-            batch.requests().stream()
-                .map(mapper)
-                .forEach(request -> visitor.onRequest(convert(request, expiry == Expiry.EXPIRED))),
+        () -> {
+          batch.requests().stream()
+              .map(mapper)
+              .forEach(request -> visitor.onRequest(convert(request, expiry == Expiry.EXPIRED)));
+          if (batch.nextCursor().isEmpty()) {
+            visitor.onEnd();
+          }
+        },
         () -> batch.nextCursor().ifPresentOrElse(this::scanRequests, this::finish));
   }
 

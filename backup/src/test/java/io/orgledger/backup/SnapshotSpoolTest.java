@@ -1,0 +1,39 @@
+package io.orgledger.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.api.Entry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SnapshotSpoolTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 5})
+  void writesSameOutputIfLastPartIsSpilled(int entryCount) throws IOException {
+    assertThat(exportEntries(entryCount, 0)).isEqualTo(exportEntries(entryCount, 1 << 20));
+  }
+
+  private byte[] exportEntries(int entryCount, int limitBytes) throws IOException {
+    var queueBytes = new Semaphore(limitBytes);
+    var bytes = new ByteArrayOutputStream();
+    var output = new ExportOutput(bytes, Manifest.EMPTY);
+    try (var spool = new SnapshotSpool("acme", directory, queueBytes)) {
+      spool.onStart(1, 1, /* paused= */ false, 0);
+      for (int index = 0; index < entryCount; index++) {
+        spool.onEntry(new Entry("entry-" + index, new byte[200_000]));
+      }
+      spool.onEnd();
+      Totals totals = spool.writeLines(output);
+      bytes.write(output.getManifest().formatLine(totals));
+    }
+    assertThat(queueBytes.availablePermits()).isEqualTo(limitBytes);
+    return bytes.toByteArray();
+  }
+}
