@@ -18,7 +18,6 @@ The flood then waits for answers, and few of its connections are ready at once. 
 **Cost.** That flood saves about 10% fewer events. With 4,000 writes outstanding on 50 Zipf keys and two cores, two runs each gave 21,000 writes a second before and after,
 and the p99 rose from 246 and 268 ms to 281 and 287 ms.
 
-**Not covered.** Batches and the other routes, whose waiting answers could hold much memory, and pipelined or new connections.
+**Not covered.** Batches ([fixed later](bug-flood-of-batches.md)) and the other routes, whose waiting answers could hold much memory, and pipelined or new connections.
 
-**Test.** `EventFloodTest`, `AnswerPacerTest`. `EventFloodTest.answersOtherOrganizationBeforeBacklogOfBatches` is an expected failure.
-It shows that the answers to batches are not paced, and does not measure the delay.
+**Test.** `EventFloodTest`, `AnswerPacerTest`.

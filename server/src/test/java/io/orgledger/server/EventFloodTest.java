@@ -21,6 +21,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
@@ -42,34 +43,37 @@ class EventFloodTest {
 
   @Test
   void answersOtherOrganizationBeforeBacklogOfFlood() throws Exception {
-    checkAnswerOrder(/* floodBatchSize= */ 1, Duration.ZERO);
+    checkAnswerOrder(formatBatchRequest("hot", 1), Duration.ZERO);
+  }
+
+  @Test
+  void answersOtherOrganizationBeforeBacklogOfBatches() throws Exception {
+    checkAnswerOrder(formatBatchRequest("hot", 2), Duration.ZERO);
   }
 
   @Test
   @ExpectedFailure(message = "the flood is answered first")
-  void answersOtherOrganizationBeforeBacklogOfBatches() throws Exception {
+  void answersOtherOrganizationBeforeBacklogOfReads() throws Exception {
     // The kernel may reorder the answers of two connections, which must not make this test pass.
-    checkAnswerOrder(/* floodBatchSize= */ 2, Duration.ofSeconds(10));
+    checkAnswerOrder(formatRequest("GET", "/v1/orgs/hot/usage", ""), Duration.ofSeconds(10));
   }
 
-  private void checkAnswerOrder(int floodBatchSize, Duration inputTimeout) throws Exception {
+  private void checkAnswerOrder(String floodRequest, Duration inputTimeout) throws Exception {
     List<RawConnection> connections = new ArrayList<>();
     try (var cluster = InMemoryCluster.start(Ledger.newApplication(), 1);
         var server = startServer(cluster.getReplica(0))) {
       List<Submission> pending = new ArrayList<>();
       for (int index = 0; index <= FLOOD_CONNECTION_COUNT; index++) {
-        String org = index < FLOOD_CONNECTION_COUNT ? "hot" : "other";
-        int eventCount = index < FLOOD_CONNECTION_COUNT ? floodBatchSize : 1;
-        String body = formatBatch("e" + index, org, eventCount);
-        connections.add(
-            new RawConnection(server).sendText(formatRequest("POST", "/v1/events", body)));
+        String request =
+            index < FLOOD_CONNECTION_COUNT ? floodRequest : formatBatchRequest("other", 1);
+        connections.add(new RawConnection(server).sendText(request));
         pending.add(submissions.poll(20, SECONDS));
       }
 
       // The results of one commit arrive in one task of the event loop.
       boolean isFloodAnsweredFirst =
           pending
-              .get(0)
+              .get(FLOOD_CONNECTION_COUNT)
               .eventLoop()
               .submit(
                   () -> {
@@ -101,6 +105,10 @@ class EventFloodTest {
     return connection.hasInput();
   }
 
+  private static String formatBatchRequest(String org, int eventCount) {
+    return formatRequest("POST", "/v1/events", formatBatch("e", org, eventCount));
+  }
+
   private static String formatBatch(String idPrefix, String org, int eventCount) {
     return IntStream.range(0, eventCount)
         .mapToObj(index -> formatEvent(idPrefix + "-" + index, org, "m", 1, Instant.now()))
@@ -114,6 +122,14 @@ class EventFloodTest {
                 getClass().getClassLoader(),
                 new Class<?>[] {Replica.class},
                 (proxy, method, arguments) -> {
+                  if (method.getName().equals("query")) {
+                    Object value =
+                        ((CompletableFuture<?>) method.invoke(delegate, arguments)).join();
+                    var read = new CompletableFuture<Object>();
+                    submissions.add(
+                        new Submission(null, (index, result) -> read.complete(value), 1));
+                    return read;
+                  }
                   if (!method.getName().equals("submitAll")) {
                     return method.invoke(delegate, arguments);
                   }

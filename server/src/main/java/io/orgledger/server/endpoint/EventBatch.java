@@ -38,6 +38,9 @@ final class EventBatch implements WriteListener<Empty> {
 
   private static final int MAX_CHUNK_DELAY_MILLIS = 64;
 
+  /** About this many events take as long to read as one request. */
+  private static final int EVENTS_PER_ANSWER_WEIGHT = 8;
+
   private static final int TYPICAL_IDENTITY_BYTES = 72;
   private static final int TYPICAL_RESULT_BYTES = 128;
 
@@ -52,7 +55,7 @@ final class EventBatch implements WriteListener<Empty> {
   private final boolean streaming;
   private final int[] unsentIndexes;
 
-  /** Null unless the request has one event, since a waiting batch would hold much memory. */
+  /** Null for a batch of several organizations, which the backlog of one must not delay. */
   private final @Nullable String pacedOrg;
 
   private int unsentCount;
@@ -80,6 +83,16 @@ final class EventBatch implements WriteListener<Empty> {
       byteCount += 2L * (getLength(event.id()) + getLength(event.org()));
     }
     return byteCount;
+  }
+
+  private static @Nullable String findOnlyOrg(List<ParsedEvent> events) {
+    String org = events.get(0).org();
+    for (int index = 1; org != null && index < events.size(); index++) {
+      if (!org.equals(events.get(index).org())) {
+        return null;
+      }
+    }
+    return org;
   }
 
   private static int getLength(@Nullable String text) {
@@ -111,7 +124,7 @@ final class EventBatch implements WriteListener<Empty> {
     eventIndexByWrite = new int[events.size()];
     metrics.addPendingEvents(events.size());
     pendingCount = events.size();
-    pacedOrg = events.size() == 1 ? events.get(0).org() : null;
+    pacedOrg = findOnlyOrg(events);
     streaming = exchange.prefersToJson(NDJSON);
     unsentIndexes = new int[streaming ? events.size() : 0];
   }
@@ -161,10 +174,11 @@ final class EventBatch implements WriteListener<Empty> {
     pendingCount--;
     metrics.recordResult(result.status());
     results[index] = result;
-    if (pacedOrg == null) {
+    if (pacedOrg == null || pendingCount > 0) {
       sendResult(index);
     } else {
-      exchange.paceAnswer(pacedOrg, () -> sendResult(index));
+      exchange.paceAnswer(
+          pacedOrg, 1 + results.length / EVENTS_PER_ANSWER_WEIGHT, () -> sendResult(index));
     }
   }
 

@@ -23,9 +23,11 @@ final class AnswerPacer {
   private final Executor nextTurn;
   private final BooleanSupplier isMemoryContended;
   private final Map<String, Integer> sentCountsByKey = new HashMap<>();
-  private final Map<String, Queue<Runnable>> backlogsByKey = new HashMap<>();
+  private final Map<String, Queue<Answer>> backlogsByKey = new HashMap<>();
   private int sentCount;
   private boolean isTurnScheduled;
+
+  private record Answer(int weight, Runnable sender) {}
 
   /** {@code nextTurn} runs a task after the loop has next read its connections. */
   AnswerPacer(Executor nextTurn, BooleanSupplier isMemoryContended) {
@@ -33,15 +35,21 @@ final class AnswerPacer {
     this.isMemoryContended = isMemoryContended;
   }
 
-  /** Runs {@code sender}, which must not throw, now or in a later turn. */
-  void sendAnswer(String key, Runnable sender) {
+  /**
+   * Runs {@code sender}, which must not throw, now or in a later turn. It counts as {@code weight}
+   * answers.
+   */
+  void sendAnswer(String key, int weight, Runnable sender) {
     if (backlogsByKey.containsKey(key)
-        || sentCountsByKey.merge(key, 1, Integer::sum) > ANSWERS_PER_TURN) {
-      backlogsByKey.computeIfAbsent(key, unused -> new ArrayDeque<>()).add(sender);
+        || sentCountsByKey.merge(key, weight, Integer::sum) > ANSWERS_PER_TURN) {
+      backlogsByKey
+          .computeIfAbsent(key, unused -> new ArrayDeque<>())
+          .add(new Answer(weight, sender));
       scheduleTurn();
       return;
     }
-    if (++sentCount == ANSWERS_PER_TURN) {
+    sentCount += weight;
+    if (sentCount >= ANSWERS_PER_TURN) {
       scheduleTurn();
     }
     sender.run();
@@ -64,9 +72,11 @@ final class AnswerPacer {
     sentCount = 0;
     sentCountsByKey.clear();
     List<Runnable> senders = new ArrayList<>();
-    for (Queue<Runnable> backlog : backlogsByKey.values()) {
-      for (int count = 0; count < limit && !backlog.isEmpty(); count++) {
-        senders.add(backlog.remove());
+    for (Queue<Answer> backlog : backlogsByKey.values()) {
+      for (int count = 0; count < limit && !backlog.isEmpty(); ) {
+        Answer answer = backlog.remove();
+        count += answer.weight();
+        senders.add(answer.sender());
       }
     }
     backlogsByKey.values().removeIf(Queue::isEmpty);

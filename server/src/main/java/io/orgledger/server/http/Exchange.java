@@ -196,11 +196,11 @@ public final class Exchange {
   }
 
   /**
-   * Runs {@code sender} once {@code key} has its turn. Its answer must be small, and covered by
-   * {@link #reserveBytes}. Event loop only.
+   * Runs {@code sender} once {@code key} has its turn. Its answer counts as {@code weight} small
+   * ones, and must be covered by {@link #reserveBytes}. Event loop only.
    */
-  public void paceAnswer(String key, Runnable sender) {
-    pacer.sendAnswer(key, () -> runGuarded(sender));
+  public void paceAnswer(String key, int weight, Runnable sender) {
+    pacer.sendAnswer(key, weight, () -> runGuarded(sender));
   }
 
   /** Sends a part of a streamed 200 answer, which {@link #sendResponse} ends. Event loop only. */

@@ -46,9 +46,20 @@ class AnswerPacerTest {
     assertThat(sentCount).isEqualTo(5000);
   }
 
+  @Test
+  void countsAnswersByWeight() {
+    for (int index = 0; index < 10; index++) {
+      pacer.sendAnswer("hot", ANSWERS_PER_TURN / 2, () -> sentCount++);
+    }
+    assertThat(sentCount).isEqualTo(2);
+    turns.remove().run();
+
+    assertThat(sentCount).isEqualTo(4);
+  }
+
   private void sendAnswers(String key, int answerCount) {
     for (int index = 0; index < answerCount; index++) {
-      pacer.sendAnswer(key, () -> sentCount++);
+      pacer.sendAnswer(key, 1, () -> sentCount++);
     }
   }
 }
