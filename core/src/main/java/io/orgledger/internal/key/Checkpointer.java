@@ -55,6 +55,9 @@ final class Checkpointer {
    */
   private static final long UNLOADED_RETRY_NANOS = SECONDS.toNanos(30);
 
+  /** Most checkpoints end within this time, so they are never partial. */
+  private static final long MIN_REWRITE_NANOS = SECONDS.toNanos(3);
+
   /** A state cannot be unloaded before a checkpoint has published its merges. */
   private static final long MERGE_CHECKPOINT_DELAY_NANOS = SECONDS.toNanos(30);
 
@@ -207,6 +210,12 @@ final class Checkpointer {
     long keyCount = keys.size();
     slots.releaseSlotsOfFailingKeys();
     pageWriteStartNanosByKey.keySet().removeIf(Checkpointer::tryStopClearedRewrite);
+    pageWriteStartNanosByKey.forEach(
+        (held, startNanos) -> {
+          if (shouldSaveProgress(held, startNanos, nowNanos)) {
+            requireNonNull(held.getListing().getState()).requestPartialCheckpoint();
+          }
+        });
     if (backlog.isHalfFull()) {
       pageWriteStartNanosByKey
           .entrySet()
@@ -226,6 +235,17 @@ final class Checkpointer {
       // Reads no state, each of which would cost several cache misses.
       selectLargestKeys(nowNanos).forEach(limiter::submitTask);
     }
+  }
+
+  /**
+   * A rewrite of many leaves can outlast its holder. So it is saved when a release waits for it. If
+   * an earlier holder has left its writes, it is also saved each time that the round's age doubles.
+   */
+  private static boolean shouldSaveProgress(HeldKey held, long startNanos, long nowNanos) {
+    long elapsedNanos = nowNanos - startNanos;
+    return elapsedNanos >= MIN_REWRITE_NANOS
+        && (held.isReleaseRequested()
+            || (held.carriedBytes > 0 && elapsedNanos >= startNanos - held.roundStartNanos));
   }
 
   /** An erasure would otherwise wait for new copies of the erased pages. */

@@ -51,6 +51,7 @@ public final class HeldKey {
   @Nullable PendingSwap headPut;
   boolean checkpointForced;
   boolean checkpointFailed;
+  final long roundStartNanos;
   long idExpiryDueMillis = Long.MAX_VALUE;
 
   /** For {@link LogBacklog}: the heap of the changes, and of carried writes that are due. */
@@ -78,6 +79,7 @@ public final class HeldKey {
     this.listing = listing;
     this.head = head;
     this.takeoverEvent = takeoverEvent;
+    roundStartNanos = nowNanos;
     lastUseNanos = nowNanos;
     busyUntilNanos = nowNanos;
     keyHash = listing.getKeyHash();

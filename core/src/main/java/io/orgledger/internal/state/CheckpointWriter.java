@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Turns a capture of one key's buffers into a snapshot that fits a head. While the buffers fit, it
  * writes no page. Otherwise it flushes the entries or the ids, whichever exceed half of the limit.
+ * A partial checkpoint ends between two batches, and leaves the other entries in the head.
  */
 final class CheckpointWriter {
   /** Bounds the time of one event, and the heap of its unpacked items. */
@@ -39,6 +40,8 @@ final class CheckpointWriter {
   private final Consumer<PageFailure> onFailure;
   private BooleanSupplier isAbandoned = () -> false;
   private boolean isRewriteStopped;
+  private boolean isPartialRequested;
+  private boolean hasProbedSize;
   private Node root;
   private long idFloorMillis;
 
@@ -46,7 +49,7 @@ final class CheckpointWriter {
   private int flushCount;
 
   private @Nullable PageFailure failure;
-  private List<Item> bufferedItems = List.of();
+  private ChunkedItems bufferedItems = ChunkedItems.EMPTY;
   private int flushedIdCount;
 
   /**
@@ -100,18 +103,20 @@ final class CheckpointWriter {
   void start(BooleanSupplier isAbandoned) {
     this.isAbandoned = isAbandoned;
     int limitBytes = settings.headBufferBytes();
-    List<Item> firstItems = readBatch("", Set.of());
+    List<Item> firstItems = readBatch(capture.entries().openCursor(""), Set.of());
     long itemBytes = Item.sumPackedBytes(firstItems);
     boolean overflows = itemBytes + capture.idBytes() > limitBytes;
     flushCount = 2;
     if ((overflows && itemBytes > limitBytes / 2) || deletesMostOfTree(firstItems)) {
-      bufferedItems =
+      List<Item> newestItems =
           capture.entries().changes().stream()
               .filter(item -> capture.newestNames().contains(item.name()))
               .toList();
-      scheduler.execute(() -> flushItems("", new PagePins()));
+      bufferedItems = ChunkedItems.of(SortedItems.of(newestItems));
+      var progress = new FlushProgress(capture.entries(), selectStartName());
+      scheduler.execute(() -> flushItems(progress, new PagePins()));
     } else {
-      bufferedItems = firstItems;
+      bufferedItems = ChunkedItems.of(SortedItems.of(firstItems));
       scheduler.execute(this::finishFlush);
     }
     scheduler.execute(
@@ -124,6 +129,13 @@ final class CheckpointWriter {
             : this::finishFlush);
   }
 
+  /** With a fixed start, the partial checkpoints of a large tree would never reach its end. */
+  private String selectStartName() {
+    boolean isLargeTree =
+        root.height() > 1 || root.items().getCount() > TreeRewrite.MAX_BATCH_PAGE_COUNT;
+    return isLargeTree ? capture.entries().base().sampleChunkStart(scheduler.getRandom()) : "";
+  }
+
   /**
    * Fails in place of the next batch, so that no put is left in flight. Returns false, and has no
    * effect, if the capture has no tree.
@@ -131,6 +143,22 @@ final class CheckpointWriter {
   boolean tryStopRewrite() {
     isRewriteStopped = capture.layout().root().items().getCount() > 0;
     return isRewriteStopped;
+  }
+
+  /** See {@link KeyState#requestPartialCheckpoint}. */
+  void requestPartialCheckpoint() {
+    isPartialRequested = true;
+  }
+
+  /** Returns whether the store is known to accept that size. Starts at most one probe. */
+  private boolean confirmHeadSize(long sizeBytes) {
+    WriteSizeProbe sizeProbe = pages.getSizeProbe();
+    PagePins.Prerequisite probe = sizeProbe.findProbe(sizeBytes);
+    if (probe != null && !hasProbedSize) {
+      hasProbedSize = true;
+      probe.start(() -> {});
+    }
+    return probe == null && sizeBytes <= sizeProbe.getMaxWriteBytes();
   }
 
   private boolean hasErasedResults() {
@@ -152,9 +180,8 @@ final class CheckpointWriter {
         && 2 * tombstoneCount >= Node.sumItems(root.items().toList()).getEntryCount();
   }
 
-  /** Returns the items from {@code firstName} on: all of them, or more than a head may buffer. */
-  private List<Item> readBatch(String firstName, Set<String> skippedNames) {
-    ItemCursor cursor = capture.entries().openCursor(firstName);
+  /** Returns the items of {@code cursor}: all of them, or more than a head may buffer. */
+  private List<Item> readBatch(ItemCursor cursor, Set<String> skippedNames) {
     long maxBytes = (long) TreeRewrite.MAX_BATCH_PAGE_COUNT * settings.pageBytes();
     List<Item> items = new ArrayList<>();
     long sizeBytes = 0;
@@ -172,15 +199,26 @@ final class CheckpointWriter {
     return items;
   }
 
-  /** Flushes the items from {@code firstName} on. None stays unpacked during a store request. */
-  private void flushItems(String firstName, PagePins pins) {
-    List<Item> items = readBatch(firstName, capture.newestNames());
+  /** Flushes the remaining items. None stays unpacked during a store request. */
+  private void flushItems(FlushProgress progress, PagePins pins) {
+    List<Item> items = readBatch(progress.openCursor(), capture.newestNames());
+    if (items.isEmpty() && progress.tryWrapAround()) {
+      items = readBatch(progress.openCursor(), capture.newestNames());
+    }
     if (items.isEmpty()) {
       finishFlush();
       return;
     }
     if (isRewriteStopped) {
       failFlush(new PageFailure("the tree was cleared", /* absent= */ false));
+      return;
+    }
+    // Unless the changes are scattered, their pages cost about as much as a head that carries them.
+    if (isPartialRequested
+        && progress.isScattered()
+        && confirmHeadSize(progress.estimateRemainingBytes() + settings.pageBytes())) {
+      bufferedItems = progress.packRemainingItems(capture.newestNames());
+      finishFlush();
       return;
     }
     TreeRewrite rewrite = new TreeRewrite(key, round, pages, settings.pageBytes(), pins);
@@ -198,7 +236,7 @@ final class CheckpointWriter {
           PageStore.Priority.BACKGROUND,
           loadFailure -> {
             if (loadFailure == null) {
-              flushItems(firstName, pins);
+              flushItems(progress, pins);
             } else {
               failFlush(loadFailure);
             }
@@ -207,14 +245,14 @@ final class CheckpointWriter {
     }
     droppedPages.addAll(rewrite.droppedPages);
     rewrite.newPages.forEach(page -> writtenPages.add(page.address()));
-    String nextName = items.get(count - 1).name() + '\0';
+    progress.addBatch(items.subList(0, count));
     Countdown writes =
         new Countdown(
             scheduler,
             rewrite.newPages.size(),
             writeFailure -> {
               if (writeFailure == null) {
-                flushItems(nextName, new PagePins());
+                flushItems(progress, new PagePins());
               } else {
                 failFlush(writeFailure);
               }
@@ -326,7 +364,7 @@ final class CheckpointWriter {
                 collisions,
                 getIdBufferStartSeconds(),
                 getConfirmedSeconds()),
-            ChunkedItems.of(SortedItems.of(bufferedItems)),
+            bufferedItems,
             flushedIdCount,
             droppedPages));
   }

@@ -3,6 +3,7 @@ package io.orgledger.internal.state;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Immutable packed items in name order, in arrays that stay small however many items there are. */
@@ -78,6 +79,11 @@ final class ChunkedItems {
 
   long getHeapBytes() {
     return heapBytes;
+  }
+
+  /** Returns the first name of a random chunk, or the empty name if there are less than two. */
+  String sampleChunkStart(RandomGenerator random) {
+    return chunks.size() < 2 ? "" : chunks.get(random.nextInt(chunks.size())).getName(0);
   }
 
   @Nullable Item find(String name) {

@@ -236,6 +236,13 @@ public interface KeyState {
   void abandonCheckpointPages();
 
   /**
+   * Lets the running {@link #prepareCheckpoint} end before its next batch of leaves, so that its
+   * head carries the remaining entries. It goes on during an erasure, if its changes are not
+   * scattered, or while the rest is too large for one event or put.
+   */
+  void requestPartialCheckpoint();
+
+  /**
    * If a clear has hidden the tree that the running {@link #prepareCheckpoint} rewrites, makes it
    * fail in place of its next batch, and returns true. The next one has no tree, so it completes.
    */

@@ -144,6 +144,12 @@ final class PageLifecycle {
     return writer != null && writer.tryStopRewrite();
   }
 
+  void requestPartialCheckpoint() {
+    if (writer != null) {
+      writer.requestPartialCheckpoint();
+    }
+  }
+
   void abandonPages() {
     pagesAbandoned = true;
   }

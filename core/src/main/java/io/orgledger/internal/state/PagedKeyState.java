@@ -35,7 +35,7 @@ final class PagedKeyState implements KeyState {
   private static final int DELTA_OVERHEAD_BYTES = 16;
   private static final int OBJECT_OVERHEAD_BYTES = 600;
 
-  /** Bounds the event of {@link #prepareCheckpointWithoutPages}. */
+  /** Bounds the event that packs a buffer for a head. */
   private static final int MAX_REPACKED_ITEM_COUNT = 512 << 10;
 
   private final String key;
@@ -607,14 +607,24 @@ final class PagedKeyState implements KeyState {
   }
 
   @Override
+  public void requestPartialCheckpoint() {
+    if (mayRepackBuffer()) {
+      lifecycle.requestPartialCheckpoint();
+    }
+  }
+
+  private boolean mayRepackBuffer() {
+    return !isErasurePending() && entries.countBaseItems() <= MAX_REPACKED_ITEM_COUNT;
+  }
+
+  @Override
   public boolean tryStopClearedRewrite() {
     return entries.hidesTree() && lifecycle.tryStopRewrite();
   }
 
   @Override
   public @Nullable Checkpoint prepareCheckpointWithoutPages(long round) {
-    if (isErasurePending()
-        || entries.countBaseItems() > MAX_REPACKED_ITEM_COUNT
+    if (!mayRepackBuffer()
         || getCarriedBytes() + getLogBytes() > pages.getSizeProbe().getMaxWriteBytes()) {
       return null;
     }

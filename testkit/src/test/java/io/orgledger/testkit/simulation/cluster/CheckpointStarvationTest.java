@@ -8,7 +8,6 @@ import io.orgledger.api.Command;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Write;
 import io.orgledger.emulator.admin.LatencyModel;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.proto.Request;
@@ -63,7 +62,6 @@ class CheckpointStarvationTest {
   }
 
   @Test
-  @ExpectedFailure(message = "completed checkpoints")
   void completesCheckpointOfManyLeavesDuringRestarts() {
     checkCheckpointCompletes(SMALL_PAGE_BYTES, /* restartsReplicas= */ true);
   }
