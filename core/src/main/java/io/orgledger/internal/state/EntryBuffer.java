@@ -253,15 +253,19 @@ final class EntryBuffer {
     }
   }
 
-  /** Replaces everything up to {@code version} by {@code newBase}. */
-  void rebase(long version, ChunkedItems newBase) {
+  /**
+   * Replaces everything up to {@code version} by {@code newBase}. Without a flush, no name leaves.
+   */
+  void rebase(long version, ChunkedItems newBase, boolean hasFlushed) {
     if (isClearedAfter(version)) {
       return;
     }
     clearVersion = NOT_CLEARED;
     base = newBase;
     replacedBytes = null;
-    hiddenLeaves = null;
+    if (hasFlushed) {
+      hiddenLeaves = null;
+    }
     for (Iterator<Change> iterator = changes.values().iterator(); iterator.hasNext(); ) {
       Change change = iterator.next();
       if (change.version <= version) {

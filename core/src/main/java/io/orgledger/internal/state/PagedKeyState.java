@@ -683,6 +683,7 @@ final class PagedKeyState implements KeyState {
     lifecycle.completeCheckpoint(round, getErasure().getVersion(), previous, result, clearedRoot);
   }
 
+  @SuppressWarnings("ReferenceEquality") // Each flush creates a root.
   private void rebaseOnCheckpoint(
       Snapshot snapshot, long bufferedIdBytes, CheckpointWriter.Result result) {
     long savedVersion = snapshot.getBuffer().getLastVersion();
@@ -692,10 +693,11 @@ final class PagedKeyState implements KeyState {
     if (erasure != null) {
       erasure.onCheckpointSaved(snapshot);
     }
+    boolean hasFlushed = result.layout().root() != layout.root();
     layout = result.layout();
     layoutHeapBytes = layout.computeHeapBytes();
     idReader.setRuns(layout.idRuns(), layout.getEarliestSeconds(pages.readTime()));
-    entries.rebase(savedVersion, result.items());
+    entries.rebase(savedVersion, result.items(), hasFlushed);
     ids.rebase(result.flushedIdCount(), bufferedIdBytes);
   }
 

@@ -124,6 +124,34 @@ class PagedStateStoreTest {
     assertThat(fixture.read(state, readFirstName)).isEqualTo(formatName(5000));
   }
 
+  /** The tombstones fit the head, so no checkpoint removes their leaves. */
+  @Test
+  void pinsFewLeavesInScanPastDeletedEntriesDuringCheckpoints() {
+    fixture = new StateFixture(1, StateSettings.DEFAULT.withCacheBytes(1 << 20));
+    KeyState state = fixture.openCold(buildState(1_000, 30_000, 0));
+    fixture.write(
+        state,
+        fixture.createRequest().build(),
+        IntStream.range(0, 400)
+            .mapToObj(index -> new Mutation(formatName(index), null))
+            .toArray(Mutation[]::new));
+    PagePins pins = new PagePins();
+    List<StateEntry> entries = List.of();
+
+    for (int runCount = 0; runCount < 100 && entries.isEmpty(); runCount++) {
+      assertThat(pins.getRequiredBytes()).isLessThan(4 << 20);
+      try {
+        entries = state.scan("", null, Direction.ASCENDING, 1, pins);
+      } catch (PageMissException e) {
+        fixture.<LoadResult>await(callback -> state.loadPages(pins, callback));
+        fixture.writeIds(state, 1);
+        fixture.saveCheckpoint(state, 2);
+      }
+    }
+
+    assertThat(entries).extracting(StateEntry::name).containsExactly(formatName(400));
+  }
+
   @ParameterizedTest
   @CsvSource({"4, 2, 1", "1000, 4, 21", "5000, 6, 87"})
   void widensReadaheadOfRequestThatIteratesWithShortScans(
