@@ -163,6 +163,9 @@ public interface Replica extends AutoCloseable {
    * pending requests, and releases threads and sockets. It returns after the futures of all writes
    * and queries are complete, and their dependent actions and listeners have returned. Later
    * requests are {@code UNAVAILABLE} with {@link ErrorCodes#STOPPED}.
+   *
+   * <p>A concurrent {@link #start} fails if it is still opening the store. One that is joining may
+   * hold keys, so this waits for it.
    */
   @Override
   void close();

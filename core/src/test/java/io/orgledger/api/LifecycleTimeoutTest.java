@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.orgledger.harness.ChildProcess;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -48,16 +50,7 @@ class LifecycleTimeoutTest {
   @Test
   void startTimeoutCoversStoreThatDoesNotAnswer() throws Exception {
     try (var store = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
-        Replica replica =
-            Replica.newBuilder()
-                .setStore(
-                    StoreLocation.newBuilder()
-                        .addUrl("s3://ledger")
-                        .addEndpoint("http://127.0.0.1:" + store.getLocalPort())
-                        .build())
-                .setListenAddress("127.0.0.1:0")
-                .setStartTimeout(Duration.ofMillis(300))
-                .build()) {
+        Replica replica = buildReplica(store, Duration.ofMillis(300))) {
       long startNanos = System.nanoTime();
 
       assertThatThrownBy(replica::start).isInstanceOf(OrgledgerException.class);
@@ -65,5 +58,36 @@ class LifecycleTimeoutTest {
       assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
           .isLessThan(Duration.ofSeconds(15));
     }
+  }
+
+  @Test
+  void closeEndsStartWhoseStoreDoesNotAnswer() throws Exception {
+    try (var store = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      store.setSoTimeout(30_000);
+      Replica replica = buildReplica(store, Duration.ofMinutes(1));
+      var start = new FutureTask<Void>(replica::start, null);
+      new Thread(start).start();
+      try (Socket connection = store.accept()) {
+        assertThat(connection.getInputStream().read()).isPositive();
+
+        replica.close();
+
+        assertThatThrownBy(start::get)
+            .hasCauseInstanceOf(OrgledgerException.class)
+            .hasMessageContaining("was closed during its start");
+      }
+    }
+  }
+
+  private static Replica buildReplica(ServerSocket store, Duration startTimeout) {
+    return Replica.newBuilder()
+        .setStore(
+            StoreLocation.newBuilder()
+                .addUrl("s3://ledger")
+                .addEndpoint("http://127.0.0.1:" + store.getLocalPort())
+                .build())
+        .setListenAddress("127.0.0.1:0")
+        .setStartTimeout(startTimeout)
+        .build();
   }
 }

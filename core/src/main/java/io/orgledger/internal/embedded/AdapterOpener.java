@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.internal.embedded.Environment.Adapters;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
@@ -24,13 +26,20 @@ final class AdapterOpener {
     thread.setDaemon(true);
   }
 
-  /** If this throws, the caller must close the event loop, which ends all further requests. */
-  Adapters waitForAdapters(ReplicaSettings settings) {
+  /**
+   * Fails once {@code closeRequest} is complete. If this throws, the caller must close the event
+   * loop, which ends all further requests.
+   */
+  Adapters waitForAdapters(ReplicaSettings settings, CompletableFuture<Void> closeRequest) {
     thread.start();
+    closeRequest.thenRun(() -> task.cancel(/* mayInterruptIfRunning= */ true));
     try {
-      NANOSECONDS.timedJoin(thread, settings.startTimeout().toNanos());
-      thread.interrupt();
-      return task.get(INTERRUPT_TIMEOUT_MILLIS, MILLISECONDS);
+      return waitForTask(settings.startTimeout().toNanos());
+    } catch (CancellationException e) {
+      throw new OrgledgerException(
+          OrgledgerException.Reason.STOPPED,
+          "replica " + settings.name() + " was closed during its start",
+          null);
     } catch (ExecutionException e) {
       throw e.getCause() instanceof RuntimeException cause
           ? cause
@@ -53,6 +62,16 @@ final class AdapterOpener {
               + " did not open its store within "
               + settings.startTimeout(),
           null);
+    }
+  }
+
+  private Adapters waitForTask(long timeoutNanos)
+      throws ExecutionException, InterruptedException, TimeoutException {
+    try {
+      return task.get(timeoutNanos, NANOSECONDS);
+    } catch (TimeoutException e) {
+      thread.interrupt();
+      return task.get(INTERRUPT_TIMEOUT_MILLIS, MILLISECONDS);
     }
   }
 }

@@ -53,6 +53,7 @@ public final class EmbeddedReplica implements Replica {
   private final Executor callbackExecutor;
   private final MemoryBudget memory;
   private final ResultCallbacks resultCallbacks;
+  private final CompletableFuture<Void> closeRequest = new CompletableFuture<>();
   private volatile @Nullable RunningReplica running;
   private volatile boolean handedOff;
 
@@ -100,7 +101,8 @@ public final class EmbeddedReplica implements Replica {
     RunningReplica replica;
     try {
       replica =
-          new RunningReplica(settings, environment, callbackExecutor, resultCallbacks, memory);
+          new RunningReplica(
+              settings, environment, callbackExecutor, resultCallbacks, memory, closeRequest);
     } catch (UncheckedIOException e) {
       throw new OrgledgerException(
           Reason.STOPPED, "replica " + getName() + " cannot start: " + e.getMessage(), e);
@@ -295,6 +297,7 @@ public final class EmbeddedReplica implements Replica {
 
   @Override
   public void close() {
+    closeRequest.complete(null);
     synchronized (this) {
       if (!closed) {
         drain(handedOff ? CLOSE_TIMEOUT_AFTER_HANDOFF : CLOSE_DRAIN_TIMEOUT);

@@ -89,7 +89,8 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
       Environment environment,
       Executor callbackExecutor,
       ResultCallbacks resultCallbacks,
-      MemoryBudget memory) {
+      MemoryBudget memory,
+      CompletableFuture<Void> closeRequest) {
     this.settings = settings;
     this.callbackExecutor = callbackExecutor;
     inspections = new PendingFutures(callbackExecutor);
@@ -98,7 +99,7 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
     try {
       adapters =
           new AdapterOpener(() -> environment.openAdapters(loop, metrics, memory))
-              .waitForAdapters(settings);
+              .waitForAdapters(settings, closeRequest);
       var factory =
           new EngineFactory(adapters.scheduler(), adapters.store(), adapters.network(), metrics);
       MembershipSettings membership =
