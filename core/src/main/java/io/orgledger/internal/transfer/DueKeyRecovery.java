@@ -39,6 +39,10 @@ final class DueKeyRecovery {
   private static final int KEY_HEAP_BYTES = 700;
 
   private static final int SLICE_KEY_COUNT = 1024;
+
+  /** After this many repeats without an acknowledgement, the offers yield to other due keys. */
+  private static final int STALLED_REPEAT_COUNT = 1;
+
   private static final long RETRY_NANOS = SECONDS.toNanos(5);
   private static final Backoff OFFER_TIMEOUT_NANOS =
       new Backoff(SECONDS.toNanos(3), SECONDS.toNanos(60));
@@ -60,6 +64,9 @@ final class DueKeyRecovery {
 
   /** The earliest timer of the keys that no scan has selected, or 0 before the first scan. */
   private long nextDueMillis;
+
+  /** Whether unacknowledged keys were dropped, so that the selection must start over at its end. */
+  private boolean hasDroppedKeys;
 
   private long nextScanNanos;
   private int scanCountWithoutProgress;
@@ -101,15 +108,29 @@ final class DueKeyRecovery {
 
   /** Each scan reads all indexes, so it waits until it can select many keys or 5 s of timers. */
   boolean needsScan(long maxKeyBytes, long nowMillis) {
-    boolean hasDueKeys = nextDueMillis <= nowMillis + URGENT_WITHIN_MILLIS / 2;
+    boolean hasDueKeys = hasDueKeys(nowMillis);
+    int repeatCount =
+        hasDueKeys
+            ? Math.min(scanCountWithoutProgress, STALLED_REPEAT_COUNT)
+            : scanCountWithoutProgress;
     return (hasDueKeys && getKeyBytes() <= maxKeyBytes / 2)
         ? getScanWaitNanos() >= 0
         : !listingsByKey.isEmpty()
-            && getScanWaitNanos() >= OFFER_TIMEOUT_NANOS.getDelay(scanCountWithoutProgress);
+            && getScanWaitNanos() >= OFFER_TIMEOUT_NANOS.getDelay(repeatCount);
+  }
+
+  private boolean hasDueKeys(long nowMillis) {
+    return nextDueMillis <= nowMillis + URGENT_WITHIN_MILLIS / 2;
   }
 
   /** Repeats the unacknowledged offers, and adds further ones up to {@code maxKeyBytes}. */
   void startScan(long maxKeyBytes, long nowMillis) {
+    if (scanCountWithoutProgress >= STALLED_REPEAT_COUNT
+        && hasDueKeys(nowMillis)
+        && getKeyBytes() > maxKeyBytes / 2) {
+      listingsByKey.clear();
+      hasDroppedKeys = true;
+    }
     scanCountWithoutProgress = listingsByKey.isEmpty() ? 0 : scanCountWithoutProgress + 1;
     scan = new Scan(maxKeyBytes, nowMillis + URGENT_WITHIN_MILLIS);
     scan.start();
@@ -235,6 +256,11 @@ final class DueKeyRecovery {
         }
         listingsByKey.put(listing.key(), listing);
         lastSelected = listing;
+      }
+      if (hasDroppedKeys && nextDueMillis > untilMillis) {
+        hasDroppedKeys = false;
+        lastSelected = null;
+        nextDueMillis = 0;
       }
       listingsByKey.values().stream()
           .sorted(Comparator.comparingLong(listing -> Text.computeHash(listing.key())))

@@ -13,12 +13,15 @@ import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -198,6 +201,35 @@ class SurvivorMemoryTest {
             KEY_BYTES * (survivor.getHeldKeyCount() - timerCount)
                 + survivor.getMetric("recovery_memory_bytes"))
         .isLessThan(survivor.getMemoryBudget().getLimitBytes() / 4 * 3);
+  }
+
+  @Test
+  void firesTimersOfWaitingLogsAfterManyDueKeysThatCannotBeTakenOver() {
+    int failingKeyCount = 400;
+    int healthyKeyCount = 60;
+    writeKeysAndCrash(
+        6,
+        holder -> {
+          for (int index = 0; index < failingKeyCount + healthyKeyCount; index++) {
+            long delaySeconds = index < failingKeyCount ? 20 : 25;
+            var write = Write.of("timer-" + index, RequestId.of("id"), setTimer, delaySeconds);
+            GoldenBucket.startRequest(
+                holder, Messages.encodeWrite(write), GoldenBucket.TIMEOUT, response -> {});
+          }
+          bucket.world.runFor(Duration.ofSeconds(2));
+        });
+    Map<String, Found> removedHeads =
+        IntStream.range(0, failingKeyCount)
+            .mapToObj(index -> ObjectNames.getHeadName("timer-" + index))
+            .collect(Collectors.toMap(name -> name, bucket.objects::remove));
+
+    bucket.startReplica("survivor", 6 << 20, application);
+    bucket.world.runFor(Duration.ofSeconds(60));
+    assertThat(firedTimerCount).as("timers of the healthy keys").isEqualTo(healthyKeyCount);
+
+    bucket.objects.putAll(removedHeads);
+    bucket.world.runFor(Duration.ofSeconds(70));
+    assertThat(firedTimerCount).isEqualTo(healthyKeyCount + failingKeyCount);
   }
 
   @Test
