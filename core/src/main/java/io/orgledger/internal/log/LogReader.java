@@ -59,9 +59,13 @@ public final class LogReader {
   public record TooLarge(LogImage image, long sizeBytes) implements Result {}
 
   public LogReader(long logId, StoreClient store) {
+    this(logId, store, /* requiresListing= */ true);
+  }
+
+  LogReader(long logId, StoreClient store, boolean requiresListing) {
     this.logId = logId;
     this.store = store;
-    stream = new StreamReader(logId, store);
+    stream = new StreamReader(logId, store, requiresListing);
     rootName = ObjectNames.getRootName(logId);
   }
 

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** The readers of the most recently used logs, so that many keys share one read of the indexes. */
 public final class LogReaderCache {
   private final StoreClient store;
+  private final boolean requiresListing;
   private final long maxBytes;
   private final Map<Long, LogReader> readers = new LinkedHashMap<>(16, 0.75f, true);
 
@@ -18,7 +19,13 @@ public final class LogReaderCache {
   private final Map<Long, LogReader> pinnedReaders = new LinkedHashMap<>();
 
   public LogReaderCache(StoreClient store, long maxBytes) {
+    this(store, maxBytes, /* requiresListing= */ true);
+  }
+
+  /** Unless {@code requiresListing}, the read of an attached log continues without LISTs. */
+  public LogReaderCache(StoreClient store, long maxBytes, boolean requiresListing) {
     this.store = store;
+    this.requiresListing = requiresListing;
     this.maxBytes = maxBytes;
   }
 
@@ -30,7 +37,7 @@ public final class LogReaderCache {
         totalBytes -= oldest.next().getMemoryBytes();
         oldest.remove();
       }
-      reader = new LogReader(logId, store);
+      reader = new LogReader(logId, store, requiresListing);
       readers.put(logId, reader);
     }
     return reader;
@@ -48,7 +55,7 @@ public final class LogReaderCache {
   public LogReader getTemporaryReader(long logId, BooleanSupplier isNeeded) {
     return hasImage(logId)
         ? getReader(logId)
-        : new LogReader(logId, store.createScopedClient(isNeeded));
+        : new LogReader(logId, store.createScopedClient(isNeeded), requiresListing);
   }
 
   public void removeReader(long logId) {

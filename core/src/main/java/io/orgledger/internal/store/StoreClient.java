@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Backoff;
+import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.store.ObjectStore.Accepted;
 import io.orgledger.internal.store.ObjectStore.Deleted;
@@ -222,6 +223,27 @@ public final class StoreClient {
   /** Lists every name that starts with {@code prefix}. */
   public void listAll(String prefix, Consumer<List<String>> callback) {
     listPages(prefix, null, new ArrayList<>(), callback);
+  }
+
+  /** Like {@link #listAll}, but ends and runs {@code onTimeout} after {@code timeoutNanos}. */
+  public void listAllWithin(
+      String prefix, long timeoutNanos, Consumer<List<String>> callback, Runnable onTimeout) {
+    Lifetime listing = new Lifetime();
+    StoreClient client = createScopedClient(listing::isActive);
+    scheduler.schedule(
+        timeoutNanos,
+        () -> {
+          if (client.isActive()) {
+            listing.close();
+            onTimeout.run();
+          }
+        });
+    client.listAll(
+        prefix,
+        names -> {
+          listing.close();
+          callback.accept(names);
+        });
   }
 
   private void listPages(

@@ -38,7 +38,10 @@ public final class SlotScan {
   /** A seal waits for the slowest put of a whole window. */
   private static final long TOMBSTONE_HEDGE_NANOS = MILLISECONDS.toNanos(60);
 
+  private static final long LISTING_TIMEOUT_NANOS = MILLISECONDS.toNanos(1000);
+
   private final StoreClient store;
+  private final boolean requiresListing;
   private final AttachmentId attachment;
   private final Root root;
   private final Set<Long> segmentSlots = new HashSet<>();
@@ -55,7 +58,16 @@ public final class SlotScan {
   public record Callback(Consumer<List<StreamBatch>> onBatches, Consumer<String> onDamage) {}
 
   public SlotScan(StoreClient store, Root root) {
+    this(store, root, /* requiresListing= */ true);
+  }
+
+  /**
+   * Unless {@code requiresListing}, a scan continues if its first listing times out, as a failover
+   * must. It then misses only the segments behind a whole window that was deleted from outside.
+   */
+  public SlotScan(StoreClient store, Root root, boolean requiresListing) {
     this.store = store;
+    this.requiresListing = requiresListing;
     attachment = root.getAttachment();
     this.root = root;
     gapSlot = root.getStartSlot();
@@ -63,13 +75,17 @@ public final class SlotScan {
 
   /** Reads the slots up to {@code WINDOW - 1} past the first one without a segment. */
   public void readSlots(Callback callback) {
-    readListedSlots(callback, () -> readSlots(gapSlot, gapSlot + StreamFormat.WINDOW, callback));
+    readListedSlots(
+        requiresListing,
+        callback,
+        () -> readSlots(gapSlot, gapSlot + StreamFormat.WINDOW, callback));
   }
 
   /** Only a listing shows the segments behind deleted ones. */
-  private void readListedSlots(Callback callback, Runnable next) {
-    store.listAll(
-        ObjectNames.getStreamPrefix(attachment.getWriterLogId(), attachment.getStreamNumber()),
+  private void readListedSlots(boolean isRequired, Callback callback, Runnable next) {
+    String prefix =
+        ObjectNames.getStreamPrefix(attachment.getWriterLogId(), attachment.getStreamNumber());
+    Consumer<List<String>> onListed =
         names ->
             requestSlots(
                 names.stream()
@@ -79,7 +95,12 @@ public final class SlotScan {
                     .filter(slot -> slot >= root.getStartSlot()),
                 this::getSlot,
                 callback,
-                next));
+                next);
+    if (isRequired) {
+      store.listAll(prefix, onListed);
+    } else {
+      store.listAllWithin(prefix, LISTING_TIMEOUT_NANOS, onListed, next);
+    }
   }
 
   /**
@@ -108,7 +129,7 @@ public final class SlotScan {
     if (findFirstMissingBatch() > lastBatch) {
       checkGap.run();
     } else {
-      readListedSlots(callback, checkGap);
+      readListedSlots(/* isRequired= */ true, callback, checkGap);
     }
   }
 
@@ -144,7 +165,7 @@ public final class SlotScan {
    * occupied. They go a window at a time, which overtakes a writer that is still running.
    */
   public void fenceSlots(Callback callback) {
-    readListedSlots(callback, () -> fillSlots(gapSlot, callback));
+    readListedSlots(requiresListing, callback, () -> fillSlots(gapSlot, callback));
   }
 
   /** Continues a fence in which all slots before {@code firstSlot} are occupied. */

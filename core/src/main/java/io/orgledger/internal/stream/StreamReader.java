@@ -16,15 +16,17 @@ import org.jspecify.annotations.Nullable;
 public final class StreamReader {
   private final long logId;
   private final StoreClient store;
+  private final boolean requiresListing;
   private @Nullable SlotScan scan;
   private String scannedEtag = "";
 
   /** Gets the extended root with the ETag of the stored one, or the reason why it is unreadable. */
   public record Callback(BiConsumer<Root, String> onRoot, Consumer<String> onDamage) {}
 
-  public StreamReader(long logId, StoreClient store) {
+  public StreamReader(long logId, StoreClient store, boolean requiresListing) {
     this.logId = logId;
     this.store = store;
+    this.requiresListing = requiresListing;
   }
 
   /** Returns a root with every batch that was saved before {@code rootObject} was read. */
@@ -50,7 +52,7 @@ public final class StreamReader {
       return;
     }
     if (scan == null || !etag.equals(scannedEtag)) {
-      scan = new SlotScan(store, root);
+      scan = new SlotScan(store, root, requiresListing);
       scannedEtag = etag;
     }
     String rootName = ObjectNames.getRootName(logId);

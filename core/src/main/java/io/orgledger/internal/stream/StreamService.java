@@ -128,7 +128,7 @@ public final class StreamService {
         () -> {
           if (pendingCloses.remove(close)) {
             metrics.getCounter("stream_tombstone_fences_total").increment();
-            new SlotScan(store, root).fenceSlots(callback);
+            new SlotScan(store, root, /* requiresListing= */ false).fenceSlots(callback);
           }
         });
   }

@@ -79,7 +79,7 @@ public final class KeyMover implements LocalKeys {
     var store = stores.createClient(Priority.TAKEOVER, lifetime);
     var backgroundStore = stores.createClient(Priority.BACKGROUND, lifetime);
     var heads = new HeadStore(store, scheduler.getRandom());
-    logReaders = new LogReaderCache(store, settings.maxLogBytes());
+    logReaders = new LogReaderCache(store, settings.maxLogBytes(), /* requiresListing= */ false);
     var corruption = new CorruptionReporter(metrics);
     transfers = new TransferScheduler(scheduler, metrics);
     var acknowledger = new OfferAcknowledger(scheduler, outbox);

@@ -190,6 +190,55 @@ class StreamScenarioTest {
   @CsvSource({"1, 2", "1, 35", "40, 2"})
   void reportsDeletedSegmentsInsteadOfLosingLaterWrites(int deletedCount, int laterCount) {
     Group group = startAttachedGroup(RARE_ROOTS);
+    crashAndDeleteSegments(group, deletedCount, laterCount);
+
+    assertThat(runFsck(store.getObjects())).anyMatch(finding -> finding.kind().isDamage());
+    world.runFor(Duration.ofSeconds(5));
+    Call read =
+        scenario.waitForResponse(cluster.submitRead(group.successor(), KEY, Scenario.TIMEOUT));
+    assertThat(read.getResponse().getErrorCode()).isEqualTo(ErrorCodes.CORRUPT_STATE);
+    assertThat(getRoot(group.holder()).getState()).isEqualTo(LogState.LOG_STATE_OPEN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"THROTTLE, 0", "NONE, 20"})
+  void failsOverWhileListingsFailOrAreSlow(StoreFault fault, long delaySeconds) {
+    Group group = startAttachedGroup(RARE_ROOTS);
+    scenario.saveWrites(group.holder(), 100);
+    impairListings(fault, Duration.ofSeconds(delaySeconds));
+
+    group.holder().getProcess().crash();
+    group.writer().getProcess().crash();
+
+    scenario.saveWrites(group.successor(), 1);
+  }
+
+  @Test
+  void keepsLogOpenAfterShortGapWhileListingsFail() {
+    checkLogStaysOpenWithoutListings(1);
+  }
+
+  @Test
+  @ExpectedFailure(message = "rule 16")
+  void keepsLogOpenAfterLongGapWhileListingsFail() {
+    checkLogStaysOpenWithoutListings(40);
+  }
+
+  private void checkLogStaysOpenWithoutListings(int deletedCount) {
+    Group group = startAttachedGroup(RARE_ROOTS);
+    crashAndDeleteSegments(group, deletedCount, /* laterCount= */ 2);
+    impairListings(StoreFault.THROTTLE, Duration.ZERO);
+
+    world.runFor(Duration.ofSeconds(10));
+
+    assertThat(getRoot(group.holder()).getState()).isEqualTo(LogState.LOG_STATE_OPEN);
+  }
+
+  private void impairListings(StoreFault fault, Duration delay) {
+    store.addRule(request -> request.method() == StoreRequest.Method.LIST, fault, delay);
+  }
+
+  private void crashAndDeleteSegments(Group group, int deletedCount, int laterCount) {
     List<String> earlierSlots = listSlots();
     scenario.saveWrites(group.holder(), deletedCount);
     List<String> deletedSlots =
@@ -199,13 +248,6 @@ class StreamScenarioTest {
     group.writer().getProcess().crash();
 
     deletedSlots.forEach(store.getObjects()::remove);
-
-    assertThat(runFsck(store.getObjects())).anyMatch(finding -> finding.kind().isDamage());
-    world.runFor(Duration.ofSeconds(5));
-    Call read =
-        scenario.waitForResponse(cluster.submitRead(group.successor(), KEY, Scenario.TIMEOUT));
-    assertThat(read.getResponse().getErrorCode()).isEqualTo(ErrorCodes.CORRUPT_STATE);
-    assertThat(getRoot(group.holder()).getState()).isEqualTo(LogState.LOG_STATE_OPEN);
   }
 
   @Test
