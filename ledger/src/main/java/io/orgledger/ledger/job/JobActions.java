@@ -34,7 +34,6 @@ final class JobActions {
       case INVOICE -> {
         Identifiers.checkText("the id of an invoice job", job.getId(), MAX_INVOICE_JOB_ID_BYTES);
         InvoiceDraft.checkRequest(toInvoiceRequest(job, Instant.EPOCH));
-        InvoiceDraft.checkCurrency(job.getInvoice().getCurrency());
       }
       case WEBHOOK_PAYLOAD_JSON -> {
         Rejections.checkLimit(

@@ -14,6 +14,7 @@ import io.orgledger.api.RejectedException;
 import io.orgledger.api.StateView;
 import io.orgledger.api.Timer;
 import io.orgledger.api.Transaction;
+import io.orgledger.ledger.invoice.InvoiceDraft;
 import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.proto.JobDefinition;
 import io.orgledger.ledger.proto.Page;
@@ -87,7 +88,10 @@ public final class Jobs {
 
   private Jobs() {}
 
-  /** Checks everything that does not depend on the organization's state. */
+  /**
+   * Checks what does not depend on the organization's state, except the currency: the retry of a
+   * job that format 1 has saved with any currency must reach its request id.
+   */
   public static JobDefinition checkDefinition(JobDefinition definition, Instant now) {
     getValidatedFirstRun(definition, now);
     return definition;
@@ -107,6 +111,7 @@ public final class Jobs {
           if (nextRun != null && !definition.hasCron()) {
             throw new InvalidInputException("next_run_at requires cron");
           }
+          checkCurrency(definition);
           Instant now = transaction.getTime();
           Instant firstRun =
               getValidatedFirstRun(definition, nextRun == null ? now : nextRun.minusNanos(1));
@@ -120,9 +125,16 @@ public final class Jobs {
     return new JobSchedule(definition).getFirstRun(now);
   }
 
+  private static void checkCurrency(JobDefinition definition) {
+    if (definition.hasInvoice()) {
+      InvoiceDraft.checkCurrency(definition.getInvoice().getCurrency());
+    }
+  }
+
   private static Job putJob(Transaction transaction, JobDefinition definition) {
     Instant now = transaction.getTime();
     Instant firstRun = getValidatedFirstRun(definition, now);
+    checkCurrency(definition);
     Job previous = JobStore.findJob(transaction, definition.getId());
     if (previous == null) {
       return storeJob(transaction, createJob(definition, firstRun, now));
