@@ -11,6 +11,7 @@ import io.orgledger.api.StoreAccessSettings;
 import io.orgledger.backup.BackupListener;
 import io.orgledger.backup.Importer;
 import io.orgledger.emulator.admin.RequestType;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.store.ObjectNames;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -156,6 +157,19 @@ class DamagedExportTest {
         line -> line.startsWith("{\"org\":\"ledger\"") ? line.replace(text, damagedText) : line);
 
     assertRefused(lines, cause);
+  }
+
+  @Test
+  @ExpectedFailure(message = "has no intact job")
+  void importsFormat1ApplicationWithCommandNamedLikeTheLedgers() throws IOException {
+    List<String> lines =
+        Files.readAllLines(FORMAT_1_EXPORT).stream()
+            .filter(line -> line.contains("\"timer\":") && !line.contains("job.fire"))
+            .map(line -> line.replaceAll("\"command\":\"[^\"]*", "\"command\":\"job.fire"))
+            .toList();
+
+    assertThat(lines).isNotEmpty();
+    expectJson(0, importLines(lines));
   }
 
   @Test

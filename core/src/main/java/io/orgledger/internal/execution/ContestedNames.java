@@ -51,4 +51,9 @@ final class ContestedNames {
         && "789".indexOf(name.charAt(timeIndex)) >= 0
         && name.substring(timeIndex).chars().allMatch(HexFormat::isHexDigit);
   }
+
+  /** Returns the entry name of the meter of the usage history {@code historyName}. */
+  static String getMeterName(String historyName) {
+    return "m" + historyName.substring(3, historyName.length() - 8);
+  }
 }

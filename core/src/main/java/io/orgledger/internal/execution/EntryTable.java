@@ -30,6 +30,9 @@ final class EntryTable {
   private @Nullable String lastName;
   private String lastStoredName = "";
 
+  /** The meter of the ledger's last usage history, whose other entries then need no lookup. */
+  private String lastMeterName = "";
+
   /** An entry with the name that its namespace uses, and the name that it is stored under. */
   record Row(String name, String storedName, ByteString value) {
     Entry toEntry() {
@@ -74,7 +77,7 @@ final class EntryTable {
   /** Sets an entry, or deletes it if {@code value} is null. */
   @SuppressWarnings("ReferenceEquality") // A mismatch only costs a lookup.
   void set(@Nullable Namespace namespace, String name, @Nullable ByteString value) {
-    if (name == lastName && namespace == lastNamespace) {
+    if (name == lastName && namespace == lastNamespace && (value != null || namespace != null)) {
       overlay.set(lastStoredName, value);
       return;
     }
@@ -96,6 +99,8 @@ final class EntryTable {
       if (!isPrefixed(row)
           && Format1Entries.findOwner(overlay, row.name, row.value) == Owner.BOTH) {
         removeUnprefixed(namespace, row.name, row.value);
+      } else if (namespace == null && isPrefixed(row)) {
+        set(null, row.name, null);
       }
     }
     rows.forEach(row -> overlay.set(row.storedName, null));
@@ -149,12 +154,27 @@ final class EntryTable {
     }
     Comparator<String> order = ascending ? EntryNames.ORDER : EntryNames.ORDER.reversed();
     rows.sort(Comparator.comparing(Row::name, order));
+    if (namespace == null && contested) {
+      removeReplacedRows(rows);
+    }
     if (lastRowName == null) {
       return new Window(rows, null);
     }
     String bound = lastRowName;
     rows.removeIf(row -> order.compare(row.name, bound) > 0);
     return new Window(rows, ascending ? range.after(bound) : range.before(bound));
+  }
+
+  /**
+   * Release 0ae465f took some entries for the ledger's, so a write left them beside the new one.
+   */
+  private void removeReplacedRows(List<Row> sortedRows) {
+    for (int index = sortedRows.size() - 1; index > 0; index--) {
+      Row row = sortedRows.get(index);
+      if (row.name.equals(sortedRows.get(index - 1).name) && findOwner(row) == Owner.APPLICATION) {
+        sortedRows.remove(index);
+      }
+    }
   }
 
   private List<Row> scanUnprefixed(NameRange range, Direction direction, int size) {
@@ -202,6 +222,13 @@ final class EntryTable {
   }
 
   private boolean isVisible(@Nullable Namespace namespace, String name, ByteString unprefixed) {
+    if (namespace != null && ContestedNames.isUsageHistory(name)) {
+      String meterName = ContestedNames.getMeterName(name);
+      if (!meterName.equals(lastMeterName) && Format1Entries.hasMeter(overlay, meterName)) {
+        lastMeterName = meterName;
+      }
+      return meterName.equals(lastMeterName);
+    }
     return Format1Entries.findOwner(overlay, name, unprefixed)
         != (namespace == null ? Owner.LEDGER : Owner.APPLICATION);
   }

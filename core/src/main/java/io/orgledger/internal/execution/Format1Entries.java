@@ -49,7 +49,7 @@ final class Format1Entries {
           case 'j' -> Format1Values.isJob(value, suffix);
           case 'm' -> Format1Values.isMeter(value) && hasMeterCount(overlay);
           case 'n' -> !hasMoved(overlay, name) && isInvoiceId(overlay, suffix, value);
-          default -> true;
+          default -> hasMeter(overlay, ContestedNames.getMeterName(name));
         };
     return ledgerEntry ? Owner.LEDGER : Owner.APPLICATION;
   }
@@ -65,6 +65,11 @@ final class Format1Entries {
     ByteString value = overlay.get(METER_COUNT);
     long count = value == null ? 0 : Format1Values.decodeCounter(value);
     return count > 0 && count <= MAX_METER_COUNT + 1 && !hasMoved(overlay, METER_COUNT);
+  }
+
+  /** The ledger deletes a meter only together with its usage history. */
+  static boolean hasMeter(EntryOverlay overlay, String meterName) {
+    return hasMoved(overlay, meterName) || overlay.get(meterName) != null;
   }
 
   private static boolean isInvoiceId(EntryOverlay overlay, String id, ByteString value) {

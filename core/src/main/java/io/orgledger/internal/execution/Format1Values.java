@@ -35,7 +35,10 @@ final class Format1Values {
   private static final Pattern WEBHOOK_ID = Pattern.compile("msg_[0-9a-f]{32}");
   private static final int MAX_METER_SLOT_COUNT = 2;
   private static final int MAX_DECIMAL_BYTES = 64;
-  private static final Pattern JSON_START = Pattern.compile("\\s*([\\[{\"\\d-]|true|false|null)");
+  private static final Pattern JSON_OUTLINE =
+      Pattern.compile(
+          "\\s*+(\\[.*]|\\{.*}|\".*\"|-?\\d++(\\.\\d++)?([eE][+-]?\\d++)?|true|false|null)\\s*+",
+          Pattern.DOTALL);
 
   private Format1Values() {}
 
@@ -65,7 +68,7 @@ final class Format1Values {
     UnknownFieldSet fields = parseFields(value);
     return fields.asMap().keySet().equals(Set.of(ENTRY_JSON_FIELD, ENTRY_VERSION_FIELD))
         && fields.getField(ENTRY_VERSION_FIELD).getVarintList().size() == 1
-        && JSON_START.matcher(getBytes(fields, ENTRY_JSON_FIELD).toStringUtf8()).lookingAt();
+        && JSON_OUTLINE.matcher(getBytes(fields, ENTRY_JSON_FIELD).toStringUtf8()).matches();
   }
 
   static boolean isScheduledJob(ByteString value, String id) {

@@ -21,8 +21,10 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares three namespaces on one key of format 1 with three sorted maps. */
 class NamespaceModelTest {
@@ -51,6 +53,13 @@ class NamespaceModelTest {
           "q01-20270108", "00",
           "zone", "01",
           "\0lmapi", "02");
+
+  /** Fields 2 and 3 with a date, a text and a tag for JSON. */
+  private static final Map<String, String> FORMAT_1_LOOKALIKES =
+      Map.of(
+          "expenses/1", "1207323032372d30311864",
+          "expenses/2", "120674727565206b1864",
+          "expenses/3", "12045b615d621864");
 
   private final RunnerFixture fixture = new RunnerFixture(Application.newBuilder());
   private final List<NavigableMap<String, String>> models = new ArrayList<>();
@@ -99,9 +108,73 @@ class NamespaceModelTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void prefersEntryThatFormat2WroteWhileItHidTheUnprefixedOne(boolean isCleared) {
+    String name = "expenses/1";
+    storeFormat1Entries();
+    fixture.write(
+        transaction ->
+            ((StateTransaction) transaction)
+                .overlay.set(StoredNames.encodeEntryName(null, name), ByteString.fromHex("07")));
+    models.get(APPLICATION).put(name, "07");
+    assertMatchesModels(new SplittableRandom(1));
+
+    fixture.write(
+        transaction -> {
+          if (isCleared) {
+            transaction.clear();
+          } else if (transaction.get(name) != null) {
+            transaction.delete(name);
+          }
+        });
+    models.get(APPLICATION).keySet().removeIf(other -> isCleared || other.equals(name));
+    assertMatchesModels(new SplittableRandom(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "0",
+        " -1.5E+3\n",
+        "2e9",
+        "\"\"",
+        "\"\u2028\"",
+        "[\n]",
+        "\t{}\r",
+        "true",
+        "false",
+        "null"
+      })
+  void recognizesEachKindOfJsonValue(String json) {
+    ByteString text = ByteString.copyFromUtf8(json);
+    ByteString value =
+        ByteString.copyFrom(new byte[] {0x18, 1, 0x12, (byte) text.size()}).concat(text);
+
+    assertThat(Format1Values.isJsonEntry(value)).isTrue();
+  }
+
+  @Test
+  void givesNameOfUsageHistoryWithoutMeterToApplication() {
+    String name = "q06a3f9c181e2d3c4";
+    storeFormat1Entries();
+    fixture.write(
+        transaction ->
+            ((StateTransaction) transaction).overlay.set(name, ByteString.fromHex("07")));
+    NameRange range = NameRange.ofPrefix("q");
+
+    List<Entry> applicationEntries = fixture.read(view -> view.scan(range, 10));
+    List<Entry> ledgerEntries =
+        fixture.read(view -> callIn(view, LEDGER, () -> view.scan(range, 10)));
+
+    assertThat(applicationEntries).extracting(Entry::name).containsExactly("q01-20270108", name);
+    assertThat(ledgerEntries).extracting(Entry::name).containsExactly("q03api801e8080");
+  }
+
   private void storeFormat1Entries() {
     IntStream.range(0, 3).forEach(index -> models.add(new TreeMap<>(EntryNames.ORDER)));
     models.get(APPLICATION).putAll(FORMAT_1_APPLICATION);
+    models.get(APPLICATION).putAll(FORMAT_1_LOOKALIKES);
     models.get(LEDGER).putAll(FORMAT_1_LEDGER);
     models.forEach(model -> names.addAll(model.keySet()));
     models.get(LEDGER).put("M", HexFormat.of().formatHex(Codec.LONG.encode(2L)));
