@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /**
  * Deletes the records of erased writes from this replica's log: it has the batches and runs with
@@ -35,6 +36,13 @@ final class RecordPurger {
    * lets the puts end that were in flight then.
    */
   private static final List<Long> CLOSED_LOG_DELAYS_MILLIS = List.of(100L, 1000L, 10_000L);
+
+  /**
+   * Without a listing, this many run ids are deleted in each interval; a store counts each name.
+   */
+  private static final int DELETION_BATCH_SIZE = 1000;
+
+  private static final long DELETION_INTERVAL_NANOS = MILLISECONDS.toNanos(1000);
 
   private final long logId;
   private final Scheduler scheduler;
@@ -93,14 +101,29 @@ final class RecordPurger {
       scheduler.schedule(POLL_NANOS, lifetime.bindTask(() -> rewriteRecords(erased, onPurged)));
     } else {
       Predicate<String> isObsolete = runSet.matchObsoleteRuns();
-      commitRoot.accept(() -> deleteRuns(isObsolete, onPurged));
+      long endRunId = runSet.getNextRunId();
+      commitRoot.accept(() -> deleteRuns(isObsolete, 1, endRunId, onPurged));
     }
   }
 
-  private void deleteRuns(Predicate<String> filter, Runnable onDeleted) {
-    store.listAll(
+  /** While the listing is denied, deletes by the ids in {@code [firstRunId, endRunId)} instead. */
+  private void deleteRuns(
+      Predicate<String> filter, long firstRunId, long endRunId, Runnable onDeleted) {
+    long batchEndId = Math.min(firstRunId + DELETION_BATCH_SIZE, endRunId);
+    Runnable deleteRemainder =
+        lifetime.bindTask(() -> deleteRuns(filter, batchEndId, endRunId, onDeleted));
+    store.listAllUnlessDenied(
         ObjectNames.getRunPrefix(logId),
-        names -> store.deleteAll(names.stream().filter(filter).toList(), onDeleted));
+        names -> store.deleteAll(names.stream().filter(filter).toList(), onDeleted),
+        () ->
+            store.deleteAll(
+                LongStream.range(firstRunId, batchEndId)
+                    .mapToObj(runId -> ObjectNames.getRunName(logId, runId))
+                    .filter(filter)
+                    .toList(),
+                batchEndId == endRunId
+                    ? onDeleted
+                    : () -> scheduler.schedule(DELETION_INTERVAL_NANOS, deleteRemainder)));
   }
 
   /**

@@ -203,6 +203,11 @@ final class RunSet {
     return true;
   }
 
+  /** Returns the id of the next run. Ids are consecutive, and start at 1. */
+  long getNextRunId() {
+    return nextRunId;
+  }
+
   /** Matches the names of the runs that no root built from now on can reference. */
   Predicate<String> matchObsoleteRuns() {
     Set<Long> keptIds = new HashSet<>(uploadingRunIds);

@@ -153,6 +153,7 @@ public final class GossipMembership implements Membership {
             clock,
             scheduler.getRandom(),
             store,
+            storeClient,
             localMember,
             overlay,
             links,

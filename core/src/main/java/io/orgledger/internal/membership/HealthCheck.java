@@ -7,9 +7,12 @@ import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.PeerMessage;
 import io.orgledger.internal.proto.ProbeRequest;
 import io.orgledger.internal.proto.ProbeResult;
-import io.orgledger.internal.store.ShardProbe;
+import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreMonitor;
+import io.orgledger.internal.store.StoreProbe;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -22,11 +25,15 @@ import org.jspecify.annotations.Nullable;
  * result passes through this replica's network and queues too, so overload delays both sides, and
  * in an outage no peer succeeds. Consecutive losses to one reference are a fault.
  *
- * <p>If the shard works but one of its objects keeps failing, the next trials probe that name.
+ * <p>If the shard works but one of its objects keeps failing, the next trials probe that name. They
+ * also compare a body that fills a packet, if its {@link BackgroundProbes own probe} fails.
  */
 final class HealthCheck {
   /** The time for a peer to answer, and the least time for this replica's own probe. */
   private static final int TRIAL_TICKS = 4;
+
+  /** The time for a peer's first answers to a transfer probe, which has 3 round trips. */
+  private static final int TRANSFER_ANSWER_TICKS = 3 * TRIAL_TICKS;
 
   private static final int FAULT_SCORE = 6;
 
@@ -39,47 +46,56 @@ final class HealthCheck {
   /** A fault ends, and a replica is a reference again, this long after its last evidence. */
   private static final int RECOVERY_TICKS = 20;
 
+  /** Replaces that time while the transfer probe fails; outlasts a peer's brief impairment. */
+  private static final int TRANSFER_RECOVERY_TICKS = 120;
+
   /** This many trials in a row without a result take about 5 s. */
   private static final int LASTING_SYMPTOM_TRIAL_COUNT = 8;
 
   private static final class Trial {
-    final int shardIndex;
-
-    /** Empty for a trial of the shard as a whole. */
-    final String objectName;
-
+    final ProbeTarget target;
     final long startTick;
-    final ShardProbe probe;
+    final StoreProbe probe;
     final boolean asksPeers;
     long answerTick = NEVER;
     boolean isReferenceImpaired;
 
-    Trial(int shardIndex, String objectName, long startTick, ShardProbe probe, boolean asksPeers) {
-      this.objectName = objectName;
-      this.shardIndex = shardIndex;
+    Trial(ProbeTarget target, long startTick, StoreProbe probe, boolean asksPeers) {
+      this.target = target;
       this.startTick = startTick;
       this.probe = probe;
       this.asksPeers = asksPeers;
+    }
+
+    void sendAttempt() {
+      if (!target.isTransfer()) {
+        probe.sendAttempt();
+      }
     }
   }
 
   private final TickClock clock;
   private final RandomGenerator random;
   private final StoreMonitor store;
+  private final StoreClient retryingStore;
   private final LocalMember localMember;
   private final Overlay overlay;
   private final PeerLinks links;
   private final Symptoms symptoms;
   private final StallPredictor stalls;
   private final Metrics.Counter trialCount;
+  private final BackgroundProbes backgroundProbes;
+
+  /** The trials that follow a successful one of a whole shard. */
+  private final Queue<ProbeTarget> queuedTargets = new ArrayDeque<>();
+
   private @Nullable Trial trial;
   private @Nullable Member reference;
   private int score;
   private @Nullable String fault;
   private String lastSymptom = "";
   private int undecidedTrialCount;
-  private int faultShardIndex;
-  private String faultObjectName = "";
+  private ProbeTarget faultTarget = ProbeTarget.ofShard(0);
   private long lastTrialTick = NEVER;
   private long lastLossTick = NEVER;
   private long lastImpairmentTick = NEVER;
@@ -88,6 +104,7 @@ final class HealthCheck {
       TickClock clock,
       RandomGenerator random,
       StoreMonitor store,
+      StoreClient retryingStore,
       LocalMember localMember,
       Overlay overlay,
       PeerLinks links,
@@ -97,11 +114,13 @@ final class HealthCheck {
     this.clock = clock;
     this.random = random;
     this.store = store;
+    this.retryingStore = retryingStore;
     this.localMember = localMember;
     this.overlay = overlay;
     this.links = links;
     this.symptoms = symptoms;
     this.stalls = stalls;
+    backgroundProbes = new BackgroundProbes(clock, random, store, retryingStore);
     trialCount = metrics.getCounter("health_trials_total");
   }
 
@@ -130,10 +149,15 @@ final class HealthCheck {
   }
 
   void onTick() {
+    backgroundProbes.onTick();
     if (symptoms.isCommitStalled()) {
       lastImpairmentTick = clock.getTick();
     }
-    if (clock.getTicksSince(lastLossTick) > RECOVERY_TICKS) {
+    int recoveryTicks =
+        hasTransferFault() && !overlay.getPeers().isEmpty()
+            ? TRANSFER_RECOVERY_TICKS
+            : RECOVERY_TICKS;
+    if (clock.getTicksSince(lastLossTick) > recoveryTicks) {
       fault = null;
     }
     boolean isUrgent =
@@ -142,27 +166,34 @@ final class HealthCheck {
       continueTrial(trial);
     } else if (clock.getTicksSince(lastTrialTick) >= (isUrgent ? TRIAL_TICKS : CHECK_INTERVAL_TICKS)
         && !overlay.getPeers().isEmpty()) {
-      int shardIndex = fault != null ? faultShardIndex : symptoms.takeSuspectShard();
+      int shardIndex = fault != null ? faultTarget.shardIndex() : symptoms.takeSuspectShard();
       if (shardIndex >= 0) {
+        queuedTargets.clear();
         // Most symptoms are single slow requests, which are not worth the peers' probes.
-        startTrial(shardIndex, fault != null ? faultObjectName : "", /* asksPeers= */ isUrgent);
+        startTrial(
+            fault != null ? faultTarget : ProbeTarget.ofShard(shardIndex),
+            /* asksPeers= */ isUrgent);
       }
     }
   }
 
-  private void startTrial(int shardIndex, String objectName, boolean asksPeers) {
+  private void startTrial(ProbeTarget target, boolean asksPeers) {
     trialCount.increment();
     lastTrialTick = clock.getTick();
-    var probe = new ShardProbe(store, shardIndex, objectName, random, () -> {});
-    trial = new Trial(shardIndex, objectName, clock.getTick(), probe, asksPeers);
-    probe.sendAttempt();
+    StoreProbe probe =
+        target.isTransfer()
+            ? backgroundProbes.getOrStartProbe(target.shardIndex())
+            : target.createProbe(store, retryingStore, random, () -> {});
+    trial = new Trial(target, clock.getTick(), probe, asksPeers);
+    trial.sendAttempt();
     if (asksPeers) {
       ProbeRequest request =
           ProbeRequest.newBuilder()
               .setTrialId(clock.getTick())
-              .setShardIndex(shardIndex)
-              .setObjectName(objectName)
-              .setShardSilent(symptoms.isSilent(shardIndex, 0))
+              .setShardIndex(target.shardIndex())
+              .setTransfer(target.isTransfer())
+              .setObjectName(target.objectName())
+              .setShardSilent(symptoms.isSilent(target.shardIndex(), 0))
               .build();
       for (Member peer : reference == null ? overlay.getPeers() : List.of(reference)) {
         links.send(links.getLink(peer), PeerMessage.newBuilder().setProbeRequest(request));
@@ -174,35 +205,41 @@ final class HealthCheck {
     String pauses = symptoms.describePauses();
     String symptom = pauses != null ? pauses : describeStoreSymptom(current);
     long elapsedTicks = clock.getTicksSince(current.startTick);
+    long answerTimeoutTicks =
+        current.target.isTransfer() && fault == null ? TRANSFER_ANSWER_TICKS : TRIAL_TICKS;
     long timeoutTicks =
-        TRIAL_TICKS * (1 + current.answerTick - current.startTick) + stalls.getStallMarginTicks();
+        hasTransferFault()
+            ? TRIAL_TICKS
+            : TRIAL_TICKS * (1 + current.answerTick - current.startTick)
+                + stalls.getStallMarginTicks();
     if (symptom == null) {
       undecidedTrialCount = 0;
       endTrials();
-      String objectName =
-          current.objectName.isEmpty() ? store.findFailingObject(current.shardIndex) : null;
-      if (objectName != null) {
-        startTrial(current.shardIndex, objectName, /* asksPeers= */ false);
+      if (current.target.isWholeShard()) {
+        queueTargets(current.target.shardIndex());
       }
+      startQueuedTrial();
     } else if (current.answerTick == NEVER || reference == null) {
-      if (elapsedTicks >= TRIAL_TICKS) {
+      if (elapsedTicks >= answerTimeoutTicks) {
         // An object that fails for every replica impairs only its key.
-        if (current.objectName.isEmpty()) {
+        if (current.target.isWholeShard()) {
           lastImpairmentTick = clock.getTick();
           lastSymptom = symptom;
           undecidedTrialCount++;
         }
         endTrials();
-        if (!current.asksPeers) {
-          startTrial(current.shardIndex, current.objectName, /* asksPeers= */ true);
+        if (!current.asksPeers || hasTransferFault()) {
+          startTrial(current.target, /* asksPeers= */ true);
+        } else {
+          startQueuedTrial();
         }
       }
     } else if (pauses != null && !current.isReferenceImpaired) {
       recordLoss(current, CONCLUSIVE_LOSS_SCORE, symptom, reference);
     } else if (elapsedTicks < timeoutTicks) {
       // The first attempt may have met a random failure, or the end of an outage.
-      current.probe.sendAttempt();
-    } else if (symptoms.isSilent(current.shardIndex, elapsedTicks)) {
+      current.sendAttempt();
+    } else if (symptoms.isSilent(current.target.shardIndex(), elapsedTicks)) {
       recordLoss(
           current, current.isReferenceImpaired ? 1 : CONCLUSIVE_LOSS_SCORE, symptom, reference);
     } else if (current.isReferenceImpaired) {
@@ -212,18 +249,38 @@ final class HealthCheck {
     }
   }
 
+  /** Such a fault lasts while any peer's transfer probe succeeds, however slowly. */
+  private boolean hasTransferFault() {
+    return fault != null
+        && faultTarget.isTransfer()
+        && backgroundProbes.isFailing(faultTarget.shardIndex());
+  }
+
+  private void queueTargets(int shardIndex) {
+    String objectName = store.findFailingObject(shardIndex);
+    if (objectName != null) {
+      queuedTargets.add(new ProbeTarget(shardIndex, objectName, /* isTransfer= */ false));
+    }
+    if (store.hasFailingRetries(shardIndex) && backgroundProbes.pollProbe(shardIndex)) {
+      queuedTargets.add(new ProbeTarget(shardIndex, "", /* isTransfer= */ true));
+    }
+  }
+
+  private void startQueuedTrial() {
+    ProbeTarget target = queuedTargets.poll();
+    if (target != null) {
+      startTrial(target, /* asksPeers= */ target.isTransfer());
+    }
+  }
+
   private @Nullable String describeStoreSymptom(Trial current) {
     if (current.probe.hasSucceeded()) {
       return symptoms.describeCommitFailure();
     }
     String failure = current.probe.getLastFailure();
-    return "its requests to store shard %d of %d%s %s"
+    return "its %s %s"
         .formatted(
-            current.shardIndex + 1,
-            store.getShardCount(),
-            current.objectName.isEmpty()
-                ? ""
-                : " under " + current.objectName.substring(0, current.objectName.indexOf('/') + 1),
+            current.target.describeRequests(store.getShardCount()),
             failure == null ? "are slow or unanswered" : "fail (" + failure + ")");
   }
 
@@ -233,10 +290,9 @@ final class HealthCheck {
     score = Math.min(FAULT_SCORE, score + lossScore);
     if (score == FAULT_SCORE) {
       fault = symptom + ", while replica " + winner.name() + " is healthy";
-      faultShardIndex = lost.shardIndex;
-      faultObjectName = lost.objectName;
+      faultTarget = lost.target;
     }
-    startTrial(lost.shardIndex, lost.objectName, /* asksPeers= */ true);
+    startTrial(lost.target, /* asksPeers= */ true);
   }
 
   private void endTrials() {
@@ -261,12 +317,13 @@ final class HealthCheck {
         ProbeResult.newBuilder()
             .setTrialId(request.getTrialId())
             .setImpaired(isImpaired)
+            .setTransfer(request.getTransfer())
             .setObjectName(request.getObjectName())
             .build();
-    new ShardProbe(
+    new ProbeTarget(request.getShardIndex(), request.getObjectName(), request.getTransfer())
+        .createProbe(
             store,
-            request.getShardIndex(),
-            request.getObjectName(),
+            retryingStore,
             random,
             () ->
                 links.send(links.getLink(sender), PeerMessage.newBuilder().setProbeResult(result)))
@@ -275,8 +332,9 @@ final class HealthCheck {
 
   void onProbeResult(Member sender, ProbeResult result) {
     if (trial != null
-        && trial.startTick == result.getTrialId()
-        && trial.objectName.equals(result.getObjectName())
+        && (trial.startTick == result.getTrialId() || hasTransferFault())
+        && trial.target.isTransfer() == result.getTransfer()
+        && trial.target.objectName().equals(result.getObjectName())
         && trial.answerTick == NEVER) {
       trial.answerTick = clock.getTick();
       trial.isReferenceImpaired = result.getImpaired();

@@ -106,6 +106,22 @@ final class FailingRequests {
     return latestName;
   }
 
+  /** See {@link StoreMonitor#hasFailingRetries}. */
+  boolean hasFailingRetries(Predicate<String> nameFilter) {
+    for (Map.Entry<Operation, Attempts> entry : operations.entrySet()) {
+      Attempts attempts = entry.getValue();
+      if (attempts.lastResult() instanceof Failed failure
+          && failure.kind() == FailureKind.TRANSIENT
+          // Excludes hedges that time out after another attempt has succeeded.
+          && attempts.lastStartNanos() - attempts.firstEndNanos() >= 0
+          && attempts.lastEndNanos() - attempts.firstEndNanos() >= MIN_FAILING_NANOS
+          && nameFilter.test(entry.getKey().name())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Excludes puts of roots, since a new log is the remedy for those. */
   private static boolean blocksKeys(Operation operation) {
     String name = operation.name();

@@ -8,7 +8,6 @@ import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.PutCondition;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A put and a concurrent get of one byte on one shard, whose cost depends on no tenant's data.
@@ -17,23 +16,21 @@ import org.jspecify.annotations.Nullable;
  * a failing object. That put has an {@code If-Match} that no object satisfies. MinIO accepts it for
  * an absent object, so a probe that stores or finds the object deletes it.
  */
-public final class ShardProbe {
+public final class ShardProbe extends StoreProbe {
   /** Spreads a fleet's probes, since a store limits the overwrites of one object. */
   private static final int OBJECT_COUNT = 16;
 
-  private static final ByteString BODY = ByteString.copyFromUtf8("0");
+  static final ByteString BODY = ByteString.copyFromUtf8("0");
 
-  private static final String SUFFIX = ".probe";
+  static final String SUFFIX = ".probe";
   private static final PutCondition UNSATISFIABLE =
       PutCondition.replacing("\"" + "0".repeat(32) + "\"");
 
   private final ObjectStore store;
   private final String name;
   private final PutCondition condition;
-  private final Runnable onSuccess;
   private boolean hasPut;
   private boolean hasRead;
-  private @Nullable String lastFailure;
 
   /**
    * Sends nothing. {@code onSuccess} runs once, when both requests have succeeded.
@@ -46,13 +43,9 @@ public final class ShardProbe {
       String objectName,
       RandomGenerator random,
       Runnable onSuccess) {
+    super(onSuccess);
     this.store = store;
-    this.onSuccess = onSuccess;
-    name =
-        objectName.isEmpty()
-            ? ShardPlacement.findProbeName(
-                shardIndex, store.getShardCount(), random.nextInt(OBJECT_COUNT))
-            : objectName + SUFFIX;
+    name = objectName.isEmpty() ? selectName(store, shardIndex, 0, random) : objectName + SUFFIX;
     condition = objectName.isEmpty() ? PutCondition.NONE : UNSATISFIABLE;
   }
 
@@ -63,11 +56,19 @@ public final class ShardProbe {
         result -> {});
   }
 
+  /** Returns a random object of the set {@code setIndex}; this class uses set 0. */
+  static String selectName(
+      ObjectStore store, int shardIndex, int setIndex, RandomGenerator random) {
+    return ShardPlacement.findProbeName(
+        shardIndex, store.getShardCount(), setIndex * OBJECT_COUNT + random.nextInt(OBJECT_COUNT));
+  }
+
   static boolean isProbeName(String name) {
     return name.startsWith(ObjectNames.PROBE_PREFIX) || name.endsWith(SUFFIX);
   }
 
   /** Sends one more attempt of each request that has not succeeded. */
+  @Override
   public void sendAttempt() {
     if (!hasPut) {
       store.put(name, BODY, condition, result -> recordResult(result, /* isPut= */ true));
@@ -77,26 +78,17 @@ public final class ShardProbe {
     }
   }
 
-  public boolean hasSucceeded() {
-    return hasPut && hasRead;
-  }
-
-  public @Nullable String getLastFailure() {
-    return lastFailure;
-  }
-
   private void recordResult(Object result, boolean isPut) {
     if (condition.equals(UNSATISFIABLE)
         && (result instanceof Accepted || result instanceof Found)) {
       store.delete(List.of(name), deleteResult -> {});
     }
-    if (result instanceof Failed failure) {
-      lastFailure = failure.reason();
-    } else if (!hasSucceeded()) {
+    recordIfFailed(result);
+    if (!(result instanceof Failed)) {
       hasPut |= isPut;
       hasRead |= !isPut;
-      if (hasSucceeded()) {
-        onSuccess.run();
+      if (hasPut && hasRead) {
+        recordSuccess();
       }
     }
   }

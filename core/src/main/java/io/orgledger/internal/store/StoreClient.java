@@ -222,7 +222,13 @@ public final class StoreClient {
 
   /** Lists every name that starts with {@code prefix}. */
   public void listAll(String prefix, Consumer<List<String>> callback) {
-    listPages(prefix, null, new ArrayList<>(), callback);
+    listPages(prefix, null, new ArrayList<>(), callback, null);
+  }
+
+  /** Like {@link #listAll}, but a permanent error ends the listing and runs {@code onDenied}. */
+  public void listAllUnlessDenied(
+      String prefix, Consumer<List<String>> callback, Runnable onDenied) {
+    listPages(prefix, null, new ArrayList<>(), callback, onDenied);
   }
 
   /** Like {@link #listAll}, but ends and runs {@code onTimeout} after {@code timeoutNanos}. */
@@ -247,27 +253,37 @@ public final class StoreClient {
   }
 
   private void listPages(
-      String prefix, @Nullable String token, List<String> names, Consumer<List<String>> callback) {
+      String prefix,
+      @Nullable String token,
+      List<String> names,
+      Consumer<List<String>> callback,
+      @Nullable Runnable onDenied) {
     listPage(
         prefix,
         token,
+        0,
         page -> {
           names.addAll(page.names());
           if (page.continuationToken() == null) {
             callback.accept(names);
           } else {
-            listPages(prefix, page.continuationToken(), names, callback);
+            listPages(prefix, page.continuationToken(), names, callback, onDenied);
           }
-        });
+        },
+        onDenied);
   }
 
   /** Lists one page; a null {@code token} starts a listing. */
   public void listPage(String prefix, @Nullable String token, Consumer<Listed> callback) {
-    listPage(prefix, token, 0, callback);
+    listPage(prefix, token, 0, callback, null);
   }
 
   private void listPage(
-      String prefix, @Nullable String token, int failureCount, Consumer<Listed> callback) {
+      String prefix,
+      @Nullable String token,
+      int failureCount,
+      Consumer<Listed> callback,
+      @Nullable Runnable onDenied) {
     store.list(
         prefix,
         token,
@@ -276,12 +292,14 @@ public final class StoreClient {
               budgets.getBudget(prefix).recordResult(result);
               if (result instanceof Listed page) {
                 callback.accept(page);
+              } else if (onDenied != null && needsOperator(result)) {
+                onDenied.run();
               } else {
                 retryLater(
                     prefix,
                     result,
                     failureCount,
-                    () -> listPage(prefix, token, failureCount + 1, callback));
+                    () -> listPage(prefix, token, failureCount + 1, callback, onDenied));
               }
             }));
   }

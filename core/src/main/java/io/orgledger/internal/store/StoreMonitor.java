@@ -85,6 +85,11 @@ public final class StoreMonitor implements ObjectStore {
     return failingRequests.findFailingObject(name -> getShardIndex(name) == shardIndex);
   }
 
+  /** Returns whether the retries of a request to the shard have had transient failures for 1 s. */
+  public boolean hasFailingRetries(int shardIndex) {
+    return failingRequests.hasFailingRetries(name -> getShardIndex(name) == shardIndex);
+  }
+
   /** Passes the operations that keep failing to {@code sink}. */
   public void listProblems(Consumer<Problem> sink) {
     failingRequests.listProblems(sink);

@@ -82,6 +82,35 @@ class UploaderTest {
   }
 
   @Test
+  @ExpectedFailure(message = "content after the second copies")
+  void storesNothingAfterDeletionIfBothPutsAreDuplicated() {
+    objects.clear();
+    var bucket = new InMemoryObjectStore(objects, Runnable::run, 1);
+    List<Runnable> secondCopies = new ArrayList<>();
+    var duplicatingStore =
+        new ForwardingObjectStore(bucket) {
+          @Override
+          public void put(
+              String name, ByteString body, PutCondition condition, Consumer<PutResult> callback) {
+            secondCopies.add(() -> bucket.put(name, body, condition, result -> {}));
+            bucket.put(name, body, condition, callback);
+          }
+        };
+    new Uploader(
+            new StoreClient(duplicatingStore, new ManualScheduler(), () -> true),
+            Uploader.LogConfirmation.NONE)
+        .uploadObject(NAME, BODY, () -> false, outcomes::add);
+    assertThat(outcomes).containsExactly(true);
+    objects.clear();
+
+    secondCopies.forEach(Runnable::run);
+
+    assertThat(objects.values())
+        .as("content after the second copies")
+        .noneMatch(found -> found.body().equals(BODY));
+  }
+
+  @Test
   void readsEveryRangeOfPlaceholderAsAbsent() {
     List<GetResult> results = new ArrayList<>();
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.testkit.membership.Seeds.SeededTest;
 import io.orgledger.testkit.simulation.Machine;
 import io.orgledger.testkit.simulation.SimulatedStore;
@@ -11,11 +12,14 @@ import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.StoreRequest;
 import io.orgledger.testkit.simulation.cluster.Call;
 import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
+import io.orgledger.testkit.simulation.model.Action;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A replica gives up its keys if a peer would serve them better, and only then. */
@@ -25,6 +29,9 @@ class HealthTest {
   private static final Duration STORE_DELAY = Duration.ofMillis(600);
   private static final Duration PAUSE_DURATION = Duration.ofMillis(450);
   private static final Duration RUN_DURATION = Duration.ofMillis(50);
+
+  /** Scaled down to the heads of this load. */
+  private static final int PACKET_BYTES = 16;
 
   private LoadedCluster loaded;
   private SimulatedStore store;
@@ -101,6 +108,180 @@ class HealthTest {
         Duration.ZERO);
 
     submitWritesToNewKeys(faulty);
+
+    assertAllStayReady();
+  }
+
+  @SeededTest
+  void withdrawsReplicaWhoseLargeBodiesAreLost(long seed) {
+    startCluster(seed, 3, 1);
+    if (seed % 4 >= 2) {
+      // A peer's probe then takes longer than one trial.
+      store.addRule(this::hasLargeBody, StoreFault.NONE, Duration.ofMillis(200));
+    }
+    var method = seed % 2 == 0 ? StoreRequest.Method.PUT : StoreRequest.Method.GET;
+    store.addRule(
+        selectShard(faulty, 0).and(request -> request.method() == method).and(this::hasLargeBody),
+        StoreFault.TIME_OUT,
+        Duration.ZERO);
+    peers.remove(0).getProcess().crash();
+
+    loaded.runLoad(peers, Duration.ofSeconds(seed % 4 >= 2 ? 45 : 20));
+    // A pause keeps the only peer out of the trials for 8 s.
+    peers.get(0).getProcess().pause();
+    loaded.world.runFor(PAUSE_DURATION);
+    peers.get(0).getProcess().resume();
+
+    assertWithdrawnUntilRepair("for 10000 bytes", store::heal);
+    assertProbeObjectsAreSmall();
+  }
+
+  @SeededTest
+  void withdrawsNobodyWhenAllLoseLargeBodies(long seed) {
+    startCluster(seed, 3, 1);
+    store.addRule(
+        this::hasLargeBody,
+        seed % 2 == 0 ? StoreFault.TIME_OUT : StoreFault.LAND_LATE,
+        Duration.ZERO);
+    submitWritesToNewKeys(faulty);
+    loaded.runLoad(peers, Fleet.RECOVERY_TIMEOUT);
+
+    assertAllStayReady();
+    store.heal();
+    assertProbeObjectsAreSmall();
+  }
+
+  @SeededTest
+  void leavesNoLargeProbeObjectAfterRandomFailures(long seed) {
+    startCluster(seed, 3, 1);
+    store.setFaultProbabilities(Map.of(StoreFault.TIME_OUT, 0.5));
+    submitWritesToNewKeys(faulty);
+    loaded.runLoad(peers, Duration.ofSeconds(20));
+
+    assertAllStayReady();
+    store.heal();
+    assertProbeObjectsAreSmall();
+  }
+
+  @SeededTest
+  void keepsKeysOfReplicaWhoseLargeBodiesAreOnlySlow(long seed) {
+    startCluster(seed, 3, 1);
+    store.addRule(
+        selectShard(faulty, 0).and(this::hasLargeBody), StoreFault.NONE, Duration.ofMillis(1500));
+    store.addRule(
+        selectShard(faulty, 0)
+            .and(request -> request.isPut(ObjectNames.HEAD_PREFIX) && hasLargeBody(request)),
+        StoreFault.TIME_OUT,
+        Duration.ZERO);
+    submitWritesToNewKeys(faulty);
+    loaded.runLoad(peers, Fleet.RECOVERY_TIMEOUT);
+
+    assertAllStayReady();
+  }
+
+  @SeededTest
+  void completesErasureWhileAnotherReplicaIsDeniedListings(long seed) {
+    startCluster(seed, 3, 1);
+    String runPrefix = ObjectNames.getRunPrefix(faulty.getLogId());
+    Map<String, Found> deletedRuns = new TreeMap<>();
+    store.addObserver(
+        (request, previous, current) -> {
+          if (request.isPut(runPrefix)) {
+            deletedRuns.put(request.name(), current);
+          }
+        });
+    // Seed 0 has more runs than one request can delete.
+    while (deletedRuns.size() < (seed == 0 ? 1100 : 10)) {
+      loaded.assertAcknowledged(List.of(submitPut(faulty, findKeyOf(faulty), 70_000)));
+    }
+    loaded.world.runFor(Fleet.RECOVERY_TIMEOUT);
+    deletedRuns.keySet().removeAll(store.getObjects().keySet());
+    assertThat(deletedRuns).isNotEmpty();
+    // As if their deletions had failed.
+    store.getObjects().putAll(deletedRuns);
+    denyListings();
+
+    String key = eraseKeyOf(peers.get(0));
+    loaded.world.runFor(Fleet.RECOVERY_TIMEOUT);
+
+    assertThat(loaded.cluster.getErasures().findPendingErasure(List.of(key))).isNull();
+    assertThat(store.getObjects().keySet()).doesNotContainAnyElementsOf(deletedRuns.keySet());
+    assertAllStayReady();
+    faulty.getProcess().crash();
+    loaded.world.runFor(Fleet.RECOVERY_TIMEOUT);
+    loaded.assertEveryWriteSucceeds(peers);
+  }
+
+  @Test
+  @ExpectedFailure(message = "pending erasure")
+  void completesErasureWhileItsHolderIsDeniedListings() {
+    startCluster(0, 3, 1);
+    denyListings();
+
+    String key = eraseKeyOf(faulty);
+    loaded.world.runFor(Duration.ofMinutes(2));
+
+    assertThat(loaded.cluster.getErasures().findPendingErasure(List.of(key)))
+        .as("pending erasure")
+        .isNull();
+  }
+
+  @Test
+  @ExpectedFailure(message = "forwarded large write")
+  void relaysLargeWriteThatDirectLinkLoses() {
+    startCluster(0, 3, 1);
+    loaded
+        .world
+        .getNetwork()
+        .setDropFilter(
+            (source, target, message) ->
+                source.equals(peers.get(0).getAddress())
+                    && target.equals(faulty.getAddress())
+                    && message.getSerializedSize() > 250);
+    submitWritesToLongKeys();
+    loaded.runLoad(peers, Fleet.RECOVERY_TIMEOUT);
+
+    List<Call> calls = submitWritesToLongKeys();
+    loaded.world.runFor(Fleet.RECOVERY_TIMEOUT);
+
+    assertThat(calls).as("forwarded large writes").allMatch(Call::isAcknowledged);
+  }
+
+  @Test
+  @ExpectedFailure(message = "writes to new keys")
+  void servesEveryKeyWhileHeadsOfOneReplicaAreThrottled() {
+    startCluster(0, 3, 1);
+    store.addRule(
+        selectShard(faulty, 0).and(request -> request.isGet(ObjectNames.HEAD_PREFIX)),
+        StoreFault.THROTTLE,
+        Duration.ZERO);
+    submitWritesToNewKeys(peers.get(0));
+    loaded.runLoad(peers, Duration.ofSeconds(20));
+
+    List<Call> calls = submitWritesToNewKeys(peers.get(0));
+    loaded.world.runFor(Fleet.RECOVERY_TIMEOUT);
+
+    assertThat(calls).as("writes to new keys").allMatch(Call::isAcknowledged);
+  }
+
+  @Test
+  void keepsKeysOfReplicaThatExceedsItsOwnRateLimitForHeads() {
+    startCluster(0, 3, 1);
+    long[] windowAndCount = {0, 0};
+    store.addRule(
+        selectShard(faulty, 0)
+            .and(request -> request.name().startsWith(ObjectNames.HEAD_PREFIX))
+            .and(
+                request -> {
+                  long windowIndex = loaded.world.getNanos() / 10_000_000_000L;
+                  windowAndCount[1] = windowIndex == windowAndCount[0] ? windowAndCount[1] + 1 : 1;
+                  windowAndCount[0] = windowIndex;
+                  return windowAndCount[1] > 40;
+                }),
+        StoreFault.THROTTLE,
+        Duration.ZERO);
+    submitWritesToNewKeys(faulty);
+    loaded.runLoad(peers, Duration.ofSeconds(20));
 
     assertAllStayReady();
   }
@@ -329,6 +510,57 @@ class HealthTest {
       calls.add(loaded.submitWrite(replica, LoadedCluster.KEY_COUNT + index));
     }
     return calls;
+  }
+
+  private void denyListings() {
+    store.addRule(
+        selectShard(faulty, 0).and(request -> request.method() == StoreRequest.Method.LIST),
+        StoreFault.FORBID,
+        Duration.ZERO);
+  }
+
+  private List<Call> submitWritesToLongKeys() {
+    return IntStream.range(0, 20)
+        .mapToObj(index -> submitPut(peers.get(0), "k".repeat(250) + index, 1))
+        .toList();
+  }
+
+  private Call submitPut(SimulatedReplica replica, String key, int valueBytes) {
+    var write =
+        loaded.cluster.createWrite(key, Action.Kind.PUT, 0, valueBytes, /* timestamped= */ false);
+    return loaded.cluster.submitWrite(replica, write, Duration.ofSeconds(5));
+  }
+
+  private static String findKeyOf(SimulatedReplica holder) {
+    return IntStream.range(0, LoadedCluster.KEY_COUNT)
+        .mapToObj(LoadedCluster::getKey)
+        .filter(holder::holdsKey)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private String eraseKeyOf(SimulatedReplica holder) {
+    String key = findKeyOf(holder);
+    var erasure = loaded.cluster.createWrite(key, Action.Kind.ERASE, 0, 0, /* timestamped= */ true);
+    loaded.assertAcknowledged(
+        List.of(loaded.cluster.submitWrite(holder, erasure, Duration.ofSeconds(5))));
+    return key;
+  }
+
+  private void assertProbeObjectsAreSmall() {
+    loaded.world.runFor(Duration.ofSeconds(20));
+    assertThat(store.getObjects().entrySet())
+        .filteredOn(object -> object.getKey().startsWith(ObjectNames.PROBE_PREFIX))
+        .extracting(object -> object.getValue().body().size())
+        .isNotEmpty()
+        .allMatch(sizeBytes -> sizeBytes <= PACKET_BYTES);
+  }
+
+  /** Excludes roots, which fit one packet under a light load. */
+  private boolean hasLargeBody(StoreRequest request) {
+    Found stored = request.isGet("") ? store.getObjects().get(request.name()) : null;
+    return (stored == null ? request.body() : stored.body()).size() > PACKET_BYTES
+        && !ObjectNames.isRootName(request.name());
   }
 
   private void assertAllStayReady() {

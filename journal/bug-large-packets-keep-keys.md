@@ -1,0 +1,26 @@
+# A replica that lost its large store packets kept its keys
+
+Found by the core tester, a model.
+
+**Symptom.** With one replica's store packets above 1,500 bytes dropped in one direction, 12 to 27 of 59 organizations failed for minutes, and it stayed ready.
+
+**Cause.** Every trial moved one byte.
+
+**Fix.** When the retries of a request have transient failures, `TransferProbe` puts and gets 10,000 bytes. Larger ordinary probes would lose trials on a saturated link,
+so this one starts 2 s before its first trial, spans all six, and counts a success however late. It replaces its body with one byte afterwards.
+
+**Failed attempts.**
+
+- With the usual 2 s until a fault ends, the replica rejoined while its packets were still lost: in the simulator with a slow peer, and on MinIO on a busy machine. Late answers now count, and the fault lasts 12 s.
+- One attempt to replace the body left it behind when 40% of all requests failed. That put is now retried.
+
+**Cost.** Four requests for each attempt, and a field in `ProbeRequest` with its echo. An earlier release sends no echo, so its answer does not count.
+A process that stops during a probe, or a put that MinIO commits late, leaves 10 KB under one of 32 names until the next probe of that name.
+
+**Open.**
+
+- Throttling of one replica under one prefix starts no trial. A build that started one fixed that case, but withdrew a busy replica at its own rate limit, which an idle peer always beats (`keepsKeysOfReplicaThatExceedsItsOwnRateLimitForHeads`).
+- A peer link that loses only large packets answers pings, so no relay is sought. Padded pings would change the failure detector's traffic on every link. No fix was built.
+
+**Tests.** `HealthTest.withdrawsReplicaWhoseLargeBodiesAreLost`, with three opposite cases after it. `servesEveryKeyWhileHeadsOfOneReplicaAreThrottled` and
+`relaysLargeWriteThatDirectLinkLoses` are expected failures.
