@@ -61,7 +61,7 @@ public final class ConnectionLimiter {
       return null;
     }
     warningLog.logWarning(
-        "closed an unauthenticated or half-closed connection, because {} have reached their limit of {} bytes; use fewer or raise -Xmx",
+        "closed an unauthenticated connection, because {} have reached their limit of {} bytes; use fewer or raise -Xmx",
         account.getName(),
         limitBytes);
     Permit oldest = unauthenticatedPermits.iterator().next();
@@ -99,15 +99,6 @@ public final class ConnectionLimiter {
       synchronized (ConnectionLimiter.this) {
         setTlsInputBytes(0);
         unauthenticatedPermits.remove(this);
-      }
-    }
-
-    /** Lets a newer connection replace this one again, since its client may have disconnected. */
-    public void markHalfClosed() {
-      synchronized (ConnectionLimiter.this) {
-        if (reservation.getByteCount() > 0) {
-          unauthenticatedPermits.add(this);
-        }
       }
     }
 

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
@@ -53,7 +52,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
   private boolean answering;
   private boolean closing;
   private boolean unreadable;
-  private boolean inputEnded;
   private int maxHeadBytes;
   private long idleMillis;
 
@@ -99,7 +97,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
   public void channelReadComplete(ChannelHandlerContext readContext) {
     boolean isBlocked = decoder.isPaused() && decoder.hasBufferedInput();
     if (readContext.channel().config().isAutoRead() == isBlocked) {
-      EpollReregistrar.addToChannel(readContext.channel());
       readContext.channel().config().setAutoRead(!isBlocked);
     }
     if (readContext.channel().isActive() && !inputMemory.tryResize(decoder.getBufferedBytes())) {
@@ -108,18 +105,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
   }
 
   @Override
-  public void userEventTriggered(ChannelHandlerContext eventContext, Object event) {
-    if (event instanceof ChannelInputShutdownEvent) {
-      inputEnded = true;
-      EpollReregistrar.addToChannel(eventContext.channel());
-      checkEndOfInput();
-    }
-    eventContext.fireUserEventTriggered(event);
-  }
-
-  /** Netty omits {@code channelInactive} if a channel closes while it is being deregistered. */
-  @Override
-  public void handlerRemoved(ChannelHandlerContext unusedContext) {
+  public void channelInactive(ChannelHandlerContext unusedContext) {
     inputMemory.release();
 
     if (receivingExchange != null) {
@@ -284,7 +270,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
       close();
     } else {
       decoder.setPaused(false);
-      checkEndOfInput();
     }
   }
 
@@ -292,19 +277,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     if (getContext().channel().isActive()) {
       decoder.setPaused(false);
       decoder.decodeBufferedInput(getContext().pipeline().context(decoder));
-      checkEndOfInput();
-    }
-  }
-
-  /** Closes a half-closed connection once all its complete requests are answered. */
-  private void checkEndOfInput() {
-    if (!inputEnded) {
-      return;
-    }
-    if (decoder.isPaused()) {
-      connectionMemory.markHalfClosed();
-    } else {
-      close();
     }
   }
 

@@ -117,7 +117,6 @@ public final class HttpListener {
             .channelFactory(vertx.transport().serverChannelFactory(/* domainSocket= */ false))
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.TCP_NODELAY, true)
-            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             // Shares one pool of direct memory with the peer and store connections.
             .childOption(ChannelOption.ALLOCATOR, VertxByteBufAllocator.POOLED_ALLOCATOR)
             .childHandler(

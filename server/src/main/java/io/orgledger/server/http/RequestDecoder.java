@@ -3,7 +3,6 @@ package io.orgledger.server.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -113,16 +112,6 @@ final class RequestDecoder extends HttpRequestDecoder {
       Object last = messages.get(messages.size() - 1);
       requestEnded =
           LastHttpContent.EMPTY_LAST_CONTENT.equals(last) || last instanceof DefaultLastHttpContent;
-    }
-  }
-
-  @Override
-  public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
-    if (event instanceof ChannelInputShutdownEvent) {
-      // The superclass would discard the pipelined requests.
-      context.fireUserEventTriggered(event);
-    } else {
-      super.userEventTriggered(context, event);
     }
   }
 
