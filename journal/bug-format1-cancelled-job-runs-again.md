@@ -8,8 +8,9 @@
 
 **Fix.** It is also derived if the last run is a run of the stored schedule.
 
-**Limit.** If format 1 replaced the schedule, the bucket has neither the zone of that run nor the number of its times of day. docs/upgrading.md says so.
+**Limit.** If format 1 replaced the schedule, the bucket has neither the zone of that run nor the number of its times of day.
 
-**Cost.** None.
+**Cost.** A tester of the fix, a model, had format 1 rewrite the schedule with the same instants in another zone, across midnight. The date then comes from the wrong zone, and an edit of the days skips one run.
+That bucket equals the one after an edit of the action, which is more common, so the fix stays (`runsOnDateAfterLastRunOfFormerZone`, an expected failure).
 
 **Test.** `Format1JobEditTest`.

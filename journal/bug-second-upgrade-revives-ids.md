@@ -12,4 +12,7 @@ The reuse then gets `unavailable` for a day, and is applied afterwards. The time
 **Cost.** One LIST and the members' GETs at a start after a day without an update. The limits of a first upgrade during a jump apply to this one too, and to a start in a mixed fleet in the first minutes of a jump.
 A rollback of under a day still extends the window by its length, like a stop.
 
+**Open, with no attempt.** A tester of the fix, a model, delayed the first reading until the last old member was retired. The rollback then counts as a stop
+(`expiresIdIfMembersOfRollbackAreRetiredBeforeFirstReading`, an expected failure). Retirements could wait for that reading, but then one failing object would stop every erasure.
+
 **Tests.** `ClusterClockTest`: `expiresIdAfterRollbackAndSecondUpgrade`, `keepsIdAfterStopOfUpgradedFleet` and `keepsIdIfSecondUpgradeIsDuringStep`.

@@ -79,6 +79,17 @@ class ClusterClockTest {
   }
 
   @Test
+  @ExpectedFailure(message = "Undecided")
+  void expiresIdIfMembersOfRollbackAreRetiredBeforeFirstReading() {
+    Request request = saveRequestWithConfirmedRecentTime();
+
+    stepClocks(Duration.ofDays(10));
+    restartReplica();
+
+    assertLookup(request, Undecided.class);
+  }
+
+  @Test
   void keepsIdAfterStopOfUpgradedFleet() {
     Request request = saveRequestWithConfirmedRecentTime();
 

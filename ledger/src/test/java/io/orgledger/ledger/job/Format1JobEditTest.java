@@ -2,6 +2,7 @@ package io.orgledger.ledger.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.proto.JobDefinition;
 import io.orgledger.ledger.proto.WorkStatus;
@@ -30,6 +31,15 @@ class Format1JobEditTest {
     job.setNextRunAtMillis(Instant.parse("2027-02-09T06:00:00Z").toEpochMilli());
 
     assertThat(getNextRunAfterEdit("0 12 9,20 * *")).isEqualTo("2027-01-20T12:00:00Z");
+  }
+
+  /** The last run was that of "0 22 8 * *" in Los Angeles, on January 8. */
+  @Test
+  @ExpectedFailure(message = "2027-01-20T12:00:00Z")
+  void runsOnDateAfterLastRunOfFormerZone() {
+    job.setNextRunAtMillis(Instant.parse("2027-02-09T06:00:00Z").toEpochMilli());
+
+    assertThat(getNextRunAfterEdit("0 12 9,20 * *")).isEqualTo("2027-01-09T12:00:00Z");
   }
 
   private Instant getNextRunAfterEdit(String cron) {
