@@ -14,6 +14,7 @@ would have let each concurrent request hold 32 MiB outside the budget.
 
 **Cost.** A request whose values exceed the limit can load more leaves before its rejection. With 18 such transactions at once on a 256 MB
 heap, all 36 got the right answer within 14 s, including retries. Another organization's slowest write took 0.24 s.
+With 128 MB, eight at once took 20 to 36 s, and on busy cores none ended within 41 s.
 
 **Not changed.** The documented limit on the values themselves: 1,000 conditions on values of 120 KB get 422 with that heap.
 

@@ -63,6 +63,13 @@ class HeapAccountingTest {
               assertThat(transaction.get("value-" + number)).isNotNull();
             }
           });
+  private static final Command<Long, Long> READ_AND_PUT =
+      createCommand(
+          "read_and_put",
+          (transaction, valueCount) -> {
+            READ_VALUES.execute(transaction, valueCount);
+            transaction.put("result", new byte[2 * MEGABYTE]);
+          });
   private static final Command<Long, Long> SET_TIMER =
       createCommand(
           "set_timer",
@@ -82,6 +89,7 @@ class HeapAccountingTest {
           .addCommand(PUT_BATCH)
           .addCommand(PUT_VALUE)
           .addCommand(READ_VALUES)
+          .addCommand(READ_AND_PUT)
           .addCommand(SET_TIMER)
           .addCommand(SCHEDULE_PUT)
           .build();
@@ -248,6 +256,26 @@ class HeapAccountingTest {
     bucket.world.runFor(Duration.ofSeconds(5));
 
     assertThat(replica.getMetric("timers_fired_total")).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedFailure(message = "the read and the write in one request")
+  void savesLargeWriteThatReadsNearTheLimit() {
+    SimulatedReplica replica = startReplica("a", 80 * MEGABYTE);
+    int valueCount = 36;
+    for (int index = 0; index < valueCount; index++) {
+      assertThat(trySave(replica, "org", PUT_VALUE, MEGABYTE)).isTrue();
+      bucket.world.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(trySave(replica, "org", READ_VALUES, valueCount)).isTrue();
+    assertThat(trySave(replica, "org", READ_AND_PUT, 0)).isTrue();
+    bucket.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(
+            IntStream.range(0, 3)
+                .anyMatch(attempt -> trySave(replica, "org", READ_AND_PUT, valueCount)))
+        .as("the read and the write in one request")
+        .isTrue();
   }
 
   @Test
