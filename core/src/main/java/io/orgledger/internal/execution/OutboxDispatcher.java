@@ -53,6 +53,12 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
    */
   private static final long START_TIMEOUT_MILLIS = 2_000;
 
+  /**
+   * A larger report includes its message only once the holder has found the entry gone, so that the
+   * message cannot take an ordinary answer past the limit of an input or of the memory.
+   */
+  private static final int MAX_REPORT_WITH_MESSAGE_BYTES = 1 << 20;
+
   private final OutboxTransitions transitions;
   private final Scheduler scheduler;
   private final Map<String, Lane> lanesByOutbox;
@@ -176,6 +182,7 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
     private int renewalCount;
     private boolean started;
     private boolean isResubmitting;
+    private boolean isMessageOmitted;
 
     /** Volatile, so that a handler task that waited past the timeout is skipped. */
     private volatile boolean released;
@@ -305,6 +312,9 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
         if (outbox.lateCompletion() != null) {
           report.setMessage(attempt.message()).setMessageVersion(outbox.version());
         }
+        isMessageOmitted =
+            report.hasMessage()
+                && report.build().getSerializedSize() > MAX_REPORT_WITH_MESSAGE_BYTES;
         submitReport(report.build());
       } else if (!expired) {
         reportError(error);
@@ -340,7 +350,10 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
     }
 
     private void submitReport(AttemptReport report) {
-      Request request = encodeRequest(transitions.reportCommand, report);
+      Request request =
+          encodeRequest(
+              transitions.reportCommand,
+              isMessageOmitted ? report.toBuilder().clearMessage().build() : report);
       Response violation = Messages.findSizeViolation(request);
       if (violation != null) {
         handleResponse(report, violation);
@@ -354,10 +367,15 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
         return;
       }
       var answer = new UnsavedAnswer(attempt.key(), report.toBuilder().clearAttempt().build());
+      boolean isStale = response.getErrorCode().equals(OutboxTransitions.STALE_REPORT);
+      boolean needsMessage = isStale && isMessageOmitted;
+      if (needsMessage) {
+        isMessageOmitted = false;
+      }
       if (isSaved(response)) {
         completionCount.increment();
-      } else if (response.getStatus() == Status.STATUS_REJECTED) {
-        if (!response.getErrorCode().equals(OutboxTransitions.STALE_REPORT)) {
+      } else if (response.getStatus() == Status.STATUS_REJECTED && !needsMessage) {
+        if (!isStale) {
           String error = response.getErrorCode() + ": " + response.getErrorMessage();
           // A separate event, because the engine is in the middle of answering.
           scheduler.execute(() -> reportError(error));

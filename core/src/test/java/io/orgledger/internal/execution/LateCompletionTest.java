@@ -8,6 +8,7 @@ import io.orgledger.api.Empty;
 import io.orgledger.api.Outbox;
 import io.orgledger.api.Transaction;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,16 @@ class LateCompletionTest {
   private final CompletableFuture<Empty> answer = new CompletableFuture<>();
   private final RunnerFixture fixture =
       new RunnerFixture(Application.newBuilder().addOutbox(MAIL, delivery -> answer));
+
+  @Test
+  void completesEntryWhoseMessageAndAnswerTogetherExceedTheInputLimit() {
+    assertThat(echoMessage(7_000_000, /* isCancelled= */ false)).containsExactly(7_000_000L, 0L);
+  }
+
+  @Test
+  void runsOnceForALargeCancelledMessage() {
+    assertThat(echoMessage(2_000_000, /* isCancelled= */ true)).containsExactly(0L, 2_000_000L);
+  }
 
   @Test
   void storesNoMessageFromBeforeAnErasure() {
@@ -40,6 +51,31 @@ class LateCompletionTest {
 
     assertThat(readLateMessageAfter(transaction -> transaction.cancelOutboxEntry(MAIL, "a")))
         .isEqualTo(ADDRESS);
+  }
+
+  /** Returns the message bytes that the completion and the late completion have received. */
+  private List<Long> echoMessage(int messageBytes, boolean isCancelled) {
+    Outbox<byte[], byte[]> outbox =
+        Outbox.of(
+                "echo",
+                Codec.BYTES,
+                Codec.BYTES,
+                (transaction, id, message, echo) -> transaction.add("completed", message.length))
+            .withLateCompletion(
+                (transaction, id, message, echo) -> transaction.add("late", message.length));
+    var echo = new CompletableFuture<byte[]>();
+    fixture.deploy(
+        Application.newBuilder().addOutbox(outbox, delivery -> echo), ExecutionSettings.DEFAULT);
+    fixture.write(transaction -> transaction.enqueue(outbox, "a", new byte[messageBytes]));
+    fixture.fireDueTimers();
+    if (isCancelled) {
+      fixture.write(transaction -> transaction.cancelOutboxEntry(outbox, "a"));
+    }
+    echo.complete(new byte[messageBytes]);
+    for (int second = 0; second < 10; second++) {
+      fixture.advance(Duration.ofSeconds(1));
+    }
+    return fixture.read(view -> List.of(view.getLong("completed"), view.getLong("late")));
   }
 
   /** Applies {@code removal} during an attempt, which then gets its answer. */
