@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Where an interrupted export continues.
  *
  * @param source identifies the store, so that a file never mixes two
+ * @param clusterId that of the cluster in the store; null in a checkpoint of an earlier release
  * @param cursor the next page of keys; null for the first
  * @param byteCount the length of the output that has all earlier pages, and is on disk
  * @param totals the totals of that output
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ExportCheckpoint(
     String source,
+    @Nullable String clusterId,
     @Nullable String cursor,
     long byteCount,
     Totals totals,
@@ -40,7 +42,7 @@ record ExportCheckpoint(
       JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build();
 
   ExportCheckpoint withIncompleteFile(long fileBytes) {
-    return new ExportCheckpoint(source, cursor, byteCount, totals, manifest, fileBytes);
+    return new ExportCheckpoint(source, clusterId, cursor, byteCount, totals, manifest, fileBytes);
   }
 
   static ExportCheckpoint readFile(Path file) throws IOException {
@@ -68,6 +70,7 @@ record ExportCheckpoint(
     }
     return new ExportCheckpoint(
         fields.getText("source"),
+        fields.has("cluster_id") ? fields.getText("cluster_id") : null,
         fields.has("cursor") ? fields.getText("cursor") : null,
         fields.getInteger("byte_count"),
         totals,
@@ -80,6 +83,7 @@ record ExportCheckpoint(
         new JsonWriter()
             .beginObject()
             .putText("source", source)
+            .putText("cluster_id", clusterId)
             .putText("cursor", cursor)
             .putNumber("byte_count", byteCount)
             .putNumber("incomplete_file_bytes", incompleteFileBytes)

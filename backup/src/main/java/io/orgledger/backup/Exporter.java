@@ -67,8 +67,11 @@ public final class Exporter {
     checkpointFile = Path.of(this.file + ".checkpoint");
   }
 
-  /** Exports the store that {@code source} names, from the start or from the last checkpoint. */
-  public Totals exportStore(String source, boolean resume)
+  /**
+   * Exports cluster {@code clusterId} in the store that {@code source} names, from the start or
+   * from the last checkpoint.
+   */
+  public Totals exportStore(String source, String clusterId, boolean resume)
       throws IOException, InterruptedException {
     isResumed = resume;
     checkFileReplaceable(resume);
@@ -78,9 +81,9 @@ public final class Exporter {
       checkFileReplaceable(resume);
       ExportCheckpoint start =
           resume
-              ? readCheckpoint(source, channel)
+              ? readCheckpoint(source, clusterId, channel)
               : new ExportCheckpoint(
-                  source, null, 0, new Totals(Count.EXPORTED_ORGS), Manifest.EMPTY, 0);
+                  source, clusterId, null, 0, new Totals(Count.EXPORTED_ORGS), Manifest.EMPTY, 0);
       start.writeFile(checkpointFile);
       channel.truncate(start.byteCount()).position(start.byteCount());
       exportPages(start, channel);
@@ -116,7 +119,8 @@ public final class Exporter {
   }
 
   /** Returns the checkpoint, once {@code channel} has the output that precedes it. */
-  private ExportCheckpoint readCheckpoint(String source, FileChannel channel) throws IOException {
+  private ExportCheckpoint readCheckpoint(String source, String clusterId, FileChannel channel)
+      throws IOException {
     if (!Files.exists(checkpointFile)) {
       throw new IOException("cannot resume: " + checkpointFile + " does not exist");
     }
@@ -124,6 +128,11 @@ public final class Exporter {
     if (!checkpoint.source().equals(source)) {
       throw new IOException(
           "cannot resume: " + partialFile + " is an export of " + checkpoint.source());
+    }
+    if (checkpoint.clusterId() != null && !checkpoint.clusterId().equals(clusterId)) {
+      throw new IOException(
+          "cannot resume: %s is an export of cluster %s, but the store holds cluster %s"
+              .formatted(partialFile, checkpoint.clusterId(), clusterId));
     }
     if (channel.size() < checkpoint.byteCount() && isIncompleteFile(checkpoint)) {
       Files.copy(file, Channels.newOutputStream(channel));
@@ -160,7 +169,13 @@ public final class Exporter {
       // A checkpoint of an incomplete file must keep describing a prefix of that file.
       if (cursor != null && !hasTimedOutOrg && start.incompleteFileBytes() == 0) {
         new ExportCheckpoint(
-                start.source(), cursor, channel.position(), start.totals(), output.getManifest(), 0)
+                start.source(),
+                start.clusterId(),
+                cursor,
+                channel.position(),
+                start.totals(),
+                output.getManifest(),
+                0)
             .writeFile(checkpointFile);
       }
     }

@@ -2,6 +2,7 @@ package io.orgledger.cli;
 
 import io.orgledger.api.StoreReader;
 import io.orgledger.backup.Exporter;
+import io.orgledger.internal.runtime.Bucket;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -36,10 +37,11 @@ final class ExportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    String clusterId = Bucket.readClusterId(store.getLocation());
     try (StoreReader reader = StoreReader.open(store.getLocation(), backup.getSettings())) {
       return backup.reportTotals(
           new Exporter(reader, backup.concurrency, PAGE_SIZE, backup, file)
-              .exportStore(store.urls + " at " + store.endpoints, resumeRequested));
+              .exportStore(store.urls + " at " + store.endpoints, clusterId, resumeRequested));
     }
   }
 }

@@ -132,7 +132,7 @@ class BackupMemoryTest {
         Totals totals =
             new Exporter(
                     recordingReader, QUEUED_ORG_COUNT, QUEUED_ORG_COUNT, listener, command.file)
-                .exportStore("source", /* resume= */ false);
+                .exportStore("source", "cluster", /* resume= */ false);
         System.out.println(totals.getCount(Totals.Count.EXPORTED_ORGS));
       }
     }

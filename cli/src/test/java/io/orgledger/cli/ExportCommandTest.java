@@ -12,6 +12,8 @@ import io.orgledger.api.StoreWriter;
 import io.orgledger.backup.BackupListener;
 import io.orgledger.backup.Exporter;
 import io.orgledger.backup.Totals;
+import io.orgledger.emulator.admin.FaultRule;
+import io.orgledger.internal.store.ObjectNames;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,6 +44,28 @@ class ExportCommandTest extends RestoreFixture {
         throw new CancellationException();
       }
     }
+  }
+
+  @Test
+  void refusesToResumeFromAnotherClusterAtTheSameLocation() throws IOException {
+    expectJson(0, source.importText("{'org':'acme'}"));
+    expectJson(0, target.importText("{'org':'globex'}"));
+    source
+        .emulator
+        .createAdminClient()
+        .addFault(
+            FaultRule.of(FaultRule.Action.ERROR).withNamePattern(ObjectNames.getHeadName("acme")));
+    expectJson(1, source.runCommand("export", "--json", "--timeout=4s", backup.toString()));
+    Path checkpoint = Path.of(backup + ".checkpoint");
+    Files.writeString(
+        checkpoint,
+        Files.readString(checkpoint)
+            .replace(
+                source.emulator.getEndpoint().toString(),
+                target.emulator.getEndpoint().toString()));
+
+    assertThat(target.runCommand("export", "--resume", backup.toString()).err())
+        .contains("is an export of cluster");
   }
 
   @Test
@@ -159,7 +183,7 @@ class ExportCommandTest extends RestoreFixture {
       throws IOException, InterruptedException {
     try (StoreReader reader = StoreReader.open(source.getLocation())) {
       return new Exporter(reader, 4, 10, new Interrupter(maxOrgCount), backup)
-          .exportStore(name, resume);
+          .exportStore(name, "cluster", resume);
     }
   }
 

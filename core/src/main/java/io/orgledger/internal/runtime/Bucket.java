@@ -99,6 +99,13 @@ public final class Bucket {
     return new Bucket(loop, location, metrics, Access.READ);
   }
 
+  /** Returns the id of the existing cluster in {@code location}. Blocks. */
+  public static String readClusterId(StoreLocation location) {
+    try (EventLoop loop = new EventLoop(error -> {}, false)) {
+      return openReadOnly(loop, location, new Metrics()).getClusterId();
+    }
+  }
+
   public ObjectStore getStore() {
     return store;
   }
