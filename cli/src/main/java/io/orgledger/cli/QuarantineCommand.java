@@ -6,6 +6,7 @@ import io.orgledger.json.JsonWriter;
 import io.orgledger.ledger.Ledger;
 import io.orgledger.server.json.ClusterJson;
 import java.io.PrintWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -84,25 +85,49 @@ final class QuarantineCommand implements Callable<Integer> {
     }
     PrintWriter out = spec.commandLine().getOut();
     try (Quarantine quarantine = Quarantine.open(store.getLocation())) {
-      String item = describeItem(key, operation);
       switch (action) {
         case LIST -> printItems(out, quarantine.listItems());
-        case ADD -> {
-          out.println(
-              quarantine.addItem(key, operation, reason)
-                  ? "quarantined " + item
-                  : item + " is already quarantined");
-          warnIfUnknown();
-        }
-        case RELEASE -> {
-          if (!quarantine.releaseItem(key, operation)) {
-            throw new IllegalArgumentException("the quarantine has no item for " + item);
-          }
-          out.println("released " + item);
-        }
+        case ADD -> addItems(out, quarantine);
+        case RELEASE -> releaseItems(out, quarantine);
       }
     }
     return ExitCode.OK;
+  }
+
+  private void addItems(PrintWriter out, Quarantine quarantine) {
+    for (String name : listOperationNames()) {
+      String item = describeItem(key, name);
+      out.println(
+          quarantine.addItem(key, name, reason)
+              ? "quarantined " + item
+              : item + " is already quarantined");
+    }
+    warnIfUnknown();
+  }
+
+  private void releaseItems(PrintWriter out, Quarantine quarantine) {
+    boolean hasReleased = false;
+    for (String name : listOperationNames()) {
+      if (quarantine.releaseItem(key, name)) {
+        hasReleased = true;
+        out.println("released " + describeItem(key, name));
+      }
+    }
+    if (!hasReleased) {
+      throw new IllegalArgumentException(
+          "the quarantine has no item for " + describeItem(key, operation));
+    }
+  }
+
+  /**
+   * Includes the aliases of a ledger command, since a holder of an earlier release has only those.
+   */
+  private List<String> listOperationNames() {
+    List<String> names = new ArrayList<>(List.of(operation));
+    Ledger.newApplication().getCommands().stream()
+        .filter(command -> command.getName().equals(operation))
+        .forEach(command -> names.addAll(command.getAliases()));
+    return names;
   }
 
   /**
