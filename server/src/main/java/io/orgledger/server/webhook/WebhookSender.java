@@ -50,6 +50,9 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
   /** With the connect timeout, below the outbox's attempt timeout of 30 s. */
   private static final int ANSWER_TIMEOUT_MILLIS = 20_000;
 
+  /** The outbox's attempt timeout. Until then, a collection needs no late connection. */
+  private static final int ATTEMPT_TIMEOUT_MILLIS = 30_000;
+
   /**
    * A collection's connection stays open for this much longer, because closing it would not stop
    * the charge, but would lose the answer that says so.
@@ -70,7 +73,8 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
   private final Context context;
   private final HttpClient client;
   private final HostAddresses addresses;
-  private final Semaphore lateConnectionPermits = new Semaphore(MAX_LATE_CONNECTION_COUNT);
+  private final Semaphore lateConnectionPermits;
+  private final int answerTimeoutMillis;
   private final AnswerReader answerReader = new AnswerReader();
   private volatile LongSupplier clockCorrectionMillis = () -> 0;
 
@@ -80,8 +84,12 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
   /** One attempt's request, which began at {@code startNanos}. */
   private record Post(
       String id, RequestOptions options, Buffer body, boolean isCollection, long startNanos) {
+    long getElapsedMillis() {
+      return NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    }
+
     boolean isOverdue() {
-      return NANOSECONDS.toMillis(System.nanoTime() - startNanos) > CONNECT_TIMEOUT_MILLIS;
+      return getElapsedMillis() > CONNECT_TIMEOUT_MILLIS;
     }
   }
 
@@ -95,6 +103,17 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
       URI url,
       List<String> secrets,
       BiFunction<Vertx, String, Future<List<InetAddress>>> resolver) {
+    this(url, secrets, resolver, ANSWER_TIMEOUT_MILLIS, MAX_LATE_CONNECTION_COUNT);
+  }
+
+  WebhookSender(
+      URI url,
+      List<String> secrets,
+      BiFunction<Vertx, String, Future<List<InetAddress>>> resolver,
+      int answerTimeoutMillis,
+      int maxLateConnectionCount) {
+    this.answerTimeoutMillis = answerTimeoutMillis;
+    lateConnectionPermits = new Semaphore(maxLateConnectionCount);
     if (!HttpOrigin.isHttpUrl(url.toString())) {
       throw new IllegalArgumentException(
           "--webhook-url must be http[s]://HOST[:PORT]/PATH, without a user name or password");
@@ -246,22 +265,22 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
         request.send(post.body()).compose(response -> readAnswer(response, post.isCollection()));
     setTimeout(
         answer,
-        ANSWER_TIMEOUT_MILLIS,
-        post.isCollection() ? () -> awaitLateAnswer(answer, abort) : abort);
+        answerTimeoutMillis,
+        post.isCollection() ? () -> awaitLateAnswer(post, answer, abort) : abort);
     return answer;
   }
 
-  private void awaitLateAnswer(Future<Answer> answer, Runnable abort) {
+  private void awaitLateAnswer(Post post, Future<Answer> answer, Runnable abort) {
     if (lateConnectionPermits.tryAcquire()) {
       answer.onComplete(unused -> lateConnectionPermits.release());
       setTimeout(answer, LATE_ANSWER_TIMEOUT_MILLIS, abort);
     } else {
-      abort.run();
+      setTimeout(answer, Math.max(1, ATTEMPT_TIMEOUT_MILLIS - post.getElapsedMillis()), abort);
     }
   }
 
   /** Runs {@code action} after {@code delayMillis}, unless {@code answer} is complete by then. */
-  private void setTimeout(Future<Answer> answer, int delayMillis, Runnable action) {
+  private void setTimeout(Future<Answer> answer, long delayMillis, Runnable action) {
     long timerId = vertx.setTimer(delayMillis, unused -> action.run());
     answer.onComplete(unused -> vertx.cancelTimer(timerId));
   }
