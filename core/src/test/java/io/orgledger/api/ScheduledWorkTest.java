@@ -10,11 +10,13 @@ import static io.orgledger.api.Counters.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.api.Outbox.Delivery;
+import io.orgledger.harness.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 /** Timers and the outbox through the whole protocol. */
@@ -35,6 +37,34 @@ class ScheduledWorkTest {
             transaction.enqueue(PAYMENTS, "invoice-1", cents);
             return cents;
           });
+
+  @Test
+  void advanceClockFirstCallsHandlersOfDueAttempts() {
+    var decodeStart = new CompletableFuture<Empty>();
+    Codec<Long> slowCodec =
+        Codec.of(
+            Codec.LONG::encode,
+            bytes -> {
+              decodeStart.complete(Empty.INSTANCE);
+              LockSupport.parkNanos(Duration.ofMillis(500).toNanos());
+              return Codec.LONG.decode(bytes);
+            });
+    Application application =
+        Application.newBuilder()
+            .addCommand(COLLECT)
+            .addOutbox(
+                Outbox.of(PAYMENTS.name(), slowCodec, Codec.LONG, PAYMENTS.completion()),
+                delivery -> CompletableFuture.completedFuture(delivery.message()))
+            .build();
+    try (var cluster = InMemoryCluster.start(application, 1)) {
+      save(cluster.getReplica(0), "acme", COLLECT, 500L);
+      waitUntil("the attempt is saved", decodeStart::isDone);
+
+      cluster.advanceClock(Duration.ofDays(30));
+
+      waitUntil("the answer is saved", () -> readStoredSum(cluster, "acme") == 500);
+    }
+  }
 
   @Test
   void firesTimersOfIdleKeysOnceAfterWholeFleetIsReplaced() {
@@ -62,6 +92,32 @@ class ScheduledWorkTest {
       cluster.advanceClock(Duration.ofHours(1));
 
       assertThat(KEYS).allMatch(key -> readStoredSum(cluster, key) == 1);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(message = "attempts after the step")
+  void advanceClockRepeatsAttemptOfKilledReplicaBeforeParking() {
+    List<Delivery<Long>> deliveries = new CopyOnWriteArrayList<>();
+    Application application =
+        Application.newBuilder()
+            .addCommand(COLLECT)
+            .addOutbox(
+                PAYMENTS,
+                delivery -> {
+                  deliveries.add(delivery);
+                  return new CompletableFuture<>();
+                })
+            .build();
+    try (var cluster = InMemoryCluster.start(application, 1)) {
+      save(cluster.getReplica(0), "acme", COLLECT, 500L);
+      waitUntil("the first attempt starts", () -> !deliveries.isEmpty());
+      cluster.kill(cluster.getReplica(0));
+      cluster.addReplica(builder -> builder.addApplication(application));
+
+      cluster.advanceClock(Duration.ofDays(30));
+
+      assertThat(deliveries).as("attempts after the step").hasSizeGreaterThan(1);
     }
   }
 

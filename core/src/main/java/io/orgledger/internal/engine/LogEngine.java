@@ -196,6 +196,11 @@ public final class LogEngine implements Engine {
     return stateStore.getClock();
   }
 
+  /** See {@link OperationRunner.Deliveries#listKeysAwaitingHandler}. */
+  public List<String> listKeysAwaitingHandler() {
+    return deliveries.listKeysAwaitingHandler();
+  }
+
   /** See {@link KeyTable#flushIds}. */
   public Supplier<List<String>> flushIds() {
     return current == null ? List::of : current.keys().flushIds();

@@ -5,6 +5,7 @@ import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.quarantine.QuarantineTable;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.PagePins;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,9 @@ public interface OperationRunner {
 
     /** Returns whether every attempt has ended, and the write of its outcome is answered. */
     boolean isIdle();
+
+    /** Returns the key of each attempt that is counted, but whose handler is not called yet. */
+    List<String> listKeysAwaitingHandler();
 
     /** Ends the attempts in flight, with writes that make their entries due at once. */
     void abandonAttempts();

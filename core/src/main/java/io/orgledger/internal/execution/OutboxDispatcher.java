@@ -138,6 +138,14 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
   }
 
   @Override
+  public List<String> listKeysAwaitingHandler() {
+    return attempts.stream()
+        .filter(inFlight -> !inFlight.isHandlerCalled)
+        .map(inFlight -> inFlight.attempt.key())
+        .toList();
+  }
+
+  @Override
   public void abandonAttempts() {
     List.copyOf(attempts).forEach(AttemptInFlight::abandon);
   }
@@ -181,6 +189,7 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
     private long writeWallMillis = scheduler.getWallMillis();
     private int renewalCount;
     private boolean started;
+    private volatile boolean isHandlerCalled;
     private boolean isResubmitting;
     private boolean isMessageOmitted;
 
@@ -277,6 +286,7 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
         scheduler.execute(this::renewAttempt);
         return;
       }
+      isHandlerCalled = true;
       binding
           .handler()
           .deliver(delivery)

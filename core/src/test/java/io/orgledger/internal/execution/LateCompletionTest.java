@@ -7,6 +7,7 @@ import io.orgledger.api.Codec;
 import io.orgledger.api.Empty;
 import io.orgledger.api.Outbox;
 import io.orgledger.api.Transaction;
+import io.orgledger.harness.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +33,14 @@ class LateCompletionTest {
   @Test
   void runsOnceForALargeCancelledMessage() {
     assertThat(echoMessage(2_000_000, /* isCancelled= */ true)).containsExactly(0L, 2_000_000L);
+  }
+
+  @Test
+  @ExpectedFailure(message = "bytes of the late completion")
+  void runsForACancelledMessageThatExceedsTheInputLimitWithItsAnswer() {
+    assertThat(echoMessage(7_000_000, /* isCancelled= */ true).get(1))
+        .as("bytes of the late completion")
+        .isEqualTo(7_000_000);
   }
 
   @Test
