@@ -6,16 +6,19 @@ import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
 import io.orgledger.api.InMemoryCluster;
+import io.orgledger.api.Limits;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.WriteResult;
 import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.entry.Transactions;
 import io.orgledger.ledger.invoice.Invoices;
+import io.orgledger.ledger.job.Jobs;
 import io.orgledger.ledger.proto.CollectionResult;
 import io.orgledger.ledger.proto.Condition;
 import io.orgledger.ledger.proto.EntryOperation;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceRequest;
+import io.orgledger.ledger.proto.JobDefinition;
 import io.orgledger.ledger.proto.Settlement;
 import io.orgledger.ledger.proto.TransactionRequest;
 import io.orgledger.ledger.proto.UnitPrice;
@@ -66,27 +69,40 @@ class LedgerValuesTest {
   }
 
   @Test
-  void billsOneMeterBesideMegabytesOfUnpricedNames() {
-    List<String> meters = IntStream.range(0, 5_000).mapToObj("%0255d"::formatted).toList();
-    Instant time = Instant.now().minusSeconds(3_600);
-    cluster
-        .getStoreWriter()
-        .importKey(
-            "acme",
-            content ->
-                meters.forEach(
-                    meter ->
-                        Usage.RECORD.execute(
-                            content, new UsageEvent(meter, BigDecimal.ONE, time, 0))))
-        .join();
+  void refusesUnitPricesWithoutPeriodEnd() {
     var request =
         InvoiceRequest.newBuilder()
             .setId("i")
             .setCurrency("USD")
-            .setUsageBeforeMillis(System.currentTimeMillis())
-            .addUnitPrices(UnitPrice.newBuilder().setMeter(meters.get(0)).setPrice("7"));
+            .addUnitPrices(UnitPrice.newBuilder().setMeter("m").setPrice("7"));
+    var job =
+        JobDefinition.newBuilder()
+            .setId("j")
+            .setCron("0 0 1 * *")
+            .setTimezone("UTC")
+            .setInvoice(request);
 
-    Invoice created = submitWrite(Invoices.CREATE, request.build()).requireValue();
+    assertThat(submitWrite(Invoices.CREATE, request.build()).errorMessage())
+        .contains("usage_before_millis");
+    assertThat(submitWrite(Jobs.PUT, job.build()).errorMessage()).contains("usage_before_millis");
+  }
+
+  /** The commands of 0ae465f return the whole stored invoice. */
+  @Test
+  @ExpectedFailure(message = "bytes of the stored invoice")
+  void storesInvoiceThatFitsResultOfEarlierRelease() {
+    createInvoiceWithUnpricedMeters();
+
+    Invoice stored = cluster.getReplica(0).query("acme", Invoices.GET, "i").join().requireValue();
+
+    assertThat(stored.getSerializedSize())
+        .as("bytes of the stored invoice")
+        .isLessThanOrEqualTo(Limits.MAX_COMMAND_RESULT_BYTES);
+  }
+
+  @Test
+  void billsOneMeterBesideMegabytesOfUnpricedNames() {
+    Invoice created = createInvoiceWithUnpricedMeters();
 
     assertThat(created.getTotal()).isEqualTo(7);
     assertThat(created.getUnpricedMetersCount() + created.getOmittedUnpricedMeterCount())
@@ -164,5 +180,27 @@ class LedgerValuesTest {
 
   private <I, R> WriteResult<R> submitWrite(Command<I, R> command, I input) {
     return cluster.getReplica(0).submit("acme", RequestId.random(), command, input).join();
+  }
+
+  private Invoice createInvoiceWithUnpricedMeters() {
+    List<String> meters = IntStream.range(0, 5_000).mapToObj("%0255d"::formatted).toList();
+    Instant time = Instant.now().minusSeconds(3_600);
+    cluster
+        .getStoreWriter()
+        .importKey(
+            "acme",
+            content ->
+                meters.forEach(
+                    meter ->
+                        Usage.RECORD.execute(
+                            content, new UsageEvent(meter, BigDecimal.ONE, time, 0))))
+        .join();
+    var request =
+        InvoiceRequest.newBuilder()
+            .setId("i")
+            .setCurrency("USD")
+            .setUsageBeforeMillis(System.currentTimeMillis())
+            .addUnitPrices(UnitPrice.newBuilder().setMeter(meters.get(0)).setPrice("7"));
+    return submitWrite(Invoices.CREATE, request.build()).requireValue();
   }
 }

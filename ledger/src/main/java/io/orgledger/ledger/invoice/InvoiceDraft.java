@@ -67,6 +67,16 @@ public final class InvoiceDraft {
     }
   }
 
+  /**
+   * Refuses prices that would be ignored. Only new input is checked, so a stored job still runs.
+   */
+  public static void checkPeriodEnd(InvoiceRequest request) {
+    if (request.getUnitPricesCount() > 0 && !request.hasUsageBeforeMillis()) {
+      throw new InvalidInputException(
+          "unit_prices requires usage_before_millis; in a job, set it to 0");
+    }
+  }
+
   /** Returns the invoice without a number, and marks the usage on its lines as billed. */
   static Invoice.Builder buildInvoice(Transaction transaction, InvoiceRequest request) {
     Invoice.Builder invoice =

@@ -266,6 +266,7 @@ public final class Invoices {
     }
     if (transaction.getFiredTimer() == null) {
       InvoiceDraft.checkCurrency(request.getCurrency());
+      InvoiceDraft.checkPeriodEnd(request);
     }
     return issueInvoice(
         transaction, request, InvoicePeriods.selectPeriodId(transaction, request.getId()));

@@ -136,6 +136,10 @@ public final class Jobs {
     Instant firstRun = getValidatedFirstRun(definition, now);
     checkCurrency(definition);
     Job previous = JobStore.findJob(transaction, definition.getId());
+    if (previous == null
+        || !previous.getDefinition().getInvoice().equals(definition.getInvoice())) {
+      InvoiceDraft.checkPeriodEnd(definition.getInvoice());
+    }
     if (previous == null) {
       return storeJob(transaction, createJob(definition, firstRun, now));
     }

@@ -4,7 +4,9 @@ import static io.orgledger.ledger.job.JobFixture.parseTime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.api.Empty;
+import io.orgledger.api.RequestId;
 import io.orgledger.api.Transaction;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.proto.EventAction;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceLine;
@@ -17,6 +19,7 @@ import io.orgledger.ledger.storage.Codecs;
 import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.storage.LedgerOperations;
 import java.time.Instant;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,6 +109,29 @@ class JobOrderTest {
     assertThat(fixture.listInvoices())
         .extracting(Invoice::getTotal)
         .containsExactly(0L, 100L, 100L);
+  }
+
+  @Test
+  @ExpectedFailure(message = "total of the invoice")
+  void ordersMoreThanAThousandJobsOfOneMillisecond() {
+    long dueMillis = parseTime("01-20T11:05").toEpochMilli() + 999;
+    fixture.advanceTo("01-20T12:00");
+    fixture.pauseJobs();
+    fixture.putJob(invoiceJob.setId("a").setRunAtMillis(dueMillis));
+    fixture.putJob(eventJob.setId("z").setRunAtMillis(dueMillis - 1));
+    IntStream.range(0, 1_001)
+        .mapToObj(index -> eventJob.setId("e" + index).setRunAtMillis(dueMillis).build())
+        .map(
+            job ->
+                fixture
+                    .cluster
+                    .getReplica(0)
+                    .submit(JobFixture.ORG, RequestId.random(), Jobs.PUT, job))
+        .toList()
+        .forEach(result -> result.join().requireValue());
+    fixture.resumeJobs();
+
+    assertThat(fixture.listInvoices().get(0).getTotal()).as("total of the invoice").isEqualTo(100);
   }
 
   @ParameterizedTest
