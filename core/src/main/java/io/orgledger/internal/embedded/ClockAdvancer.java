@@ -32,17 +32,16 @@ public final class ClockAdvancer {
     }
     // The idle keys of a killed replica would get no holder for up to a minute.
     readKeys().stream().filter(KeySchedule::hasHolder).forEach(this::requestHolder);
-    // The step would end an attempt whose handler is not called yet, and could park its entry.
-    waitForDueWork(environment.getWallMillis());
     // The 24 hours of an id count from its flush, and end at a checkpoint.
     flushIds();
+    // The step would end an attempt whose handler is not called yet, and could park its entry.
+    for (EmbeddedReplica replica : replicas) {
+      waitUntilEmpty(
+          () -> replica.inspect(running -> running.engine.listKeysAwaitingHandler()).join());
+    }
     environment.advanceClock(millis);
     long targetMillis = environment.getWallMillis();
     flushIds();
-    waitForDueWork(targetMillis);
-  }
-
-  private void waitForDueWork(long targetMillis) {
     waitUntilEmpty(
         () -> {
           List<KeySchedule> dueKeys =
@@ -52,10 +51,6 @@ public final class ClockAdvancer {
           dueKeys.stream().filter(key -> !key.hasHolder()).forEach(this::requestHolder);
           return dueKeys;
         });
-    for (EmbeddedReplica replica : replicas) {
-      waitUntilEmpty(
-          () -> replica.inspect(running -> running.engine.listKeysAwaitingHandler()).join());
-    }
   }
 
   private List<KeySchedule> readKeys() {
