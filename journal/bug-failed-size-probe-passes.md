@@ -10,6 +10,6 @@
 
 At first a timer kept its reservation while it waited, so 300 such timers stopped those of all other keys, as a tester of the fix, a model, showed. It now waits without one, and starts again.
 
-**Cost.** While all probes fail, a write of a new size above 512 KiB times out, even if its commit would succeed.
+**Cost.** While all probes fail, a write of a new size above 512 KiB times out, even if its commit would succeed. The policy in the docs of 0ae465f allows the whole prefix, and that release already puts objects under `probes/` at each start.
 
 **Test.** `SizeLimitTest.rejectsLargeInputWithoutSealAfterTransientProbeFailures` and `HeapAccountingTest.firesSmallTimerWhileTheSizeProbesOfOthersFail`.

@@ -16,6 +16,6 @@ lowered after a probe also ends one log. Not built: probing by the sum of all un
 a limit, every new peak of that sum would then stall all writes, small ones too, for an upload of its size. Merges of runs would still be refused.
 
 **Cost.** One more upload and one more run of the command for the first write of each size in a process. [A second probe](bug-size-probe-rejects-fitting-write.md)
-follows a refusal.
+follows a refusal. On a very slow store, the probe adds to [the round trips of the placeholder](bug-late-put-after-erasure.md#cost), and that first write can time out.
 
 **Test.** `SizeLimitTest`.

@@ -29,7 +29,9 @@ tombstone. A copy that lands after the completion stays until the next listing; 
 ## Cost
 
 - Two puts for each page and run, and two more round trips. Writes above 64 KB wait for those; checkpoints, merges and imports take longer.
-- Large writes therefore hold their memory about twice as long. With 30 clients that send 1 MB writes to one 512 MB replica on `s3-standard`, at about 23 a second, logged writes reserve 60 MB on average instead of 27 MB.
+- With 1.2 s added to every store request, writes of 600 KB come near the request timeout. Just after a kill, 20 of 20 failed, including their size probe; 10 failed the first retry and none the second.
+  Of 20 later writes, which needed no probe, 14 failed and were not retried. In 0ae465f, 13 failed, none at the first retry, and none of the later ones, which took up to 10.2 s. That is one run each, with three replicas on two cores.
+- Large writes hold their memory about twice as long. With 30 clients that send 1 MB writes to one 512 MB replica on `s3-standard`, at about 23 a second, logged writes reserve 60 MB on average instead of 27 MB.
   All reservations then reach the 140 MB that large items may use, and 1% to 4% of the writes are refused; 0ae465f refused none.
   Eight clients with 1,000-put transactions on one key save 462 and 478 in 20 s instead of 687 and 738.
   A build without placeholders refused none and saved 798, in one run each. A smaller headroom in `LogBacklog`, the first guess, did not end the refusals.

@@ -6,11 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orgledger.api.InMemoryCluster;
 import io.orgledger.api.Replica;
 import io.orgledger.api.RequestId;
+import io.orgledger.api.Transaction;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.UnitPrice;
 import io.orgledger.ledger.usage.Usage;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -73,6 +79,41 @@ class AgedUsageTest {
               assertThat(AgedUsage.countHistoryEntries(transaction)).isZero();
             })
         .join();
+  }
+
+  /** Counts entries, since whether they exceed the command timeout depends on the machine. */
+  @Test
+  @ExpectedFailure(message = "entries scanned in one run")
+  void boundsTheFormat1HistoryThatOneRunOfAnInvoiceScans() {
+    assertThat(countScannedEntries(365))
+        .as("entries scanned in one run")
+        .isLessThanOrEqualTo(countScannedEntries(31));
+  }
+
+  private int countScannedEntries(int dayCount) {
+    var entryCount = new AtomicInteger();
+    cluster
+        .getStoreWriter()
+        .importKey(
+            ORG + dayCount,
+            transaction -> {
+              AgedUsage.importFormat1Meter(transaction, "meter-0", dayCount);
+              InvocationHandler counter =
+                  (proxy, method, arguments) -> {
+                    Object result = method.invoke(transaction, arguments);
+                    if (method.getName().equals("scan") && result instanceof List<?> entries) {
+                      entryCount.addAndGet(entries.size());
+                    }
+                    return result;
+                  };
+              Class<?>[] interfaces = {Transaction.class};
+              Invoices.CREATE.execute(
+                  (Transaction)
+                      Proxy.newProxyInstance(getClass().getClassLoader(), interfaces, counter),
+                  newRequest(1, dayCount * EVENTS_PER_DAY));
+            })
+        .join();
+    return entryCount.get();
   }
 
   private void importMeters(int meterCount, int dayCount, boolean isFormat1) {
