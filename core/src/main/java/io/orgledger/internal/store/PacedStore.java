@@ -1,6 +1,7 @@
 package io.orgledger.internal.store;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static io.orgledger.internal.store.HeadReadLimiter.CONGESTED_GROWTH;
+import static io.orgledger.internal.store.HeadReadLimiter.MAX_ADDED_LATENCY_NANOS;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Scheduler;
@@ -17,14 +18,11 @@ import java.util.stream.Stream;
  */
 public final class PacedStore extends ForwardingObjectStore {
   private static final int MIN_LIMIT = 4;
+
+  /** Doubles in each round trip until the first decrease. */
   private static final int INITIAL_LIMIT = 16;
+
   private static final int MAX_LIMIT = 512;
-
-  /** The growth in each round trip after the first decrease. Before it, the limit doubles. */
-  private static final double CONGESTED_GROWTH = 0.25;
-
-  /** A third of a request's timeout. */
-  private static final long MAX_ADDED_LATENCY_NANOS = SECONDS.toNanos(1);
 
   private final Scheduler scheduler;
   private final List<Shard> shards;
@@ -57,6 +55,8 @@ public final class PacedStore extends ForwardingObjectStore {
   public void get(GetRequest request, Consumer<GetResult> callback) {
     if (isPageName(request.name())) {
       enqueueRequest(request.name(), 0, done -> delegate.get(request, done), callback);
+    } else if (ObjectNames.isHeadName(request.name())) {
+      shards.get(getShardIndex(request.name())).heads.readHead(request, callback);
     } else {
       delegate.get(request, callback);
     }
@@ -88,6 +88,7 @@ public final class PacedStore extends ForwardingObjectStore {
 
   private final class Shard {
     final Queue<QueuedRequest> queue = new ArrayDeque<>();
+    final HeadReadLimiter heads = new HeadReadLimiter(delegate, scheduler);
     double limit = INITIAL_LIMIT;
     int activeCount;
     int decreaseCount;
@@ -127,7 +128,7 @@ public final class PacedStore extends ForwardingObjectStore {
                 int sizeBytes = result instanceof Found found ? found.body().size() : sentBytes;
                 updateLimit(sequence, sizeBytes, lastSuccessNanos - startNanos);
               }
-            } else if (decreaseCount == 0) {
+            } else if (decreaseCount == 0 && !heads.hasSaturatedLink()) {
               // Unanswered pages would otherwise fill the initial limit.
               raiseLimit();
             }
@@ -141,6 +142,10 @@ public final class PacedStore extends ForwardingObjectStore {
 
     private void updateLimit(long sequence, int sizeBytes, long latencyNanos) {
       int sizeClass = Integer.SIZE - Integer.numberOfLeadingZeros(sizeBytes);
+      if (baseLatencyNanos == Long.MAX_VALUE && heads.hasSaturatedLink()) {
+        // The latency of the first page includes its wait behind those heads.
+        baseLatencyNanos = heads.getBaseLatencyNanos();
+      }
       baseLatencyNanos = Math.min(baseLatencyNanos, latencyNanos);
       if (latencyNanos - baseLatencyNanos <= MAX_ADDED_LATENCY_NANOS) {
         fastSequences[sizeClass] = Math.max(fastSequences[sizeClass], sequence);

@@ -10,7 +10,6 @@ import io.orgledger.api.OutboxEntry;
 import io.orgledger.api.SavedRequest;
 import io.orgledger.api.StoreAccessSettings;
 import io.orgledger.api.Timer;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.direct.DirectStoreReader;
 import io.orgledger.internal.direct.DirectStoreWriter;
@@ -48,6 +47,7 @@ class SlowLinkTransferTest {
   private long bytesPerMillisecond = Long.MAX_VALUE;
   private LongSupplier latencyMillis = () -> 20;
   private Predicate<String> isUnanswered = name -> false;
+  private int keyCount = KEY_COUNT;
   private int entryCount = 30;
   private int visitedCount;
 
@@ -77,9 +77,8 @@ class SlowLinkTransferTest {
     assertThat(visitedCount).isEqualTo(KEY_COUNT * entryCount);
   }
 
-  /** The last of 100 entries stays in the head, and the reads of heads are not paced. */
+  /** The last of 100 entries stays in the head. */
   @Test
-  @ExpectedFailure(message = "failed scans of keys with large heads")
   void scansKeysWithLargeHeadsOnSlowLink() {
     entryCount = 100;
     assertThat(countFailures(this::importKey, 10)).isZero();
@@ -89,6 +88,42 @@ class SlowLinkTransferTest {
         .as("failed scans of keys with large heads")
         .isZero();
     assertThat(visitedCount).isEqualTo(KEY_COUNT * entryCount);
+  }
+
+  @Test
+  void scansKeysWithoutPagesOnSlowLink() {
+    importKeysWithoutPages();
+    bytesPerMillisecond = SLOW_BYTES_PER_MILLISECOND;
+
+    // The heads take 41 s of the link.
+    assertThat(countFailures(this::scanKey, 55)).isZero();
+    assertThat(visitedCount).isEqualTo(keyCount);
+  }
+
+  @Test
+  void readsHeadsAtFullConcurrencyOnFastLink() {
+    importKeysWithoutPages();
+    latencyMillis = () -> 900;
+
+    // Eight round trips.
+    assertThat(countFailures(this::scanKey, 8)).isZero();
+  }
+
+  @Test
+  void scansOtherKeysIfHeadsAreUnansweredAfterLatencySpike() {
+    importKeysWithoutPages();
+    var unansweredNames =
+        IntStream.range(600, 700)
+            .mapToObj(index -> ObjectNames.getHeadName("key" + index))
+            .toList();
+    isUnanswered = unansweredNames::contains;
+    world.schedule(MILLISECONDS.toNanos(10), () -> latencyMillis = () -> 1500);
+    world.schedule(MILLISECONDS.toNanos(1000), () -> latencyMillis = () -> 20);
+    int[] earlyVisitedCount = new int[1];
+    world.schedule(MILLISECONDS.toNanos(6000), () -> earlyVisitedCount[0] = visitedCount);
+
+    assertThat(countFailures(this::scanKey, 40)).isEqualTo(unansweredNames.size());
+    assertThat(earlyVisitedCount[0]).isEqualTo(keyCount - unansweredNames.size());
   }
 
   @Test
@@ -124,6 +159,12 @@ class SlowLinkTransferTest {
     assertThat(countFailures(this::scanKey, 30)).isZero();
   }
 
+  private void importKeysWithoutPages() {
+    keyCount = 8 * KEY_COUNT;
+    entryCount = 1;
+    assertThat(countFailures(this::importKey, 10)).isZero();
+  }
+
   private int countFailures(Function<String, CompletableFuture<?>> operation, int timeoutSeconds) {
     workers =
         new StoreWorkers(
@@ -137,7 +178,7 @@ class SlowLinkTransferTest {
                         .getAccount("store_access", MemoryBudget.Priority.REQUEST))),
             () -> {});
     var results =
-        IntStream.range(0, KEY_COUNT).mapToObj(index -> "key" + index).map(operation).toList();
+        IntStream.range(0, keyCount).mapToObj(index -> "key" + index).map(operation).toList();
     world.waitUntil(
         () -> results.stream().allMatch(CompletableFuture::isDone),
         Duration.ofSeconds(timeoutSeconds));
