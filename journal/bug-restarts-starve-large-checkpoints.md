@@ -31,6 +31,9 @@ After each run with the fix, all 180,000 names had their expected values, and `f
 
 **A failed attempt.** A random start for small trees too shifted the random numbers of `ErasureScenarioTest`, whose setup then lacked its old pages. Such a tree fits one batch, and needs no random start.
 
+**A regression.** A tester of the fix, a model, drained a holder while it flushed the deletes of all entries. The remaining tombstones were too small to start another checkpoint, so 188 MB of pages stayed.
+A checkpoint whose first batch deletes half of the tree is now never partial.
+
 **Cost.** One large head put for each partial checkpoint. Heads reached 11 MB, and were still growing slowly when the runs ended. A holder that is killed within about 4 s of a takeover saves nothing.
 
 **Test.** `CheckpointStarvationTest.completesCheckpointOfManyLeavesDuringRestarts` and `PartialCheckpointTest`. The first one's key has small pages, and as many leaves as one of 240 MB.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orgledger.harness.ChildProcess;
+import io.orgledger.harness.ExpectedFailure;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -75,6 +76,25 @@ class LifecycleTimeoutTest {
         assertThatThrownBy(start::get)
             .hasCauseInstanceOf(OrgledgerException.class)
             .hasMessageContaining("was closed during its start");
+      }
+    }
+  }
+
+  @Test
+  @ExpectedFailure(message = "the duration of the drain")
+  void drainTimeoutCoversStartWhoseStoreDoesNotAnswer() throws Exception {
+    try (var store = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        Replica replica = buildReplica(store, Duration.ofMinutes(1))) {
+      store.setSoTimeout(30_000);
+      new Thread(new FutureTask<Void>(replica::start, null)).start();
+      try (Socket connection = store.accept()) {
+        assertThat(connection.getInputStream().read()).isPositive();
+        var drain = new Thread(() -> replica.drain(Duration.ofMillis(100)));
+
+        drain.start();
+        drain.join(1_000);
+
+        assertThat(drain.isAlive()).as("the duration of the drain exceeds 1 s").isFalse();
       }
     }
   }

@@ -45,6 +45,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TcpNetwork implements Network, AutoCloseable {
   private static final int ACCEPT_BACKLOG = 4_096;
+
+  private static final long LISTEN_TIMEOUT_SECONDS = 30;
   private static final int CLOSE_TIMEOUT_SECONDS = 1;
   private static final int MIN_BULK_MESSAGE_BYTES = 64 << 10;
 
@@ -123,7 +125,14 @@ public final class TcpNetwork implements Network, AutoCloseable {
                 Future.succeededFuture(SocketAddress.inetSocketAddress(resolved))
                     .compose(server::listen)
                     .onComplete(listening));
-    Futures.awaitResult(listening.future().toCompletionStage(), "listen on " + address);
+    // A loop that is closed meanwhile never completes the future.
+    Futures.awaitResult(
+        listening
+            .future()
+            .toCompletionStage()
+            .toCompletableFuture()
+            .orTimeout(LISTEN_TIMEOUT_SECONDS, TimeUnit.SECONDS),
+        "listen on " + address);
   }
 
   /**

@@ -42,6 +42,10 @@ final class CheckpointWriter {
   private boolean isRewriteStopped;
   private boolean isPartialRequested;
   private boolean hasProbedSize;
+
+  /** No later checkpoint may come to flush the remaining tombstones, so this one is complete. */
+  private boolean freesMostPages;
+
   private Node root;
   private long idFloorMillis;
 
@@ -107,7 +111,8 @@ final class CheckpointWriter {
     long itemBytes = Item.sumPackedBytes(firstItems);
     boolean overflows = itemBytes + capture.idBytes() > limitBytes;
     flushCount = 2;
-    if ((overflows && itemBytes > limitBytes / 2) || deletesMostOfTree(firstItems)) {
+    freesMostPages = deletesMostOfTree(firstItems);
+    if ((overflows && itemBytes > limitBytes / 2) || freesMostPages) {
       List<Item> newestItems =
           capture.entries().changes().stream()
               .filter(item -> capture.newestNames().contains(item.name()))
@@ -215,6 +220,7 @@ final class CheckpointWriter {
     }
     // Unless the changes are scattered, their pages cost about as much as a head that carries them.
     if (isPartialRequested
+        && !freesMostPages
         && progress.isScattered()
         && confirmHeadSize(progress.estimateRemainingBytes() + settings.pageBytes())) {
       bufferedItems = progress.packRemainingItems(capture.newestNames());

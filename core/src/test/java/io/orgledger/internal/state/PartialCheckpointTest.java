@@ -98,6 +98,17 @@ class PartialCheckpointTest {
     assertThat(isPartial(preparePartialCheckpoint(1).snapshot())).isFalse();
   }
 
+  @Test
+  void flushesAllTombstonesThatCoverMostOfTheTree() {
+    writeRandomEntries(4 * NAME_COUNT);
+    fixture.saveCheckpoint(state, round);
+    List<Mutation> deletes =
+        expectedEntries.keySet().stream().map(name -> new Mutation(name, null)).toList();
+    state.applyWrite(deletes, List.of(), fixture.wallMillis, 0);
+
+    assertThat(isPartial(preparePartialCheckpoint(1).snapshot())).isFalse();
+  }
+
   private static boolean isPartial(Snapshot snapshot) {
     return snapshot.getBuffer().getItems().size() > HEAD_BUFFER_BYTES;
   }
