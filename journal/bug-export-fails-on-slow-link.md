@@ -29,3 +29,5 @@ Two exports of the reviewer's keys had no timeout when they were stopped after 6
 On `s3-standard`, 10,000 small organizations take 4.8, 5.0 and 5.3 s to export, against 5.0, 4.9 and 5.0 s. A latency spike also triggers the limit, for a replica's store reads too; it then takes about nine round trips to reach 256.
 
 **Test.** `SlowLinkTransferTest`.
+
+**Cost of `HeadReadLimiter`.** With 95% to 99% of the GETs delayed by 1.2 s, a tester of the fix, a model, measured 57 to 65 s for an export, against 28 to 29 s before.

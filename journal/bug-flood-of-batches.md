@@ -23,3 +23,5 @@ Batches of several organizations are not paced. Neither are the other routes, wh
 
 **Tests.** `EventFloodTest.answersOtherOrganizationBeforeBacklogOfBatches` and `AnswerPacerTest.countsAnswersByWeight`.
 `EventFloodTest.answersOtherOrganizationBeforeBacklogOfReads` is an expected failure. It shows that reads are not paced, and does not measure the delay.
+
+**A further cost.** In a flood of mixed batches, a tester of the fix, a model, saw 429 for 2.2% of another organization's requests, against 0.7% before (six runs each). The two builds differed in other commits too.

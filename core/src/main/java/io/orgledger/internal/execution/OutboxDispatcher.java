@@ -393,7 +393,7 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
       } else if (report.hasMessage() && (isResubmitting || unsavedAnswers.add(answer))) {
         // If the entry is gone, no later attempt repeats this answer.
         isResubmitting = true;
-        scheduler.schedule(RESUBMIT_DELAY_NANOS, () -> submitReport(report));
+        scheduler.schedule(needsMessage ? 0 : RESUBMIT_DELAY_NANOS, () -> submitReport(report));
         return;
       }
       if (isResubmitting) {

@@ -81,9 +81,14 @@ class LateCompletionTest {
       fixture.write(transaction -> transaction.cancelOutboxEntry(outbox, "a"));
     }
     echo.complete(new byte[messageBytes]);
+    fixture.advance(Duration.ofMillis(100));
+    long lateBytes = fixture.read(view -> view.getLong("late"));
     for (int second = 0; second < 10; second++) {
       fixture.advance(Duration.ofSeconds(1));
     }
+    assertThat(lateBytes)
+        .as("late bytes after 100 ms, since a drain may end then")
+        .isEqualTo(fixture.<Long>read(view -> view.getLong("late")));
     return fixture.read(view -> List.of(view.getLong("completed"), view.getLong("late")));
   }
 

@@ -136,6 +136,24 @@ class HealthTest {
     assertProbeObjectsAreSmall();
   }
 
+  @Test
+  @ExpectedFailure(message = "the unready reason after 10 s")
+  void rejoinsInTimeWhileLargeBodiesAreLostIfLastPeerIsKilled() {
+    startCluster(/* seed= */ 1, 3, 1);
+    store.addRule(
+        selectShard(faulty, 0).and(request -> request.isGet("")).and(this::hasLargeBody),
+        StoreFault.TIME_OUT,
+        Duration.ZERO);
+    peers.remove(0).getProcess().crash();
+    loaded.runLoad(peers, Duration.ofSeconds(30));
+    assertThat(faulty.getEngine().findUnreadyReason()).contains("for 10000 bytes");
+
+    peers.get(0).getProcess().crash();
+    loaded.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(faulty.getEngine().findUnreadyReason()).as("the unready reason after 10 s").isNull();
+  }
+
   @SeededTest
   void withdrawsNobodyWhenAllLoseLargeBodies(long seed) {
     startCluster(seed, 3, 1);
